@@ -1,0 +1,61 @@
+package app.dunhollow.db.core.crypto;
+
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.MachineId;
+import com.google.protobuf.ByteString;
+import java.util.Random;
+import org.bouncycastle.math.ec.rfc8032.Ed25519;
+
+/** An Ed25519 key pair. Signatures cover a hash from {@link Hashes}, which names their purpose. */
+public final class Identity {
+  public static final int SEED_LENGTH = Ed25519.SECRET_KEY_SIZE;
+  public static final int SIGNATURE_LENGTH = Ed25519.SIGNATURE_SIZE;
+
+  private final byte[] seed;
+  private final byte[] publicKey = new byte[Ed25519.PUBLIC_KEY_SIZE];
+  private final MachineId id;
+
+  /** Derives the key pair from the secret {@code seed}. */
+  public Identity(ByteString seed) {
+    Bytes.checkLength("Key seed", seed, SEED_LENGTH);
+    this.seed = seed.toByteArray();
+    Ed25519.generatePublicKey(this.seed, 0, publicKey, 0);
+    id = new MachineId(Bytes.wrap(publicKey));
+  }
+
+  public static Identity generate(Random random) {
+    return new Identity(Bytes.generateRandom(random, SEED_LENGTH));
+  }
+
+  /** Returns whether {@code signer} made {@code signature} over {@code hash}. */
+  public static boolean verifySignature(MachineId signer, ByteString hash, ByteString signature) {
+    return signature.size() == SIGNATURE_LENGTH
+        && Ed25519.verify(
+            signature.toByteArray(),
+            0,
+            signer.bytes().toByteArray(),
+            0,
+            hash.toByteArray(),
+            0,
+            hash.size());
+  }
+
+  public MachineId getId() {
+    return id;
+  }
+
+  public ByteString getSeed() {
+    return Bytes.wrap(seed);
+  }
+
+  public ByteString signHash(ByteString hash) {
+    byte[] signature = new byte[SIGNATURE_LENGTH];
+    Ed25519.sign(seed, 0, publicKey, 0, hash.toByteArray(), 0, hash.size(), signature, 0);
+    return Bytes.wrap(signature);
+  }
+
+  @Override
+  public String toString() {
+    return "Identity[" + id + "]";
+  }
+}

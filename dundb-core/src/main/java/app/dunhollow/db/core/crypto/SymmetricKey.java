@@ -1,0 +1,83 @@
+package app.dunhollow.db.core.crypto;
+
+import app.dunhollow.db.core.id.Bytes;
+import com.google.protobuf.ByteString;
+import java.security.GeneralSecurityException;
+import java.util.Random;
+import javax.crypto.AEADBadTagException;
+import javax.crypto.Cipher;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An AES-256-GCM key. Nonces are random, because a restored or cloned disk would repeat a counter.
+ */
+public final class SymmetricKey {
+  public static final int LENGTH = 32;
+
+  private static final int NONCE_LENGTH = 12;
+  private static final int TAG_LENGTH = 16;
+  private static final ThreadLocal<Cipher> CIPHER =
+      ThreadLocal.withInitial(SymmetricKey::createCipher);
+
+  private final SecretKeySpec key;
+
+  public SymmetricKey(ByteString secret) {
+    Bytes.checkLength("Symmetric key", secret, LENGTH);
+    key = new SecretKeySpec(secret.toByteArray(), "AES");
+  }
+
+  public ByteString getSecret() {
+    return Bytes.wrap(key.getEncoded());
+  }
+
+  /** Returns the nonce, the ciphertext and the tag, concatenated. */
+  public ByteString encrypt(ByteString plaintext, ByteString associatedData, Random random) {
+    byte[] output = new byte[NONCE_LENGTH + plaintext.size() + TAG_LENGTH];
+    Bytes.generateRandom(random, NONCE_LENGTH).copyTo(output, 0);
+    try {
+      initializeCipher(Cipher.ENCRYPT_MODE, output, associatedData)
+          .doFinal(plaintext.toByteArray(), 0, plaintext.size(), output, NONCE_LENGTH);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("AES-GCM encryption failed", e);
+    }
+    return Bytes.wrap(output);
+  }
+
+  /** Reverses {@link #encrypt}; returns null if {@code sealed} fails authentication. */
+  public @Nullable ByteString decrypt(ByteString sealed, ByteString associatedData) {
+    if (sealed.size() < NONCE_LENGTH + TAG_LENGTH) {
+      return null;
+    }
+    byte[] input = sealed.toByteArray();
+    try {
+      return Bytes.wrap(
+          initializeCipher(Cipher.DECRYPT_MODE, input, associatedData)
+              .doFinal(input, NONCE_LENGTH, input.length - NONCE_LENGTH));
+    } catch (AEADBadTagException e) {
+      return null;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("AES-GCM decryption failed", e);
+    }
+  }
+
+  private Cipher initializeCipher(int mode, byte[] sealed, ByteString associatedData)
+      throws GeneralSecurityException {
+    GCMParameterSpec parameters =
+        new GCMParameterSpec(TAG_LENGTH * Byte.SIZE, sealed, 0, NONCE_LENGTH);
+    // A cipher instance refuses its previous key and nonce, which a replayed simulation repeats.
+    Cipher cipher = mode == Cipher.ENCRYPT_MODE ? createCipher() : CIPHER.get();
+    cipher.init(mode, key, parameters);
+    cipher.updateAAD(associatedData.toByteArray());
+    return cipher;
+  }
+
+  private static Cipher createCipher() {
+    try {
+      return Cipher.getInstance("AES/GCM/NoPadding");
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("The platform has no AES-GCM provider", e);
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package app.dunhollow.db.core.id;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.Random;
+
+/** Conversions of immutable byte strings. */
+public final class Bytes {
+  /** Unsigned lexicographic order, which is also the key order of every store. */
+  public static final Comparator<ByteString> ORDER = ByteString.unsignedLexicographicalComparator();
+
+  private Bytes() {}
+
+  /** Wraps {@code array} without a copy. The caller must not modify it afterward. */
+  public static ByteString wrap(byte[] array) {
+    return UnsafeByteOperations.unsafeWrap(array);
+  }
+
+  /** Returns {@code length} bytes drawn from {@code random}. */
+  public static ByteString generateRandom(Random random, int length) {
+    byte[] array = new byte[length];
+    random.nextBytes(array);
+    return wrap(array);
+  }
+
+  /** Returns URL-safe Base64 without padding. */
+  public static String encodeText(ByteString bytes) {
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes.toByteArray());
+  }
+
+  /** Reverses {@link #encodeText}; throws {@link IllegalArgumentException} on other input. */
+  public static ByteString decodeText(String text) {
+    return wrap(Base64.getUrlDecoder().decode(text));
+  }
+
+  /** Throws {@link IllegalArgumentException} unless {@code bytes} has {@code expectedLength}. */
+  public static void checkLength(String name, ByteString bytes, int expectedLength) {
+    if (bytes.size() != expectedLength) {
+      throw new IllegalArgumentException(
+          name + " has " + bytes.size() + " bytes, expected " + expectedLength);
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package app.dunhollow.db.core.runtime;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs tasks one at a time, in order, on a shared {@link Scheduler}. It owns no thread.
+ *
+ * <p>An application thread can also take exclusive ownership with {@link #acquire}, so that a
+ * transaction runs on its caller's thread. Owners and the task queue take turns in arrival order,
+ * and a scheduler thread never blocks waiting for an owner.
+ */
+public final class SerialExecutor implements Executor {
+  private static final int MAX_TASKS_PER_TURN = 64;
+
+  private final Scheduler scheduler;
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+
+  /** Each element passes ownership to one waiting thread, or to the task queue. */
+  private final Queue<Runnable> waiters = new ArrayDeque<>();
+
+  private boolean owned;
+  private boolean drainRequested;
+  private int waitingThreadCount;
+
+  public SerialExecutor(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    synchronized (this) {
+      tasks.add(task);
+      if (drainRequested) {
+        return;
+      }
+      drainRequested = true;
+    }
+    scheduler.execute(this::requestTurn);
+  }
+
+  /**
+   * Queues {@code task} after {@code delayMillis}. It never runs once an owner has cancelled it.
+   */
+  public Cancellable schedule(long delayMillis, Runnable task) {
+    AtomicBoolean cancelled = new AtomicBoolean();
+    Runnable guardedTask =
+        () -> {
+          if (!cancelled.get()) {
+            task.run();
+          }
+        };
+    Cancellable timer = scheduler.schedule(delayMillis, () -> execute(guardedTask));
+    return () -> {
+      cancelled.set(true);
+      timer.cancel();
+    };
+  }
+
+  /** Blocks until the caller is the exclusive owner. Not reentrant; never call it from a task. */
+  public void acquire() {
+    Semaphore granted;
+    synchronized (this) {
+      if (!owned) {
+        owned = true;
+        return;
+      }
+      granted = new Semaphore(0);
+      waiters.add(granted::release);
+      waitingThreadCount++;
+    }
+    granted.acquireUninterruptibly();
+    synchronized (this) {
+      waitingThreadCount--;
+    }
+  }
+
+  /** Ends the ownership that {@link #acquire} began. Any thread may call it. */
+  public void release() {
+    Runnable next;
+    synchronized (this) {
+      next = waiters.poll();
+      owned = next != null;
+    }
+    if (next != null) {
+      next.run();
+    }
+  }
+
+  /** Runs {@code action} on the calling thread between {@link #acquire} and {@link #release}. */
+  public <T> T callExclusively(Supplier<T> action) {
+    acquire();
+    try {
+      return action.get();
+    } finally {
+      release();
+    }
+  }
+
+  /** Returns whether a thread is blocked in {@link #acquire}, which allows a group commit. */
+  public synchronized boolean hasWaitingThreads() {
+    return waitingThreadCount > 0;
+  }
+
+  private void requestTurn() {
+    synchronized (this) {
+      if (owned) {
+        waiters.add(() -> scheduler.execute(this::drainTasks));
+        return;
+      }
+      owned = true;
+    }
+    drainTasks();
+  }
+
+  private void drainTasks() {
+    try {
+      for (int taskCount = 0; taskCount < MAX_TASKS_PER_TURN; taskCount++) {
+        Runnable task = pollTask();
+        if (task == null) {
+          break;
+        }
+        task.run();
+      }
+    } finally {
+      release();
+      if (renewDrainRequest()) {
+        scheduler.execute(this::requestTurn);
+      }
+    }
+  }
+
+  private synchronized @Nullable Runnable pollTask() {
+    return tasks.poll();
+  }
+
+  private synchronized boolean renewDrainRequest() {
+    drainRequested = !tasks.isEmpty();
+    return drainRequested;
+  }
+}

@@ -1,0 +1,86 @@
+package app.dunhollow.db.core.runtime;
+
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The production {@link Scheduler}. Tasks submitted after {@link #close} are discarded. */
+public final class ThreadPoolScheduler implements Scheduler, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ThreadPoolScheduler.class);
+  private static final long IDLE_THREAD_TIMEOUT_SECONDS = 60;
+
+  private final ThreadPoolExecutor workers;
+  private final ThreadPoolExecutor backgroundWorkers;
+  private final ScheduledThreadPoolExecutor timer;
+
+  /** Creates a scheduler that starts at most {@code workerCount} worker threads on demand. */
+  public ThreadPoolScheduler(int workerCount) {
+    workers = createPool("dundb-worker", workerCount);
+    backgroundWorkers = createPool("dundb-background", Math.max(1, workerCount / 4));
+    timer =
+        new ScheduledThreadPoolExecutor(
+            1, createThreadFactory("dundb-timer"), new ThreadPoolExecutor.DiscardPolicy());
+    timer.setRemoveOnCancelPolicy(true);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    workers.execute(() -> runTask(task));
+  }
+
+  @Override
+  public Cancellable schedule(long delayMillis, Runnable task) {
+    ScheduledFuture<?> future =
+        timer.schedule(() -> runTask(task), delayMillis, TimeUnit.MILLISECONDS);
+    return () -> future.cancel(false);
+  }
+
+  @Override
+  public void executeInBackground(Runnable task) {
+    backgroundWorkers.execute(() -> runTask(task));
+  }
+
+  @Override
+  public void close() {
+    timer.shutdownNow();
+    backgroundWorkers.shutdown();
+    workers.shutdown();
+  }
+
+  private static void runTask(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException e) {
+      LOG.error("Scheduled task failed", e);
+    }
+  }
+
+  private static ThreadPoolExecutor createPool(String name, int threadCount) {
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            IDLE_THREAD_TIMEOUT_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            createThreadFactory(name),
+            new ThreadPoolExecutor.DiscardPolicy());
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
+  }
+
+  private static ThreadFactory createThreadFactory(String name) {
+    AtomicInteger threadCount = new AtomicInteger();
+    return task -> {
+      Thread thread = new Thread(task, name + "-" + threadCount.incrementAndGet());
+      thread.setDaemon(true);
+      return thread;
+    };
+  }
+}

@@ -1,0 +1,26 @@
+package app.dunhollow.db.core.state;
+
+import app.dunhollow.db.core.id.MachineId;
+import com.google.protobuf.ByteString;
+
+/**
+ * The boundary between replication and tables. Replication calls it on the group's executor with
+ * verified, decrypted payloads. Changes become visible and durable with the next {@link
+ * GroupStore#commit}.
+ *
+ * <p>Applying commits and snapshots is commutative and idempotent. An invalid payload is skipped
+ * and reported, alike on every device; only a {@link StorageException} may be thrown.
+ */
+public interface ReplicatedState {
+  /** Merges one commit. {@code byAdmin} tells whether it may contain admin-only changes. */
+  void applyCommit(MachineId author, ByteString payload, boolean byAdmin);
+
+  /** Begins or resumes the merge of the snapshot whose first chunk is {@code headerChunk}. */
+  SnapshotInstaller beginSnapshot(ByteString headerChunk);
+
+  /** Removes all tables. Called only on a joiner that abandons a partly installed snapshot. */
+  void clear();
+
+  /** Pins the committed state for a snapshot. Called directly after a commit; must be quick. */
+  SnapshotSource openSnapshot();
+}

@@ -1,0 +1,15 @@
+package app.dunhollow.db.core.state;
+
+import com.google.protobuf.ByteString;
+
+/**
+ * Merges the chunks that follow a snapshot's header, in order. A commit can occur between any two
+ * calls, and after a restart a new installer continues with the first uncommitted chunk.
+ */
+public interface SnapshotInstaller {
+  /** Merges the chunk at {@code chunkIndex}; the header has index 0. */
+  void installChunk(int chunkIndex, ByteString chunk);
+
+  /** Ends the merge; returns false if the snapshot was invalid or a table is incomplete. */
+  boolean finish();
+}

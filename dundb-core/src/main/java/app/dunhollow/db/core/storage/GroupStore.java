@@ -1,0 +1,31 @@
+package app.dunhollow.db.core.storage;
+
+import com.google.protobuf.ByteString;
+import java.util.SortedMap;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The injected storage of one group: a durable map, ordered by {@link Bytes#ORDER}. One thread
+ * calls it at a time. Every method may block, and reports failure as a {@link StorageException}.
+ *
+ * <p>Keys have at most 64 bytes. Most values have 50 bytes to 128 KiB; a commit can have 32 MiB.
+ */
+public interface GroupStore {
+  @Nullable ByteString get(ByteString key);
+
+  /**
+   * Visits the keys from {@code startKey}, inclusive, to {@code endKey}, exclusive, in order, until
+   * {@code visitor} returns false. The visitor must not call this store.
+   */
+  void scan(ByteString startKey, ByteString endKey, BiPredicate<ByteString, ByteString> visitor);
+
+  /**
+   * Applies {@code changes} atomically and returns after fsync. An empty value deletes its key. On
+   * a device, the same transaction holds every row change since the previous commit.
+   */
+  void commit(SortedMap<ByteString, ByteString> changes);
+
+  /** Discards the row changes since the previous commit. A store without rows has none. */
+  default void rollback() {}
+}

@@ -1,0 +1,31 @@
+package app.dunhollow.db.error;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+
+/** The base of every DunDB failure. No message contains an invitation, a key or a row value. */
+public abstract class DunDbException extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  private final ErrorCode code;
+
+  protected DunDbException(ErrorCode code, String message, @Nullable Throwable cause) {
+    super(message, cause);
+    this.code = code;
+  }
+
+  public ErrorCode getCode() {
+    return code;
+  }
+
+  /** Returns whether nothing was changed and the same call can succeed later. */
+  public boolean isRetryable() {
+    return code == ErrorCode.NOT_YET_SYNCED || code == ErrorCode.STORAGE_FULL;
+  }
+
+  @Override
+  public String getMessage() {
+    return requireNonNull(super.getMessage());
+  }
+}

@@ -1,0 +1,20 @@
+package app.dunhollow.db.replication.link;
+
+import com.google.protobuf.ByteString;
+
+/** Receives the events of one {@link PeerStream}, in order. Methods must only queue work. */
+public interface StreamListener {
+  /** The peer of an opened stream is connected. Not called for an accepted stream. */
+  void onConnected();
+
+  /** Every address of the peer has refused an attempt. Called at most once; dialing continues. */
+  void onDialFailed(String reason);
+
+  /** Delivers {@code message}; the receiver calls {@link PeerStream#releaseBytes} afterward. */
+  void onMessage(ByteString message);
+
+  void onWritable();
+
+  /** The peer closed the stream, or its connection was reset or went silent. The last event. */
+  void onClose(String reason);
+}
