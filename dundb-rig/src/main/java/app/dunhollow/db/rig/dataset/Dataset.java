@@ -1,0 +1,23 @@
+package app.dunhollow.db.rig.dataset;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** A repeatable history of commits for benchmarks and tests, and the rows that it leaves. */
+public interface Dataset {
+  int MAX_OPERATIONS_PER_COMMIT = 10;
+
+  List<DatasetTable> getTables();
+
+  /** Streams the history in order. Every call yields the same commits. */
+  void forEachCommit(Consumer<List<RowOperation>> visitor);
+
+  /** Streams the final rows, table by table: the id, then the values in column order. */
+  void forEachLiveRow(BiConsumer<DatasetTable, List<Object>> visitor);
+
+  /** Returns one CREATE TABLE statement per table. */
+  default List<String> getSchema() {
+    return getTables().stream().map(DatasetTable::getCreateSql).toList();
+  }
+}
