@@ -1,0 +1,89 @@
+package app.dunhollow.db;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One device: a key pair, a data directory, and the groups that it belongs to. This is the entry
+ * point of the library. All methods are thread-safe.
+ *
+ * <pre>{@code
+ * try (Device device = Device.builder(dataDirectory).relay("relay.example.org:7400").open()) {
+ *   Group group = device.joinGroup(invitation);
+ *   group.awaitWritable(Duration.ofSeconds(30));
+ *   group.execute("INSERT INTO chores (title) VALUES (?)", "Feed the cat");
+ * }
+ * }</pre>
+ */
+public interface Device extends AutoCloseable {
+  /** Starts to configure the device that keeps its data in {@code dataDirectory}. */
+  static DeviceBuilder builder(Path dataDirectory) {
+    return new DeviceBuilder(dataDirectory);
+  }
+
+  /** Returns the URL-safe id of this device, which is its public key. */
+  String getId();
+
+  /** Returns the URIs at which other machines can reach this device, direct and relayed. */
+  List<String> getAddresses();
+
+  /**
+   * Founds a group with this device as its first admin. The group is on disk and writable when the
+   * call returns, also offline. After a crash during the call there is a whole group or none.
+   *
+   * @param schema CREATE statements, one per element
+   */
+  Group createGroup(String name, List<String> schema);
+
+  /**
+   * Founds a group that holds the tables, indexes, views and rows of a SQLite database.
+   *
+   * @throws app.dunhollow.db.error.UnsupportedSchemaException lists every definition that cannot be
+   *     replicated; no group was created
+   */
+  Group importGroup(String name, Path sqliteFile);
+
+  /**
+   * Redeems an invitation. Returns as soon as the pending join is on disk, also offline; the join
+   * continues in the background and after a restart. Redeeming it again changes nothing.
+   *
+   * @throws app.dunhollow.db.error.InvalidInvitationException if the text is damaged
+   */
+  Group joinGroup(String invitation);
+
+  /** Returns every group of this device, pending joins included, ordered by id. */
+  List<Group> getGroups();
+
+  /**
+   * Returns the group with {@code groupId}.
+   *
+   * @throws app.dunhollow.db.error.NotFoundException if this device has no such group
+   */
+  Group getGroup(String groupId);
+
+  /**
+   * Switches between foreground mode, the default, which redials about once a second, and
+   * background mode, which backs off to save the battery.
+   */
+  void setForeground(boolean foreground);
+
+  /**
+   * Syncs as in foreground mode until every group is caught up and replicated, then restores the
+   * mode. Made for a phone's background job.
+   *
+   * @return false if {@code timeout} passed first
+   */
+  boolean syncOnce(Duration timeout);
+
+  /** The non-blocking form of {@link #syncOnce}. */
+  CompletableFuture<Boolean> syncOnceAsync(Duration timeout);
+
+  /** Reports that the operating system switched networks, so that the device redials at once. */
+  void notifyNetworkChanged();
+
+  /** Stops syncing and releases the data directory. Acknowledged writes are already on disk. */
+  @Override
+  void close();
+}

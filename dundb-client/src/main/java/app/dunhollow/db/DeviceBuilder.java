@@ -1,0 +1,87 @@
+package app.dunhollow.db;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.internal.DeviceOptions;
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
+
+/**
+ * Configures and opens a {@link Device}. A device that only joins groups needs no option, because
+ * an invitation carries the addresses. An address is {@code host:port} or a URI.
+ */
+public final class DeviceBuilder {
+  private final DeviceOptions options;
+
+  DeviceBuilder(Path dataDirectory) {
+    options = new DeviceOptions(dataDirectory);
+  }
+
+  /** Adds a relay through which other members can reach this device. */
+  public DeviceBuilder relay(String address) {
+    options.relays.add(address);
+    return this;
+  }
+
+  /** Accepts direct connections at {@code address}. Port 0 selects a free port. */
+  public DeviceBuilder listen(String address) {
+    options.listenAddress = address;
+    return this;
+  }
+
+  /**
+   * Sends every outgoing connection through the proxy at {@code uri}, which is {@code
+   * socks5://[USER:PASSWORD@]host:port}, or the same with {@code http} for HTTP CONNECT.
+   */
+  public DeviceBuilder proxy(String uri) {
+    options.proxyUri = uri;
+    return this;
+  }
+
+  /** Finds members on the local network by mDNS. Off by default; needs {@link #listen}. */
+  public DeviceBuilder lanDiscovery(boolean enabled) {
+    options.lanDiscovery = enabled;
+    return this;
+  }
+
+  /** Hosts the groups founded here on the fleet whose {@code client.json} has this content. */
+  public DeviceBuilder fleetCredential(String credentialJson) {
+    return fleetAuthorizer(deviceId -> credentialJson);
+  }
+
+  /** Asks {@code authorizer} for a credential each time that this device founds a group. */
+  public DeviceBuilder fleetAuthorizer(FleetAuthorizer authorizer) {
+    options.fleetAuthorizer = authorizer;
+    return this;
+  }
+
+  /** Keeps the device's secret key in {@code keyStore} instead of an owner-only file. */
+  public DeviceBuilder keyStore(DeviceKeyStore keyStore) {
+    options.keyStore = keyStore;
+    return this;
+  }
+
+  /** Runs listeners on {@code executor}, such as a UI thread, instead of the library's threads. */
+  public DeviceBuilder listenerExecutor(Executor executor) {
+    options.listenerExecutor = executor;
+    return this;
+  }
+
+  /** Uses the threads of {@code runtime}, which the caller closes after its devices. */
+  public DeviceBuilder runtime(DeviceRuntime runtime) {
+    options.threadPools = runtime.getThreadPools();
+    return this;
+  }
+
+  /**
+   * Locks the data directory, creating it if needed, and resumes its groups. Does not wait for the
+   * network.
+   *
+   * @throws app.dunhollow.db.error.InvalidRequestException if an option is invalid, the port or the
+   *     directory is in use, or the directory has an unknown format version
+   */
+  public Device open() {
+    requireNonNull(options.dataDirectory);
+    throw new UnsupportedOperationException("Device.open is not implemented yet");
+  }
+}

@@ -1,0 +1,194 @@
+package app.dunhollow.db;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replicated SQL database. All methods are thread-safe, work offline, and report failure as a
+ * {@link app.dunhollow.db.error.DunDbException}.
+ *
+ * <p>A write method returns after its commit is on the local disk. Until a joining device has
+ * synced, every write throws the retryable {@link app.dunhollow.db.error.NotYetSyncedException}.
+ * Reads never wait for writes or for the network, and see every acknowledged local write.
+ *
+ * <p>A parameter for a {@code ?} placeholder is null, a {@link String}, a {@code byte[]}, a boxed
+ * integer or floating-point number, or a {@link Boolean}, which is stored as 0 or 1.
+ *
+ * <p>The calls of one listener never overlap. A slow listener gets merged updates, and neither it
+ * nor one that throws delays replication.
+ */
+public interface Group {
+  /** Returns the URL-safe id of this group. */
+  String getId();
+
+  /** Returns the name that the founder chose, or null until it has arrived. */
+  @Nullable String getName();
+
+  /** Returns the present join and sync status. */
+  GroupStatus getStatus();
+
+  /** Passes the present status, and then each new one, to {@code listener}. */
+  Subscription watchStatus(Consumer<GroupStatus> listener);
+
+  /**
+   * Waits until the join has ended, in {@link GroupState#WRITABLE} or in a state that will not lead
+   * there, or until {@code timeout} has passed or the thread is interrupted.
+   *
+   * @return the status at that moment, which tells the outcome
+   */
+  GroupStatus awaitWritable(Duration timeout);
+
+  /** Waits like {@link #awaitWritable}, for {@link GroupStatus#replicated}. */
+  GroupStatus awaitReplicated(Duration timeout);
+
+  /** Waits like {@link #awaitWritable}, for {@link GroupStatus#caughtUp}. */
+  GroupStatus awaitCaughtUp(Duration timeout);
+
+  /** The non-blocking form of {@link #awaitWritable}. Cancel the future to stop waiting. */
+  CompletableFuture<GroupStatus> whenWritable();
+
+  /** The non-blocking form of {@link #awaitReplicated}. Cancel the future to stop waiting. */
+  CompletableFuture<GroupStatus> whenReplicated();
+
+  /** The non-blocking form of {@link #awaitCaughtUp}. Cancel the future to stop waiting. */
+  CompletableFuture<GroupStatus> whenCaughtUp();
+
+  /**
+   * Runs {@code body} on the calling thread as one transaction, which every member sees whole or
+   * not at all. An exception from {@code body} rolls it back and is rethrown. Other writes and the
+   * sync of this group wait meanwhile, so keep it short.
+   */
+  default Commit runTransaction(Consumer<Transaction> body) {
+    return runTransaction(null, body);
+  }
+
+  /**
+   * Runs a transaction unless this device has already committed one with {@code idempotencyKey}; in
+   * that case returns the earlier commit without calling {@code body}.
+   */
+  Commit runTransaction(@Nullable String idempotencyKey, Consumer<Transaction> body);
+
+  /** Runs one statement as a transaction. */
+  default Commit execute(String sql, @Nullable Object... parameters) {
+    return executeBatch(null, List.of(SqlStatement.of(sql, parameters)));
+  }
+
+  /** Runs {@code statements} as one transaction; see {@link #runTransaction(String, Consumer)}. */
+  Commit executeBatch(@Nullable String idempotencyKey, List<SqlStatement> statements);
+
+  /**
+   * Adds the tables, columns, indexes and views of {@code schema} that are missing, and writes
+   * nothing if none is. Safe at every start, on any number of devices at once. Never recreates a
+   * dropped table.
+   *
+   * @param schema CREATE statements, one per element
+   */
+  Commit ensureSchema(List<String> schema);
+
+  /**
+   * Adds default rows, except those that any device has ever written or deleted.
+   *
+   * @param inserts INSERT statements with explicit primary keys
+   */
+  Commit seed(List<SqlStatement> inserts);
+
+  /** Runs a read-only statement and returns all of its rows. */
+  QueryResult query(String sql, @Nullable Object... parameters);
+
+  /** Runs a read-only statement and streams its rows in constant memory. Close the cursor. */
+  Cursor openCursor(String sql, @Nullable Object... parameters);
+
+  /** Watches a query that has no parameters; see {@link #watchQuery(SqlStatement, Consumer)}. */
+  default Subscription watchQuery(String sql, Consumer<QueryResult> listener) {
+    return watchQuery(SqlStatement.of(sql), listener);
+  }
+
+  /**
+   * Passes the result of {@code query} to {@code listener} now and whenever it changes. If a table
+   * of the query does not exist yet, the first call follows its creation or arrival.
+   */
+  Subscription watchQuery(SqlStatement query, Consumer<QueryResult> listener);
+
+  /** Tells {@code listener} what has changed after each local or remote commit. */
+  Subscription watchChanges(Consumer<ChangeEvent> listener);
+
+  /** Returns what concurrent changes have overridden or left inconsistent, oldest first. */
+  List<Conflict> getConflicts();
+
+  /** Removes the conflict with {@code conflictId} from this device's list. */
+  void dismissConflict(long conflictId);
+
+  /** Returns who last changed the row with {@code primaryKey}, or nothing if nobody has. */
+  Optional<RowChange> getLastChange(String table, Object... primaryKey);
+
+  /** Returns a JDBC view of this group, for libraries such as JDBI and jOOQ. */
+  DataSource getDataSource();
+
+  /** Writes the present tables, indexes and views to {@code sqliteFile}, which must not exist. */
+  void exportDatabase(Path sqliteFile);
+
+  /** Creates an invitation with {@link InvitationOptions#DEFAULT}. */
+  default IssuedInvitation createInvitation() {
+    return createInvitation(InvitationOptions.DEFAULT);
+  }
+
+  /**
+   * Creates an invitation. Any member can link a device; other invitations need an admin. Hosts can
+   * admit its holders while this device is offline once the status says replicated.
+   */
+  IssuedInvitation createInvitation(InvitationOptions options);
+
+  /** Returns the invitations of this group, without their secrets. */
+  List<InvitationInfo> getInvitations();
+
+  /** Stops further admissions with an invitation. Those who have joined stay members. */
+  void revokeInvitation(String invitationId);
+
+  /** Returns the present members. */
+  List<Member> getMembers();
+
+  /** Changes the role of a member. Needs an admin. */
+  void changeRole(String memberId, Role role);
+
+  /** Removes all devices of a member, who cannot read later commits. Needs an admin. */
+  void removeMember(String memberId);
+
+  /** Removes one device. Needs an admin, unless the device belongs to the caller's member. */
+  void removeDevice(String deviceId);
+
+  /**
+   * Creates the secret with which {@link #recoverAdmin} overrides every admin. Only the caller sees
+   * it, and should keep it offline.
+   */
+  String createRecoveryKey();
+
+  /** Makes this device's member the most senior admin, on the authority of {@code recoveryKey}. */
+  void recoverAdmin(String recoveryKey);
+
+  /** Hosts this group on the fleet of {@code credentialJson} from now on. Needs an admin. */
+  void changeFleet(String credentialJson);
+
+  /**
+   * Ends the membership of this device's member. The local data stays readable until {@link
+   * #forget}, and the departure is delivered, after all earlier writes, when a peer is reachable.
+   */
+  void leave();
+
+  /**
+   * Erases this group from this device only. This object is unusable afterward.
+   *
+   * @param discardUnreplicated whether to proceed although no other machine has some of its writes
+   * @throws app.dunhollow.db.error.InvalidRequestException if writes would be lost and {@code
+   *     discardUnreplicated} is false
+   */
+  void forget(boolean discardUnreplicated);
+
+  /** Deletes this group for everyone: hosts and members erase it as they learn. Needs an admin. */
+  void delete();
+}

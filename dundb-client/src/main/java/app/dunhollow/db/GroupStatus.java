@@ -1,0 +1,39 @@
+package app.dunhollow.db;
+
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The join and sync status of one group on this device.
+ *
+ * @param groupId the group
+ * @param deviceId this device
+ * @param memberId null until the device is admitted
+ * @param state what the device may do
+ * @param tablesTotal the tables in the group; null while unknown
+ * @param tablesSynced the tables that have arrived completely
+ * @param bytesReceived the progress of the join
+ * @param bytesTotal the size of the join; null while unknown
+ * @param connectedPeerCount the connected hosts and members
+ * @param caughtUp whether the device is connected and holds all that its peers have announced
+ * @param lastSyncedAt when {@code caughtUp} was last true; null if never
+ * @param unreplicatedCommitCount the device's own commits that no other machine has stored
+ * @param replicated whether a majority of the group's hosts, or one other member if it has no
+ *     hosts, has stored all that this device has to send
+ * @param lastError the latest failure of the join or of sync, if any
+ */
+public record GroupStatus(
+    String groupId,
+    String deviceId,
+    @Nullable String memberId,
+    GroupState state,
+    @Nullable Integer tablesTotal,
+    int tablesSynced,
+    long bytesReceived,
+    @Nullable Long bytesTotal,
+    int connectedPeerCount,
+    boolean caughtUp,
+    @Nullable Instant lastSyncedAt,
+    long unreplicatedCommitCount,
+    boolean replicated,
+    @Nullable SyncError lastError) {}

@@ -1,0 +1,13 @@
+package app.dunhollow.db;
+
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest change of a row.
+ *
+ * @param deviceId the author
+ * @param memberId the author's member; null if it is not known
+ * @param changedAt the time by the author's clock, raised above the change that it overwrote
+ */
+public record RowChange(String deviceId, @Nullable String memberId, Instant changedAt) {}
