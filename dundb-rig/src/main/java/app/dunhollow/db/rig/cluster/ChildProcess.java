@@ -1,0 +1,200 @@
+package app.dunhollow.db.rig.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** One {@code dundb} command in its own JVM, which can be signalled and restarted. Thread-safe. */
+public final class ChildProcess implements AutoCloseable {
+  private static final String MAIN_CLASS = "app.dunhollow.db.cli.Main";
+  private static final int START_TIMEOUT_SECONDS = 180;
+  private static final int STOP_TIMEOUT_SECONDS = 60;
+  private static final int LOG_TAIL_LENGTH = 2_000;
+
+  private final String name;
+  private final Path logFile;
+  private final ProcessBuilder builder;
+  private @Nullable Process process;
+  private Duration endedCpuTime = Duration.ZERO;
+  private boolean closed;
+
+  ChildProcess(
+      String name,
+      List<String> jvmOptions,
+      List<String> arguments,
+      Map<String, String> environment,
+      Path logFile) {
+    this.name = name;
+    this.logFile = logFile;
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(jvmOptions);
+    command.add("-D" + ParentWatchdog.PROPERTY + "=true");
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), MAIN_CLASS));
+    command.addAll(arguments);
+    builder = new ProcessBuilder(command);
+    builder.redirectError(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+    builder.environment().putAll(environment);
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  /** Returns the file that holds the output of every run of this command. */
+  public Path getLogFile() {
+    return logFile;
+  }
+
+  /** Starts or restarts the server and waits for its {@code ready} line. */
+  public void start() {
+    boolean ready =
+        launch().completeOnTimeout(false, START_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+    if (!ready) {
+      kill();
+      throw createFailure("did not become ready");
+    }
+  }
+
+  /** Runs a command that is not a server, and requires exit code 0. */
+  void runToCompletion() {
+    launch().completeOnTimeout(false, START_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+    int exitCode = awaitExit(getProcess());
+    if (exitCode != 0) {
+      throw createFailure("exited with code " + exitCode);
+    }
+  }
+
+  public synchronized boolean isAlive() {
+    return process != null && process.isAlive();
+  }
+
+  public long getPid() {
+    return getProcess().pid();
+  }
+
+  /** Sends SIGKILL and waits for the exit. Has no effect if the process is not running. */
+  public synchronized void kill() {
+    if (isAlive()) {
+      endedCpuTime = getCpuTime();
+      getProcess().destroyForcibly().onExit().join();
+    }
+  }
+
+  /** Sends SIGTERM and returns the exit code. */
+  public synchronized int terminate() {
+    endedCpuTime = getCpuTime();
+    // Process.destroy would also close standard input, which triggers the ParentWatchdog.
+    getProcess().toHandle().destroy();
+    return awaitExit(getProcess());
+  }
+
+  /** Sends SIGSTOP. */
+  public void pause() {
+    sendSignal("STOP");
+  }
+
+  /** Sends SIGCONT. */
+  public void resume() {
+    sendSignal("CONT");
+  }
+
+  /** Returns the user and system CPU time of all runs so far. */
+  public synchronized Duration getCpuTime() {
+    return isAlive()
+        ? endedCpuTime.plus(getProcess().info().totalCpuDuration().orElse(Duration.ZERO))
+        : endedCpuTime;
+  }
+
+  /** Kills the process and refuses later starts. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    kill();
+  }
+
+  /** The result completes with true at the {@code ready} line, or false at the end of output. */
+  private synchronized CompletableFuture<Boolean> launch() {
+    if (closed || isAlive()) {
+      throw new IllegalStateException("Process " + name + " is closed or already running");
+    }
+    try {
+      process = builder.start();
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot start process " + name, e);
+    }
+    BufferedReader output = process.inputReader(StandardCharsets.UTF_8);
+    CompletableFuture<Boolean> ready = new CompletableFuture<>();
+    Thread reader = new Thread(() -> copyOutput(output, ready), name + "-output");
+    reader.setDaemon(true);
+    reader.start();
+    return ready;
+  }
+
+  private void copyOutput(BufferedReader output, CompletableFuture<Boolean> ready) {
+    try (output;
+        Writer log = Files.newBufferedWriter(logFile, StandardOpenOption.APPEND)) {
+      for (String line = output.readLine(); line != null; line = output.readLine()) {
+        log.append(line).append('\n').flush();
+        if (line.startsWith("ready")) {
+          ready.complete(true);
+        }
+      }
+    } catch (IOException e) {
+      LoggerFactory.getLogger(ChildProcess.class).debug("Output of process {} ended", name, e);
+    } finally {
+      ready.complete(false);
+    }
+  }
+
+  private int awaitExit(Process running) {
+    try {
+      return running.onExit().orTimeout(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join().exitValue();
+    } catch (CompletionException e) {
+      kill();
+      throw createFailure("did not exit within " + STOP_TIMEOUT_SECONDS + " s");
+    }
+  }
+
+  private synchronized void sendSignal(String signal) {
+    try {
+      ProcessBuilder kill = new ProcessBuilder("sh", "-c", "kill -" + signal + " " + getPid());
+      if (!isAlive() || kill.start().onExit().join().exitValue() != 0) {
+        throw createFailure("cannot receive SIG" + signal);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private synchronized Process getProcess() {
+    return requireNonNull(process, "Process has not been started");
+  }
+
+  private IllegalStateException createFailure(String problem) {
+    try {
+      String log = new String(Files.readAllBytes(logFile), StandardCharsets.UTF_8);
+      String tail = log.substring(Math.max(0, log.length() - LOG_TAIL_LENGTH));
+      return new IllegalStateException(
+          "Process " + name + " " + problem + "; its log ends with:\n" + tail);
+    } catch (IOException e) {
+      return new IllegalStateException("Process " + name + " " + problem, e);
+    }
+  }
+}

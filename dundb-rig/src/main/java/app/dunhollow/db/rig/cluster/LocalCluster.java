@@ -1,0 +1,243 @@
+package app.dunhollow.db.rig.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Relays, hosts and devices as separate processes on the loopback interface. Each start method
+ * returns once its processes are ready. Closing the cluster, or the exit of this JVM, kills all of
+ * them. Thread-safe.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final String LOOPBACK = "127.0.0.1";
+
+  /** A relay that listens on {@code address}. */
+  public record Relay(ChildProcess process, String address) {}
+
+  /** A host that listens on {@code address}. */
+  public record Host(ChildProcess process, String address, Path dataDirectory) {}
+
+  /** The output of {@code dundb fleet init}. */
+  public record Fleet(Path directory, List<String> hostAddresses) {
+    /** Returns the value of a device's {@code --fleet} option. */
+    public String getClientFile() {
+      return directory.resolve("client.json").toString();
+    }
+  }
+
+  /** A {@code dundb node} or {@code dundb rig devices} process, with one client per device. */
+  public record Node(ChildProcess process, Path dataDirectory, List<DeviceClient> clients) {
+    public DeviceClient getClient() {
+      return clients.get(0);
+    }
+  }
+
+  private final Path directory;
+  private final boolean temporary;
+  private final String apiToken = UUID.randomUUID().toString();
+  private final List<ChildProcess> processes = new ArrayList<>();
+  private final Set<Integer> allocatedPorts = new HashSet<>();
+  private final List<String> jvmOptions = new ArrayList<>();
+  private final Thread shutdownHook = new Thread(this::releaseResources, "cluster-shutdown");
+  private Path logDirectory;
+  private boolean closed;
+
+  private LocalCluster(Path directory, boolean temporary) throws IOException {
+    this.directory = directory.toAbsolutePath();
+    this.temporary = temporary;
+    logDirectory = Files.createDirectories(this.directory.resolve("logs"));
+    // A killed JVM leaves its extracted native libraries behind.
+    jvmOptions.add("-Djava.io.tmpdir=" + Files.createDirectories(this.directory.resolve("tmp")));
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+  }
+
+  /** Creates an empty cluster whose files stay in {@code directory} after it is closed. */
+  public static LocalCluster create(Path directory) throws IOException {
+    return new LocalCluster(directory, false);
+  }
+
+  /**
+   * Creates an empty cluster in a new directory, which is deleted when the cluster is closed.
+   *
+   * @param parent null for the system's temporary directory
+   */
+  public static LocalCluster createTemporary(@Nullable Path parent) throws IOException {
+    return new LocalCluster(
+        parent == null
+            ? Files.createTempDirectory("dundb-")
+            : Files.createTempDirectory(Files.createDirectories(parent), "dundb-"),
+        true);
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  /** Returns the bearer token of every device in this cluster. */
+  public String getApiToken() {
+    return apiToken;
+  }
+
+  public synchronized List<ChildProcess> getProcesses() {
+    return List.copyOf(processes);
+  }
+
+  /** Applies to the processes that are created after this call. */
+  public synchronized void addJvmOptions(List<String> options) {
+    jvmOptions.addAll(options);
+  }
+
+  /** Applies to the processes that are created after this call. */
+  public synchronized void setLogDirectory(Path logDirectory) throws IOException {
+    this.logDirectory = Files.createDirectories(logDirectory);
+  }
+
+  /** Returns a loopback {@code host:port} that is free now and was not returned before. */
+  public synchronized String allocateAddress() {
+    while (true) {
+      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        if (allocatedPorts.add(socket.getLocalPort())) {
+          return LOOPBACK + ":" + socket.getLocalPort();
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  /** Starts {@code dundb relay}. */
+  public Relay startRelay(String name, List<String> options) {
+    String address = allocateAddress();
+    return new Relay(startServer(name, options, "relay", "--listen", address), address);
+  }
+
+  /** Starts {@code dundb rig relay}, for example with the options {@code --delay-ms 50-900}. */
+  public Relay startRigRelay(String name, List<String> options) {
+    String address = allocateAddress();
+    return new Relay(startServer(name, options, "rig", "relay", "--listen", address), address);
+  }
+
+  /** Runs {@code dundb fleet init} for {@code hostCount} new addresses. */
+  public Fleet initFleet(int hostCount, List<String> relayAddresses) {
+    Fleet fleet =
+        new Fleet(
+            directory.resolve("fleet"),
+            IntStream.range(0, hostCount).mapToObj(index -> allocateAddress()).toList());
+    List<String> arguments = new ArrayList<>(List.of("fleet", "init"));
+    arguments.add("--dir=" + fleet.directory());
+    arguments.add("--hosts=" + String.join(",", fleet.hostAddresses()));
+    if (!relayAddresses.isEmpty()) {
+      arguments.add("--relays=" + String.join(",", relayAddresses));
+    }
+    try (ChildProcess process = createProcess("fleet-init", arguments)) {
+      process.runToCompletion();
+    }
+    return fleet;
+  }
+
+  /** Starts every host of {@code fleet}, named {@code host-INDEX}. */
+  public List<Host> startHosts(Fleet fleet, IntFunction<List<String>> optionsByIndex) {
+    return Tasks.mapInParallel(
+        fleet.hostAddresses().size(),
+        index -> {
+          String name = "host-" + index;
+          Path dataDirectory = directory.resolve(name);
+          ChildProcess process =
+              startServer(
+                  name,
+                  optionsByIndex.apply(index),
+                  "host",
+                  "--fleet=" + fleet.directory().resolve("fleet.json"),
+                  "--key=" + fleet.directory().resolve(name + ".key"),
+                  "--data-dir=" + dataDirectory);
+          return new Host(process, fleet.hostAddresses().get(index), dataDirectory);
+        });
+  }
+
+  /** Starts {@code dundb node} with the network {@code options}. */
+  public Node startNode(String name, List<String> options) {
+    String address = allocateAddress();
+    Path dataDirectory = directory.resolve(name);
+    ChildProcess process =
+        startServer(name, options, "node", "--data-dir=" + dataDirectory, "--http=" + address);
+    return new Node(
+        process, dataDirectory, List.of(new DeviceClient("http://" + address, apiToken)));
+  }
+
+  /** Starts {@code dundb rig devices} with the network {@code options}. */
+  public Node startDevices(String name, int deviceCount, List<String> options) {
+    String address = allocateAddress();
+    Path dataDirectory = directory.resolve(name);
+    ChildProcess process =
+        startServer(
+            name,
+            options,
+            "rig",
+            "devices",
+            "--count=" + deviceCount,
+            "--data-dir=" + dataDirectory,
+            "--http=" + address);
+    List<DeviceClient> clients =
+        IntStream.range(0, deviceCount)
+            .mapToObj(
+                index -> new DeviceClient("http://" + address + "/devices/" + index, apiToken))
+            .toList();
+    return new Node(process, dataDirectory, clients);
+  }
+
+  /** Starts any {@code dundb} command that prints a {@code ready} line. */
+  public ChildProcess startServer(String name, List<String> options, String... command) {
+    List<String> arguments = new ArrayList<>(List.of(command));
+    arguments.addAll(options);
+    ChildProcess process;
+    synchronized (this) {
+      process = createProcess(name, arguments);
+      processes.add(process);
+    }
+    process.start();
+    return process;
+  }
+
+  @Override
+  public void close() {
+    releaseResources();
+    try {
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    } catch (IllegalStateException e) {
+      // The JVM is already shutting down, and the hook has nothing left to do.
+    }
+  }
+
+  private synchronized ChildProcess createProcess(String name, List<String> arguments) {
+    if (closed) {
+      throw new IllegalStateException("Cannot start process " + name + ": the cluster is closed");
+    }
+    return new ChildProcess(
+        name,
+        jvmOptions,
+        arguments,
+        Map.of("DUNDB_API_TOKEN", apiToken),
+        logDirectory.resolve(name + ".log"));
+  }
+
+  private synchronized void releaseResources() {
+    closed = true;
+    processes.forEach(ChildProcess::close);
+    if (temporary) {
+      Directories.deleteTree(directory);
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package app.dunhollow.db.rig.cluster;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+
+/** Ends a {@link ChildProcess} whose parent has died without running its shutdown hooks. */
+public final class ParentWatchdog {
+  static final String PROPERTY = "dundb.exitWithParent";
+
+  private ParentWatchdog() {}
+
+  /**
+   * Halts this JVM when standard input ends, because only the parent holds the other end of that
+   * pipe. Has no effect unless a {@link ChildProcess} started this JVM.
+   */
+  public static void installIfRequested() {
+    if (Boolean.getBoolean(PROPERTY)) {
+      Thread thread = new Thread(ParentWatchdog::haltAtEndOfInput, "parent-watchdog");
+      thread.setDaemon(true);
+      thread.start();
+    }
+  }
+
+  private static void haltAtEndOfInput() {
+    try {
+      System.in.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+}
