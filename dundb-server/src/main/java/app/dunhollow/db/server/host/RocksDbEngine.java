@@ -1,0 +1,224 @@
+package app.dunhollow.db.server.host;
+
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.error.StorageException;
+import com.google.protobuf.ByteString;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * Stores all groups in one RocksDB database, whose write-ahead log batches the fsyncs of concurrent
+ * commits. See journal/host-storage-engine.md.
+ *
+ * <pre>
+ * 0x00, group id       -> empty; lists the groups without reading their data
+ * 0x01, group id, key  -> value
+ * </pre>
+ */
+public final class RocksDbEngine implements StorageEngine {
+  private static final ByteString GROUP_PREFIX = ByteString.copyFrom(new byte[] {0});
+  private static final ByteString DATA_PREFIX = ByteString.copyFrom(new byte[] {1});
+  private static final long BLOCK_CACHE_BYTES = 256L * 1024 * 1024;
+  private static final int BLOOM_BITS_PER_KEY = 10;
+
+  /** Larger values, such as snapshot chunks, go to blob files, which compaction rarely rewrites. */
+  private static final long MIN_BLOB_BYTES = 4096;
+
+  private static final int MAX_OPEN_FILES = 2048;
+  private static final int INFO_LOG_FILE_COUNT = 4;
+
+  private interface DatabaseCall<T extends @Nullable Object> {
+    T call() throws RocksDBException;
+  }
+
+  private final Path directory;
+  private final Deque<AbstractNativeReference> nativeResources = new ArrayDeque<>();
+  private final RocksDB database;
+  private final WriteOptions writeOptions;
+  private final AtomicLong groupCount = new AtomicLong();
+
+  /** A native call on a closed database would crash the process. */
+  private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
+
+  /** Opens or creates the database in {@code directory}. */
+  public RocksDbEngine(Path directory) {
+    this.directory = directory;
+    RocksDB.loadLibrary();
+    writeOptions = registerResource(new WriteOptions()).setSync(true);
+    try {
+      database = registerResource(RocksDB.open(createOptions(), directory.toString()));
+      groupCount.set(scanRange(GROUP_PREFIX, DATA_PREFIX, (key, value) -> true));
+    } catch (RocksDBException e) {
+      close();
+      throw translateException(e);
+    }
+  }
+
+  @Override
+  public GroupStore getStore(GroupId groupId) {
+    return new Store(groupId);
+  }
+
+  @Override
+  public long getGroupCount() {
+    return groupCount.get();
+  }
+
+  @Override
+  public void close() {
+    closeLock.writeLock().lock();
+    try {
+      while (!nativeResources.isEmpty()) {
+        nativeResources.pop().close();
+      }
+    } finally {
+      closeLock.writeLock().unlock();
+    }
+  }
+
+  private Options createOptions() {
+    return registerResource(new Options())
+        .setCreateIfMissing(true)
+        // Nearly every byte is a ciphertext, a hash or a signature.
+        .setCompressionType(CompressionType.NO_COMPRESSION)
+        .setEnableBlobFiles(true)
+        .setMinBlobSize(MIN_BLOB_BYTES)
+        .setEnableBlobGarbageCollection(true)
+        .setMaxOpenFiles(MAX_OPEN_FILES)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setKeepLogFileNum(INFO_LOG_FILE_COUNT)
+        .setTableFormatConfig(
+            new BlockBasedTableConfig()
+                .setBlockCache(registerResource(new LRUCache(BLOCK_CACHE_BYTES)))
+                .setFilterPolicy(registerResource(new BloomFilter(BLOOM_BITS_PER_KEY))));
+  }
+
+  private <T extends AbstractNativeReference> T registerResource(T resource) {
+    nativeResources.push(resource);
+    return resource;
+  }
+
+  /** Returns the number of keys for which {@code visitor} returned true. */
+  private long scanRange(
+      ByteString startKey, ByteString endKey, BiPredicate<ByteString, ByteString> visitor)
+      throws RocksDBException {
+    try (Slice upperBound = new Slice(endKey.toByteArray());
+        ReadOptions options = new ReadOptions().setIterateUpperBound(upperBound);
+        RocksIterator iterator = database.newIterator(options)) {
+      long keyCount = 0;
+      iterator.seek(startKey.toByteArray());
+      while (iterator.isValid()
+          && visitor.test(Bytes.wrap(iterator.key()), Bytes.wrap(iterator.value()))) {
+        iterator.next();
+        keyCount++;
+      }
+      // A read error also invalidates the iterator, and must not pass for the end of the range.
+      iterator.status();
+      return keyCount;
+    }
+  }
+
+  private <T extends @Nullable Object> T callDatabase(DatabaseCall<T> call) {
+    closeLock.readLock().lock();
+    try {
+      if (nativeResources.isEmpty()) {
+        throw StorageException.forFailure("Host storage " + directory + " is closed", null);
+      }
+      return call.call();
+    } catch (RocksDBException e) {
+      throw translateException(e);
+    } finally {
+      closeLock.readLock().unlock();
+    }
+  }
+
+  private StorageException translateException(RocksDBException cause) {
+    String message = "Host storage " + directory + " failed: " + cause.getMessage();
+    Status status = cause.getStatus();
+    return status != null && status.getSubCode() == Status.SubCode.NoSpace
+        ? StorageException.forFullDisk(message, cause)
+        : StorageException.forFailure(message, cause);
+  }
+
+  private final class Store implements GroupStore {
+    private final byte[] groupKey;
+    private final ByteString prefix;
+    private boolean listed;
+
+    Store(GroupId groupId) {
+      groupKey = GROUP_PREFIX.concat(groupId.bytes()).toByteArray();
+      prefix = DATA_PREFIX.concat(groupId.bytes());
+    }
+
+    @Override
+    public @Nullable ByteString get(ByteString key) {
+      byte[] value = callDatabase(() -> database.get(prefix.concat(key).toByteArray()));
+      return value == null ? null : Bytes.wrap(value);
+    }
+
+    @Override
+    public void scan(
+        ByteString startKey, ByteString endKey, BiPredicate<ByteString, ByteString> visitor) {
+      callDatabase(
+          () ->
+              scanRange(
+                  prefix.concat(startKey),
+                  prefix.concat(endKey),
+                  (key, value) -> visitor.test(key.substring(prefix.size()), value)));
+    }
+
+    @Override
+    public void commit(SortedMap<ByteString, ByteString> changes) {
+      if (!changes.isEmpty() && callDatabase(() -> writeChanges(changes))) {
+        groupCount.incrementAndGet();
+      }
+    }
+
+    /** Returns whether this is the first commit of the group. */
+    private boolean writeChanges(SortedMap<ByteString, ByteString> changes)
+        throws RocksDBException {
+      boolean firstCommit = !listed && database.get(groupKey) == null;
+      try (WriteBatch batch = new WriteBatch()) {
+        if (firstCommit) {
+          batch.put(groupKey, new byte[0]);
+        }
+        for (Map.Entry<ByteString, ByteString> change : changes.entrySet()) {
+          byte[] key = prefix.concat(change.getKey()).toByteArray();
+          if (change.getValue().isEmpty()) {
+            batch.delete(key);
+          } else {
+            batch.put(key, change.getValue().toByteArray());
+          }
+        }
+        database.write(writeOptions, batch);
+      }
+      listed = true;
+      return firstCommit;
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package app.dunhollow.db.server.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.core.storage.MemoryGroupStore;
+import app.dunhollow.db.error.StorageException;
+import com.google.protobuf.ByteString;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RocksDbEngineTest {
+  private static final int GROUP_COUNT = 3;
+  private static final byte[] KEY_ALPHABET = {0, 1, 127, -128, -1};
+
+  @TempDir Path directory;
+  private final Random random = new Random(1);
+
+  @Test
+  void eachGroupMatchesItsOwnMemoryStoreAcrossRestarts() {
+    Map<GroupId, GroupStore> expectedStores = new HashMap<>();
+    for (int restartCount = 0; restartCount < 3; restartCount++) {
+      try (StorageEngine engine = new RocksDbEngine(directory)) {
+        assertThat(engine.getGroupCount()).isEqualTo(expectedStores.size());
+        for (int step = 0; step < 60; step++) {
+          GroupId groupId = createGroupId(random.nextInt(GROUP_COUNT));
+          GroupStore expected =
+              expectedStores.computeIfAbsent(groupId, id -> new MemoryGroupStore());
+          GroupStore actual = engine.getStore(groupId);
+          SortedMap<ByteString, ByteString> changes = generateChanges();
+          expected.commit(changes);
+          actual.commit(changes);
+
+          SortedMap<ByteString, ByteString> range = generateChanges();
+          int limit = 1 + random.nextInt(20);
+          assertThat(actual.get(range.firstKey())).isEqualTo(expected.get(range.firstKey()));
+          assertThat(scanRange(actual, range, limit)).isEqualTo(scanRange(expected, range, limit));
+        }
+        assertThat(engine.getGroupCount()).isEqualTo(GROUP_COUNT);
+      }
+    }
+  }
+
+  @Test
+  void groupWithoutChangesIsNotStored() {
+    try (StorageEngine engine = new RocksDbEngine(directory)) {
+      engine.getStore(createGroupId(0)).commit(new TreeMap<>(Bytes.ORDER));
+
+      assertThat(engine.getGroupCount()).isZero();
+    }
+  }
+
+  @Test
+  void callAfterCloseFails() {
+    StorageEngine engine = new RocksDbEngine(directory);
+    GroupStore store = engine.getStore(createGroupId(0));
+    engine.close();
+
+    assertThatThrownBy(() -> store.commit(generateChanges()))
+        .isInstanceOf(StorageException.class)
+        .hasMessageContaining("is closed");
+  }
+
+  private static GroupId createGroupId(int index) {
+    byte[] bytes = new byte[GroupId.LENGTH];
+    bytes[GroupId.LENGTH - 1] = (byte) index;
+    return new GroupId(Bytes.wrap(bytes));
+  }
+
+  /** Returns deletes, small values and values for blob files. */
+  private SortedMap<ByteString, ByteString> generateChanges() {
+    SortedMap<ByteString, ByteString> changes = new TreeMap<>(Bytes.ORDER);
+    for (int valueLength : new int[] {0, 50, 300, 5000}) {
+      byte[] key = new byte[random.nextInt(4)];
+      for (int index = 0; index < key.length; index++) {
+        key[index] = KEY_ALPHABET[random.nextInt(KEY_ALPHABET.length)];
+      }
+      changes.put(Bytes.wrap(key), Bytes.generateRandom(random, valueLength));
+    }
+    return changes;
+  }
+
+  private static List<Map.Entry<ByteString, ByteString>> scanRange(
+      GroupStore store, SortedMap<ByteString, ByteString> range, int limit) {
+    List<Map.Entry<ByteString, ByteString>> entries = new ArrayList<>();
+    store.scan(
+        range.firstKey(),
+        range.lastKey(),
+        (key, value) -> entries.add(Map.entry(key, value)) && entries.size() < limit);
+    return entries;
+  }
+}
