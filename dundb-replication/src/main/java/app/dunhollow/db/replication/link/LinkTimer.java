@@ -1,0 +1,89 @@
+package app.dunhollow.db.replication.link;
+
+import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.core.runtime.Scheduler;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one periodic timer of a machine's connections. It runs only while there are peers.
+ *
+ * <p>Timeouts are measured in <em>tick time</em>, which advances by one period per tick. It stops
+ * while the process is paused or starved of CPU, so a local stall never counts as a peer's silence.
+ */
+final class LinkTimer {
+  static final long TICK_MILLIS = 250;
+  private static final long BACKGROUND_TICK_MILLIS = 2_500;
+
+  /** How long a network change suspends background mode, so that dead connections are found. */
+  private static final long PROBE_MILLIS = 10_000;
+
+  private final Scheduler scheduler;
+  private final Runnable tickHandler;
+  private final BooleanSupplier hasPeers;
+  private volatile long tickTimeMillis;
+  private volatile long probeEndMillis;
+  private volatile boolean foreground = true;
+  private @Nullable Cancellable scheduledTick;
+  private long generation;
+
+  LinkTimer(Scheduler scheduler, Runnable tickHandler, BooleanSupplier hasPeers) {
+    this.scheduler = scheduler;
+    this.tickHandler = tickHandler;
+    this.hasPeers = hasPeers;
+  }
+
+  long getTickTimeMillis() {
+    return tickTimeMillis;
+  }
+
+  boolean isBackground() {
+    return !foreground && tickTimeMillis >= probeEndMillis;
+  }
+
+  synchronized void setForeground(boolean foreground) {
+    this.foreground = foreground;
+    restart();
+  }
+
+  synchronized void suspendBackgroundMode() {
+    probeEndMillis = tickTimeMillis + PROBE_MILLIS;
+    restart();
+  }
+
+  synchronized void startIfNeeded() {
+    if (scheduledTick == null && hasPeers.getAsBoolean()) {
+      long periodMillis = isBackground() ? BACKGROUND_TICK_MILLIS : TICK_MILLIS;
+      long tickGeneration = generation;
+      scheduledTick = scheduler.schedule(periodMillis, () -> runTick(tickGeneration, periodMillis));
+    }
+  }
+
+  synchronized void stop() {
+    generation++;
+    if (scheduledTick != null) {
+      scheduledTick.cancel();
+      scheduledTick = null;
+    }
+  }
+
+  private void restart() {
+    stop();
+    startIfNeeded();
+  }
+
+  private void runTick(long tickGeneration, long periodMillis) {
+    synchronized (this) {
+      if (tickGeneration != generation) {
+        return;
+      }
+      tickTimeMillis += periodMillis;
+      scheduledTick = null;
+    }
+    try {
+      tickHandler.run();
+    } finally {
+      startIfNeeded();
+    }
+  }
+}

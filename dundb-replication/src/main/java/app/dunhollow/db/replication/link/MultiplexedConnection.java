@@ -1,0 +1,334 @@
+package app.dunhollow.db.replication.link;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.net.Connection;
+import app.dunhollow.db.core.net.ConnectionListener;
+import app.dunhollow.db.replication.link.wire.LinkFrame;
+import app.dunhollow.db.replication.link.wire.LinkSegment;
+import com.google.protobuf.ByteString;
+import java.net.ProtocolException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One connection or attempt, and the streams bound to it. Its {@link PeerLink} is the lock. */
+final class MultiplexedConnection implements ConnectionListener {
+  /**
+   * The life cycle. Every state can also change to {@code CLOSED}.
+   *
+   * <pre>
+   * DIALING -> CONFIRMED: the peer completed the handshake
+   * ACCEPTED -> UNCONFIRMED: the first frame arrived
+   * UNCONFIRMED -> CONFIRMED: the second frame arrived
+   * </pre>
+   */
+  private enum State {
+    DIALING,
+    ACCEPTED,
+    /** May be a replay, an abandoned attempt, or one whose replies are lost. */
+    UNCONFIRMED,
+    /** Has worked in both directions. */
+    CONFIRMED,
+    CLOSED
+  }
+
+  /** An attempt takes 3.6 s at 900 ms of delay; the rest is for relays and a busy peer. */
+  private static final long CONFIRMATION_TIMEOUT_MILLIS = 10_000;
+
+  private static final long IDLE_TIMEOUT_MILLIS = 15_000;
+  private static final int MAX_STREAM_COUNT = 100_000;
+  private static final int MAX_REASON_LENGTH = 200;
+
+  /** Both ends compute the same order, so a redundant connection becomes idle and closes. */
+  static final Comparator<MultiplexedConnection> PREFERENCE =
+      Comparator.comparing(MultiplexedConnection::isRelayed)
+          .thenComparingInt(connection -> connection.rank);
+
+  private final PeerLink link;
+  private final LinkTimer timer;
+  private final LivenessMonitor liveness;
+  private final UnauthorizedQuota quota;
+  private final Map<Long, MultiplexedStream> streams = new LinkedHashMap<>();
+
+  /** Until confirmation: the segments of the first frame (dialer), or its duplicates (acceptor). */
+  private final Map<Long, LinkSegment> firstSegments = new LinkedHashMap<>();
+
+  private @Nullable FrameWriter writer;
+  private @Nullable Address dialedAddress;
+  private State state = State.ACCEPTED;
+  private boolean relayed;
+  private int rank;
+  private long stateStartMillis;
+  private long lastUsedMillis;
+
+  MultiplexedConnection(PeerLink link) {
+    this.link = link;
+    timer = link.getContext().timer();
+    liveness = new LivenessMonitor(timer, link.getContext().environment().clock());
+    quota = new UnauthorizedQuota(link.getContext().unauthorizedBytes());
+    stateStartMillis = timer.getTickTimeMillis();
+  }
+
+  void accept(Connection connection) {
+    writer = new FrameWriter(connection, liveness, this::removeStream);
+  }
+
+  void dial(Address address, List<LinkSegment> openingSegments) {
+    state = State.DIALING;
+    dialedAddress = address;
+    relayed = address.isRelayed();
+    rank = link.getContext().environment().random().nextInt();
+    quota.lift();
+    openingSegments.forEach(segment -> firstSegments.put(segment.getStreamId(), segment));
+    LinkFrame.Builder frame =
+        LinkFrame.newBuilder().addAllSegments(openingSegments).setRelayed(relayed).setRank(rank);
+    liveness.stampFrame(frame);
+    ByteString firstFrame = FrameCodec.encodeFrame(frame.build());
+    accept(link.getContext().transport().dial(link.getPeer(), address, firstFrame, this));
+  }
+
+  @Override
+  public void onOpen() {
+    synchronized (link) {
+      if (state != State.DIALING) {
+        return;
+      }
+      markConfirmed();
+      LinkFrame.Builder confirmation = LinkFrame.newBuilder();
+      for (long streamId : firstSegments.keySet()) {
+        if (!link.isStreamPending(streamId)) {
+          confirmation.addWithdrawnStreamIds(streamId);
+        }
+      }
+      getWriter().sendFrame(confirmation);
+      link.useConnection(this);
+      firstSegments.clear();
+    }
+  }
+
+  @Override
+  public void onFrame(ByteString bytes) {
+    synchronized (link) {
+      try {
+        if (state != State.CLOSED) {
+          receiveFrame(FrameCodec.decodeFrame(bytes), bytes.size());
+        }
+      } catch (ProtocolException e) {
+        close("Protocol violation: " + e.getMessage());
+      }
+    }
+  }
+
+  @Override
+  public void onWritable() {
+    synchronized (link) {
+      getWriter().sendSegments();
+    }
+  }
+
+  @Override
+  public void onClose(String reason) {
+    synchronized (link) {
+      if (state == State.DIALING) {
+        link.recordRefusal(requireNonNull(dialedAddress), reason);
+      }
+      abort(reason);
+    }
+  }
+
+  boolean isRelayed() {
+    return relayed;
+  }
+
+  boolean isDialing() {
+    return state == State.DIALING;
+  }
+
+  /** Returns whether new streams may be bound to this connection. */
+  boolean isUsable() {
+    return state == State.CONFIRMED && !liveness.isSuspect();
+  }
+
+  long getStateDurationMillis() {
+    return timer.getTickTimeMillis() - stateStartMillis;
+  }
+
+  boolean hasStream(long streamId) {
+    return streams.containsKey(streamId);
+  }
+
+  void markAuthorized() {
+    quota.lift();
+  }
+
+  void bindStream(MultiplexedStream stream) {
+    streams.put(stream.getId(), stream);
+    stream.bindConnection(this, firstSegments.containsKey(stream.getId()));
+  }
+
+  void requestSend(MultiplexedStream stream) {
+    getWriter().addReadyStream(stream);
+    getWriter().sendSegments();
+  }
+
+  void removeStream(MultiplexedStream stream) {
+    streams.remove(stream.getId());
+    getWriter().removeStream(stream);
+    lastUsedMillis = timer.getTickTimeMillis();
+  }
+
+  void abortStream(long streamId, String reason) {
+    MultiplexedStream stream = streams.get(streamId);
+    if (stream != null) {
+      removeStream(stream);
+      stream.abort(reason);
+    }
+  }
+
+  void closeLocallyOpenedStreams(String reason) {
+    for (MultiplexedStream stream : new ArrayList<>(streams.values())) {
+      if (stream.isOpenedLocally()) {
+        stream.closeAndNotify(reason);
+      }
+    }
+  }
+
+  /** Sends a heartbeat if one is due, and enforces the timeouts. */
+  void handleTick() {
+    if (canSend() && liveness.isHeartbeatDue() && getWriter().isWritable()) {
+      getWriter().sendFrame(LinkFrame.newBuilder());
+    }
+    if (state != State.CONFIRMED) {
+      if (getStateDurationMillis() > CONFIRMATION_TIMEOUT_MILLIS) {
+        close("Connection not confirmed within " + CONFIRMATION_TIMEOUT_MILLIS + " ms");
+      }
+    } else if (liveness.isTimedOut()) {
+      link.setInitialSlackMillis(liveness.getSuccessorSlackMillis());
+      close("No frame received for " + liveness.getSilenceMillis() + " ms");
+    } else if (streams.isEmpty()
+        && timer.getTickTimeMillis() - lastUsedMillis > IDLE_TIMEOUT_MILLIS) {
+      close("No stream for " + IDLE_TIMEOUT_MILLIS + " ms");
+    }
+  }
+
+  /** Closes the connection. The peer gets {@code reason}, which also reveals a one-way cut. */
+  void close(String reason) {
+    if (state != State.DIALING && state != State.CLOSED) {
+      getWriter().sendFrame(LinkFrame.newBuilder().setCloseReason(reason));
+    }
+    abort(reason);
+  }
+
+  private void abort(String reason) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    state = State.CLOSED;
+    getWriter().close();
+    quota.lift();
+    streams.values().forEach(stream -> stream.abort(reason));
+    streams.clear();
+    link.removeConnection(this);
+  }
+
+  private void receiveFrame(LinkFrame frame, int byteCount) throws ProtocolException {
+    String reason = frame.getCloseReason();
+    if (!reason.isEmpty()) {
+      String excerpt = reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH));
+      abort("Connection closed by the peer: " + excerpt.replaceAll("\\p{Cntrl}", " "));
+      return;
+    }
+    if (state == State.ACCEPTED) {
+      state = State.UNCONFIRMED;
+      relayed = frame.getRelayed();
+      rank = frame.getRank();
+    } else if (state == State.UNCONFIRMED) {
+      receiveConfirmation(frame);
+    }
+    liveness.recordReceivedFrame(frame, byteCount);
+    for (LinkSegment segment : frame.getSegmentsList()) {
+      if (state == State.UNCONFIRMED && !link.recordFirstFrameStream(segment.getStreamId())) {
+        firstSegments.put(segment.getStreamId(), segment);
+      } else {
+        receiveSegment(segment);
+      }
+    }
+    if (state == State.CONFIRMED) {
+      link.useConnection(this);
+    }
+  }
+
+  private void receiveConfirmation(LinkFrame frame) throws ProtocolException {
+    markConfirmed();
+    for (long streamId : frame.getWithdrawnStreamIdsList()) {
+      firstSegments.remove(streamId);
+      abortStream(streamId, "Stream withdrawn by the peer");
+    }
+    for (LinkSegment duplicate : firstSegments.values()) {
+      receiveSegment(duplicate);
+    }
+    firstSegments.clear();
+  }
+
+  private void receiveSegment(LinkSegment segment) throws ProtocolException {
+    long streamId = segment.getStreamId();
+    if (segment.getOpen()) {
+      receiveOpen(streamId);
+    }
+    MultiplexedStream stream = streams.get(streamId);
+    if (stream == null) {
+      return; // The segment was in flight when this end closed the stream.
+    }
+    if (!stream.isOpenedLocally() && !quota.tryCharge(segment.getData().size())) {
+      refuseStream(streamId);
+      return;
+    }
+    stream.receiveSegment(segment);
+    if (segment.getClose()) {
+      abortStream(streamId, "Stream closed by the peer");
+    }
+  }
+
+  private void receiveOpen(long streamId) throws ProtocolException {
+    if (hasStream(streamId)) {
+      throw new ProtocolException("Stream is already open: streamId=" + streamId);
+    }
+    if (streams.size() >= MAX_STREAM_COUNT || !quota.tryCharge(UnauthorizedQuota.STREAM_BYTES)) {
+      refuseStream(streamId);
+      return;
+    }
+    link.abortSupersededStream(streamId);
+    streams.put(streamId, new MultiplexedStream(link, streamId, this));
+  }
+
+  private void refuseStream(long streamId) throws ProtocolException {
+    String reason = "Stream count or quota for unauthorized peers exceeded";
+    abortStream(streamId, reason);
+    // Without a stream nothing can lift the quota, and unread refusals must not accumulate.
+    if (streams.isEmpty() || !getWriter().isWritable()) {
+      throw new ProtocolException(reason);
+    }
+    LinkSegment.Builder refusal = LinkSegment.newBuilder().setStreamId(streamId).setClose(true);
+    getWriter().sendFrame(LinkFrame.newBuilder().addSegments(refusal));
+  }
+
+  private void markConfirmed() {
+    state = State.CONFIRMED;
+    stateStartMillis = timer.getTickTimeMillis();
+    lastUsedMillis = stateStartMillis;
+    liveness.start(link.takeInitialSlackMillis());
+  }
+
+  private boolean canSend() {
+    return state == State.UNCONFIRMED || state == State.CONFIRMED;
+  }
+
+  private FrameWriter getWriter() {
+    return requireNonNull(writer);
+  }
+}

@@ -1,0 +1,191 @@
+package app.dunhollow.db.replication.link;
+
+import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.replication.link.wire.LinkSegment;
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Holds the pending streams of one peer, and dials in rounds: one attempt per address, regardless
+ * of earlier attempts that are still running. Its {@link PeerLink} is the lock.
+ */
+final class PeerDialer {
+  /** A round follows after half to all of this time, rounded up to a tick. */
+  private static final long ROUND_INTERVAL_MILLIS = 1_000;
+
+  private static final long DIRECT_PROBE_INTERVAL_MILLIS = 15_000;
+  private static final long MAX_INTERVAL_MILLIS = 300_000;
+  private static final int MAX_BACKOFF_EXPONENT = 10;
+  private static final int MAX_DISCOVERED_ADDRESS_COUNT = 4;
+
+  /** Every attempt repeats the first frame, so its size must stay small against a slow uplink. */
+  private static final int FIRST_FRAME_BYTES = 32 * 1024;
+
+  private static final int FIRST_FRAME_STREAM_COUNT = 128;
+
+  private record PendingStream(
+      MultiplexedStream stream, List<Address> addresses, Set<Address> unrefusedAddresses) {}
+
+  private final PeerLink link;
+  private final LinkContext context;
+  private final Map<Long, PendingStream> pendingStreams = new LinkedHashMap<>();
+  private final Deque<Address> discoveredAddresses = new ArrayDeque<>(1);
+  private List<Address> latestAddresses = List.of();
+  private long nextRoundMillis;
+  private int roundCount;
+  private boolean roundQueued;
+
+  PeerDialer(PeerLink link, LinkContext context) {
+    this.link = link;
+    this.context = context;
+  }
+
+  /** Remembers where a relayed peer might be reachable directly. */
+  void setLatestAddresses(List<Address> addresses) {
+    latestAddresses = addresses;
+  }
+
+  /** Returns whether {@code address} is new. */
+  boolean addDiscoveredAddress(Address address) {
+    boolean known = discoveredAddresses.remove(address);
+    discoveredAddresses.addFirst(address);
+    if (discoveredAddresses.size() > MAX_DISCOVERED_ADDRESS_COUNT) {
+      discoveredAddresses.removeLast();
+    }
+    return !known;
+  }
+
+  void addPendingStream(MultiplexedStream stream, List<Address> addresses) {
+    boolean first = pendingStreams.isEmpty();
+    pendingStreams.put(
+        stream.getId(), new PendingStream(stream, addresses, new HashSet<>(addresses)));
+    if (addresses.isEmpty()) {
+      stream.notifyListener(listener -> listener.onDialFailed("The peer has no address"));
+    }
+    if (first) {
+      resetBackoff();
+      startRoundIfDue();
+    }
+  }
+
+  void removePendingStream(MultiplexedStream stream) {
+    pendingStreams.remove(stream.getId());
+  }
+
+  boolean hasPendingStreams() {
+    return !pendingStreams.isEmpty();
+  }
+
+  boolean isStreamPending(long streamId) {
+    return pendingStreams.containsKey(streamId);
+  }
+
+  void bindPendingStreams(MultiplexedConnection connection) {
+    pendingStreams.values().forEach(pending -> connection.bindStream(pending.stream()));
+    pendingStreams.clear();
+    roundCount = 0;
+    scheduleNextRound();
+  }
+
+  void abortPendingStreams(String reason) {
+    pendingStreams.values().forEach(pending -> pending.stream().abort(reason));
+    pendingStreams.clear();
+  }
+
+  void recordRefusal(Address address, String reason) {
+    for (PendingStream pending : pendingStreams.values()) {
+      if (pending.unrefusedAddresses().remove(address) && pending.unrefusedAddresses().isEmpty()) {
+        pending.stream().notifyListener(listener -> listener.onDialFailed(reason));
+      }
+    }
+  }
+
+  void resetBackoff() {
+    roundCount = 0;
+    nextRoundMillis = 0;
+  }
+
+  /** Without pending streams, the round probes the direct addresses of a relayed peer. */
+  void startRoundIfDue() {
+    if (!roundQueued && context.timer().getTickTimeMillis() >= nextRoundMillis) {
+      roundQueued = true;
+      link.runCallback(this::runRound);
+    }
+  }
+
+  private void runRound() {
+    List<PendingStream> candidates;
+    synchronized (link) {
+      roundQueued = false;
+      scheduleNextRound();
+      candidates =
+          pendingStreams.values().stream()
+              .limit(FIRST_FRAME_STREAM_COUNT)
+              .collect(Collectors.toList());
+    }
+    List<LinkSegment> segments = createOpeningSegments(candidates);
+    synchronized (link) {
+      segments.removeIf(segment -> !isStreamPending(segment.getStreamId()));
+      if (hasPendingStreams() || link.needsDirectConnection()) {
+        listAddresses().forEach(address -> link.dial(address, segments));
+      }
+    }
+  }
+
+  private static List<LinkSegment> createOpeningSegments(List<PendingStream> candidates) {
+    List<LinkSegment> segments = new ArrayList<>();
+    int remainingBytes = FIRST_FRAME_BYTES;
+    for (PendingStream pending : candidates) {
+      ByteString message = pending.stream().createOpeningMessage();
+      if (message == null) {
+        continue;
+      }
+      LinkSegment segment =
+          LinkSegment.newBuilder()
+              .setStreamId(pending.stream().getId())
+              .setOpen(true)
+              .setData(message)
+              .setEndOfMessage(true)
+              .build();
+      if (segment.getSerializedSize() <= remainingBytes) {
+        segments.add(segment);
+        remainingBytes -= segment.getSerializedSize();
+      }
+    }
+    return segments;
+  }
+
+  /** Returns the addresses for one round, direct ones first. */
+  private List<Address> listAddresses() {
+    Set<Address> distinctAddresses = new LinkedHashSet<>(discoveredAddresses);
+    pendingStreams.values().forEach(pending -> distinctAddresses.addAll(pending.addresses()));
+    if (!hasPendingStreams()) {
+      distinctAddresses.addAll(latestAddresses);
+      distinctAddresses.removeIf(Address::isRelayed);
+    }
+    List<Address> addresses = new ArrayList<>(distinctAddresses);
+    addresses.sort(Comparator.comparing(Address::isRelayed));
+    return addresses;
+  }
+
+  private void scheduleNextRound() {
+    long intervalMillis =
+        hasPendingStreams() ? ROUND_INTERVAL_MILLIS : DIRECT_PROBE_INTERVAL_MILLIS;
+    if (!hasPendingStreams() || context.timer().isBackground()) {
+      roundCount = Math.min(roundCount + 1, MAX_BACKOFF_EXPONENT);
+      intervalMillis = Math.min(intervalMillis << roundCount, MAX_INTERVAL_MILLIS);
+    }
+    int jitterMillis = context.environment().random().nextInt((int) intervalMillis / 2);
+    nextRoundMillis = context.timer().getTickTimeMillis() + intervalMillis - jitterMillis;
+  }
+}
