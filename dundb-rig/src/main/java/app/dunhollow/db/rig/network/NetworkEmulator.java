@@ -1,0 +1,181 @@
+package app.dunhollow.db.rig.network;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.runtime.Cancellable;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Emulates slow and faulty links between {@link EmulatedMachine}s on real TCP connections, which
+ * enter through a SOCKS5 proxy or a forwarded port. Thread-safe; one thread moves all bytes.
+ */
+public final class NetworkEmulator implements AutoCloseable {
+  /** Small, so that a sender notices a bandwidth cap instead of filling a kernel buffer. */
+  private static final int RECEIVE_BUFFER_BYTES = 128 * 1024;
+
+  private final EventLoopGroup eventLoop =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("emulator", true), NioIoHandler.newFactory());
+  private final Map<String, EmulatedMachine> machinesByName = new ConcurrentHashMap<>();
+  private final Map<String, EmulatedMachine> machinesByAddress = new ConcurrentHashMap<>();
+  private final Map<Object, BiPredicate<EmulatedMachine, EmulatedMachine>> cuts =
+      new ConcurrentHashMap<>();
+  private final Set<Link> links = new LinkedHashSet<>();
+  private @Nullable String proxyAddress;
+
+  /** Adds a machine that accepts no connections. */
+  public EmulatedMachine addMachine(String name) {
+    EmulatedMachine machine = new EmulatedMachine(name, false);
+    machinesByName.put(name, machine);
+    return machine;
+  }
+
+  /** Adds a host or device that listens on {@code address}. */
+  public EmulatedMachine addMachine(String name, String address) {
+    EmulatedMachine machine = addMachine(name);
+    machinesByAddress.put(address, machine);
+    return machine;
+  }
+
+  /** Adds a relay that listens on {@code address}. */
+  public EmulatedMachine addRelay(String name, String address) {
+    EmulatedMachine machine = new EmulatedMachine(name, true);
+    machinesByAddress.put(address, machine);
+    return machine;
+  }
+
+  /** Returns the {@code host:port} of the SOCKS5 proxy, which starts at the first call. */
+  public synchronized String getProxyAddress() {
+    if (proxyAddress == null) {
+      int port =
+          bindServer("127.0.0.1:0", channel -> channel.pipeline().addLast(new Socks5Handler(this)));
+      proxyAddress = "127.0.0.1:" + port;
+    }
+    return proxyAddress;
+  }
+
+  /** Returns the command-line option that makes a process the machine {@code machineName}. */
+  public String getProxyOption(String machineName) {
+    return "--proxy=socks5://" + machineName + ":x@" + getProxyAddress();
+  }
+
+  /**
+   * Silently discards what a machine sends to another while {@code isCut} holds for the sender and
+   * the receiver. Cancelling the result heals the cut without notifying anyone: a connection that
+   * has lost bytes in one direction stays silent in that direction.
+   */
+  public Cancellable cutLinks(BiPredicate<EmulatedMachine, EmulatedMachine> isCut) {
+    Object key = new Object();
+    cuts.put(key, isCut);
+    return () -> cuts.remove(key);
+  }
+
+  /** Cuts both directions between {@code side} and all other machines. */
+  public Cancellable partitionMachines(Set<EmulatedMachine> side) {
+    return cutLinks((sender, receiver) -> side.contains(sender) != side.contains(receiver));
+  }
+
+  /** Resets every connection from or to a machine that matches {@code filter}. */
+  public void resetLinks(Predicate<EmulatedMachine> filter) {
+    eventLoop
+        .submit(
+            () ->
+                links.stream()
+                    .filter(link -> link.hasEndpoint(filter))
+                    .toList()
+                    .forEach(Link::reset))
+        .syncUninterruptibly();
+  }
+
+  @Override
+  public void close() {
+    eventLoop.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  /**
+   * Forwards connections from {@code listenAddress} to the machine at {@code targetAddress}, and
+   * returns the bound port. Each connection is a new machine, which {@code configurer} receives.
+   */
+  int forwardPort(
+      String listenAddress, String targetAddress, Consumer<EmulatedMachine> configurer) {
+    return bindServer(
+        listenAddress,
+        channel -> {
+          EmulatedMachine client = new EmulatedMachine(channel.remoteAddress().toString(), false);
+          configurer.accept(client);
+          openLink(client, channel, targetAddress, opened -> {});
+        });
+  }
+
+  @Nullable EmulatedMachine findMachine(String name) {
+    return machinesByName.get(name);
+  }
+
+  boolean hasListener(String address) {
+    return machinesByAddress.containsKey(address);
+  }
+
+  void openLink(
+      EmulatedMachine client, Channel channel, String address, Consumer<Boolean> onResult) {
+    Link link =
+        new Link(client, requireNonNull(machinesByAddress.get(address)), channel, this::isCut);
+    links.add(link);
+    channel.closeFuture().addListener(closed -> links.remove(link));
+    link.open(parseAddress(address), onResult);
+  }
+
+  private boolean isCut(EmulatedMachine sender, EmulatedMachine receiver) {
+    return !cuts.isEmpty() && cuts.values().stream().anyMatch(cut -> cut.test(sender, receiver));
+  }
+
+  private int bindServer(String address, Consumer<Channel> initializer) {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(eventLoop)
+            .channel(NioServerSocketChannel.class)
+            .childOption(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    initializer.accept(channel);
+                  }
+                })
+            .bind(parseAddress(address))
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new UncheckedIOException(
+          new IOException(
+              "Cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause()));
+    }
+    return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+  }
+
+  private static InetSocketAddress parseAddress(String address) {
+    URI uri = Address.parse(address).getServerUri();
+    return new InetSocketAddress(uri.getHost(), uri.getPort());
+  }
+}
