@@ -1,7 +1,10 @@
 package app.dunhollow.db.rig.network;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A device, host or relay as the {@link NetworkEmulator} sees it. A new machine has no delay and no
@@ -18,6 +21,7 @@ public final class EmulatedMachine {
   private final boolean relay;
   private final AtomicLong sentByteCount = new AtomicLong();
   private final AtomicLong receivedByteCount = new AtomicLong();
+  private volatile @Nullable Long firstDialNanos;
   private volatile Duration delay = Duration.ZERO;
   private volatile Duration relayDelay = Duration.ZERO;
   private volatile long maxReceivedByteCount = Long.MAX_VALUE;
@@ -70,6 +74,18 @@ public final class EmulatedMachine {
     return receivedByteCount.get();
   }
 
+  /** Returns the {@link System#nanoTime} of the first connection attempt that met no cut. */
+  public long getFirstDialNanos() {
+    return requireNonNull(firstDialNanos, "No connection attempt since the counters were reset");
+  }
+
+  /** Resets the byte counts and the time of the first connection attempt. */
+  public void resetCounters() {
+    sentByteCount.set(0);
+    receivedByteCount.set(0);
+    firstDialNanos = null;
+  }
+
   @Override
   public String toString() {
     return name;
@@ -84,6 +100,12 @@ public final class EmulatedMachine {
   /** Opening a connection costs a whole end-to-end round trip, also if the peer is a relay. */
   long getConnectNanosTo(EmulatedMachine peer) {
     return 2 * Math.max(delay.toNanos(), peer.delay.toNanos());
+  }
+
+  void recordDial() {
+    if (firstDialNanos == null) {
+      firstDialNanos = System.nanoTime();
+    }
   }
 
   void countSentBytes(int byteCount) {

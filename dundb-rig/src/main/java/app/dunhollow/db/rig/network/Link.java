@@ -49,6 +49,7 @@ final class Link {
     if (isCutEitherWay()) {
       return;
     }
+    client.recordDial();
     scheduleAt(
         clientChannel,
         System.nanoTime() + client.getConnectNanosTo(server),

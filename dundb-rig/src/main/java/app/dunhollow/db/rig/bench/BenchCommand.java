@@ -1,0 +1,15 @@
+package app.dunhollow.db.rig.bench;
+
+import picocli.CommandLine.Command;
+
+/** {@code dundb rig bench}: the parent of the benchmarks. */
+@Command(
+    name = "bench",
+    mixinStandardHelpOptions = true,
+    description = "Runs a benchmark and checks its results.",
+    subcommands = {
+      JoinBenchCommand.class,
+      ReconnectBenchCommand.class,
+      HealBenchCommand.class,
+    })
+public final class BenchCommand {}

@@ -1,0 +1,88 @@
+package app.dunhollow.db.rig.bench;
+
+import app.dunhollow.db.rig.cluster.DeviceClient.Statement;
+import app.dunhollow.db.rig.cluster.EmulatedDevice;
+import app.dunhollow.db.rig.cluster.Tasks;
+import app.dunhollow.db.rig.dataset.ValueGenerator;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The group of the reconnect and heal benchmarks. Each commit inserts a new note and updates one of
+ * a few contended topics, so a device's note count tells whether it holds every commit.
+ */
+final class NotesGroup {
+  private static final int TOPIC_COUNT = 50;
+  private static final List<String> SCHEMA =
+      List.of(
+          "CREATE TABLE notes (id TEXT PRIMARY KEY NOT NULL, author TEXT, topic_id TEXT)",
+          "CREATE TABLE topics (id TEXT PRIMARY KEY NOT NULL, last_note_id TEXT)");
+
+  private final String groupId;
+  private final String invitation;
+  private final AtomicLong commitCount = new AtomicLong();
+
+  NotesGroup(EmulatedDevice founder) {
+    groupId = founder.client().createGroup("notes", SCHEMA);
+    invitation = founder.client().createInvitation(groupId);
+  }
+
+  String getGroupId() {
+    return groupId;
+  }
+
+  long getCommitCount() {
+    return commitCount.get();
+  }
+
+  /** Joins all {@code devices} at once, and writes one note on each. */
+  void addMembers(List<EmulatedDevice> devices, Random random) {
+    Tasks.runInParallel(
+        devices,
+        device -> {
+          device.joinAndAwaitWritable(invitation, EmulatedDevice.SETUP_TIMEOUT);
+          writeNote(device, random);
+          device.awaitReplicated(groupId);
+        });
+  }
+
+  void writeNote(EmulatedDevice author, Random random) {
+    String noteId = new UUID(random.nextLong(), random.nextLong()).toString();
+    String topicId = "topic-" + ValueGenerator.drawZipfIndex(random, TOPIC_COUNT);
+    List<Statement> statements =
+        List.of(
+            Statement.of("INSERT INTO notes VALUES (?, ?, ?)", noteId, author.getName(), topicId),
+            Statement.of("INSERT OR REPLACE INTO topics VALUES (?, ?)", topicId, noteId));
+    author.client().execute(groupId, statements).requireSuccess();
+    commitCount.incrementAndGet();
+  }
+
+  /**
+   * Polls {@code device} until it holds every acknowledged commit.
+   *
+   * @return the seconds from {@code startNanos} to that response; infinite after a timeout
+   */
+  double awaitAllCommits(EmulatedDevice device, long startNanos, Duration pollInterval) {
+    while (System.nanoTime() - startNanos < EmulatedDevice.SETUP_TIMEOUT.toNanos()) {
+      long noteCount =
+          device.client().queryRows(groupId, "SELECT count(*) FROM notes").path(0).path(0).asLong();
+      if (noteCount == commitCount.get()) {
+        return (System.nanoTime() - startNanos) / 1e9;
+      }
+      Tasks.sleep(pollInterval);
+    }
+    return Double.POSITIVE_INFINITY;
+  }
+
+  boolean haveEqualRows(List<EmulatedDevice> devices) {
+    String sql = "SELECT * FROM notes UNION ALL SELECT *, NULL FROM topics ORDER BY id";
+    return devices.stream()
+            .map(device -> device.client().queryRows(groupId, sql))
+            .distinct()
+            .count()
+        == 1;
+  }
+}

@@ -1,0 +1,234 @@
+package app.dunhollow.db.rig.bench;
+
+import static app.dunhollow.db.rig.cluster.TestbedOptions.requireAtLeast;
+
+import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.rig.cluster.Directories;
+import app.dunhollow.db.rig.cluster.EmulatedDevice;
+import app.dunhollow.db.rig.cluster.Tasks;
+import app.dunhollow.db.rig.cluster.Testbed;
+import app.dunhollow.db.rig.cluster.TestbedOptions;
+import app.dunhollow.db.rig.network.DelayRange;
+import app.dunhollow.db.rig.network.EmulatedMachine;
+import app.dunhollow.db.rig.network.NetworkEmulator;
+import app.dunhollow.db.rig.report.Distribution;
+import app.dunhollow.db.rig.report.Report;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code dundb rig bench reconnect}: catch-up time, reconnect bytes and write propagation. */
+@Command(
+    name = "reconnect",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    sortOptions = false,
+    description =
+        "Times the catch-up after a reconnect, and the propagation of a write, in a hosted group.")
+final class ReconnectBenchCommand implements Callable<Integer> {
+  private static final int HOST_COUNT = 3;
+  private static final int DEVICES_PER_PROCESS = 100;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
+
+  /** The floor is two round trips for a reconnect, and the path's delay for a write. */
+  private record Sample(double seconds, double floorSeconds, long byteCount) {
+    double getExcessMillis() {
+      return (seconds - floorSeconds) * 1e3;
+    }
+  }
+
+  record ReconnectReport(
+      long seed,
+      String delayMillis,
+      int authorCount,
+      int missedCommitCount,
+      Distribution catchUpSeconds,
+      Distribution catchUpExcessMillis,
+      Distribution catchUpBytes,
+      Distribution emptyReconnectBytes,
+      Distribution propagationExcessMillis,
+      List<String> failures)
+      implements Report {
+    @Override
+    public List<String> formatLines() {
+      return List.of(
+          "%d authors, %d missed commits, %s ms, seed %d"
+              .formatted(authorCount, missedCommitCount, delayMillis, seed),
+          catchUpSeconds.formatLine("catch-up (s)", 3),
+          catchUpExcessMillis.formatLine("catch-up - 2 RTT (ms)", 1),
+          catchUpBytes.formatLine("catch-up bytes", 0),
+          emptyReconnectBytes.formatLine("bytes with nothing missed", 0),
+          propagationExcessMillis.formatLine("propagation - delay (ms)", 1));
+    }
+  }
+
+  @Option(names = "--members", description = "Devices that reconnect, all at once.")
+  int memberCount = 5;
+
+  @Option(names = "--past-authors", description = "Devices that wrote once and then went offline.")
+  int pastAuthorCount;
+
+  @Option(names = "--missed-commits", description = "Commits written during each disconnection.")
+  int missedCommitCount = 100;
+
+  @Option(names = "--rounds", description = "Timed repetitions of each measurement.")
+  int roundCount = 20;
+
+  @Option(names = "--warmup-rounds", description = "Untimed repetitions, without delay.")
+  int warmupRoundCount = 10;
+
+  @Option(
+      names = "--delay-ms",
+      paramLabel = "N|MIN-MAX",
+      converter = DelayRange.Converter.class,
+      description = "One-way delay between a member and the hosts. The writer has none.")
+  DelayRange delayRange = new DelayRange(50, 50);
+
+  @Option(names = "--bandwidth-mbit", description = "Bandwidth of each member, each way.")
+  double bandwidthMegabits = 20;
+
+  @Mixin TestbedOptions options = new TestbedOptions();
+
+  private final Random random = new Random();
+  private final List<Sample> catchUps = new ArrayList<>();
+  private final List<Sample> emptyReconnects = new ArrayList<>();
+  private final List<Sample> propagations = new ArrayList<>();
+
+  private record Setup(
+      NetworkEmulator network,
+      NotesGroup group,
+      EmulatedDevice writer,
+      List<EmulatedDevice> members) {}
+
+  @Override
+  public Integer call() throws IOException {
+    requireAtLeast("--members", memberCount, 1);
+    requireAtLeast("--past-authors", pastAuthorCount, 0);
+    requireAtLeast("--missed-commits", missedCommitCount, 1);
+    requireAtLeast("--rounds", roundCount, 1);
+    random.setSeed(options.getSeed());
+    try (Testbed testbed = new Testbed(options)) {
+      Setup setup = prepareGroup(testbed);
+      runRounds(setup, warmupRoundCount);
+      for (EmulatedDevice member : setup.members()) {
+        member.machine().setDelay(Duration.ofMillis(delayRange.drawMillis(random)));
+        member.machine().setBandwidth(bandwidthMegabits, bandwidthMegabits);
+      }
+      runRounds(setup, roundCount);
+      return createReport(setup).publishTo(options.getOutputDirectory());
+    }
+  }
+
+  private Setup prepareGroup(Testbed testbed) {
+    testbed.startHosts(HOST_COUNT);
+    EmulatedDevice writer = testbed.startNode("writer", testbed.getFleetOptions());
+    NotesGroup group = new NotesGroup(writer);
+    for (int authorIndex = 0; authorIndex < pastAuthorCount; authorIndex += DEVICES_PER_PROCESS) {
+      int count = Math.min(DEVICES_PER_PROCESS, pastAuthorCount - authorIndex);
+      List<EmulatedDevice> authors = testbed.startDevices("author" + authorIndex, count, List.of());
+      group.addMembers(authors, random);
+      authors.get(0).process().kill();
+      authors.forEach(author -> Directories.deleteTree(author.dataDirectory()));
+    }
+    List<EmulatedDevice> members =
+        testbed.startDeviceProcesses("member", memberCount, DEVICES_PER_PROCESS, List.of());
+    group.addMembers(members, random);
+    return new Setup(testbed.getNetwork(), group, writer, members);
+  }
+
+  /** Replaces the samples by those of {@code count} new rounds. */
+  private void runRounds(Setup setup, int count) {
+    List.of(catchUps, emptyReconnects, propagations).forEach(List::clear);
+    for (int round = 0; round < count; round++) {
+      catchUps.addAll(measureReconnects(setup, missedCommitCount));
+      emptyReconnects.addAll(measureReconnects(setup, 0));
+      propagations.addAll(measurePropagation(setup));
+    }
+  }
+
+  /** Times each member from its first connection attempt after the heal until it has every row. */
+  private List<Sample> measureReconnects(Setup setup, int commitCount) {
+    String groupId = setup.group().getGroupId();
+    Set<EmulatedMachine> machines =
+        Set.copyOf(setup.members().stream().map(EmulatedDevice::machine).toList());
+    Cancellable partition = setup.network().partitionMachines(machines);
+    setup.network().resetLinks(machines::contains);
+    for (int index = 0; index < commitCount; index++) {
+      setup.group().writeNote(setup.writer(), random);
+    }
+    setup.writer().awaitReplicated(groupId);
+    setup.members().forEach(member -> awaitDisconnected(member, groupId));
+    machines.forEach(EmulatedMachine::resetCounters);
+    partition.cancel();
+    return Tasks.mapInParallel(
+        memberCount, index -> measureCatchUp(setup.group(), setup.members().get(index)));
+  }
+
+  private static void awaitDisconnected(EmulatedDevice member, String groupId) {
+    BooleanSupplier isDisconnected =
+        () -> !member.client().getStatus(groupId).path("caught_up").asBoolean();
+    if (!Tasks.waitUntil(EmulatedDevice.SETUP_TIMEOUT, isDisconnected)) {
+      throw new IllegalStateException(member.getName() + " reports caught_up without a connection");
+    }
+  }
+
+  private static Sample measureCatchUp(NotesGroup group, EmulatedDevice member) {
+    EmulatedMachine machine = member.machine();
+    member.awaitCaughtUp(group.getGroupId());
+    return new Sample(
+        group.awaitAllCommits(member, machine.getFirstDialNanos(), POLL_INTERVAL),
+        4 * machine.getDelay().toMillis() / 1e3,
+        machine.getSentByteCount() + machine.getReceivedByteCount());
+  }
+
+  /** Times one write from its request until a query on each member returns it. */
+  private List<Sample> measurePropagation(Setup setup) {
+    long startNanos = System.nanoTime();
+    setup.group().writeNote(setup.writer(), random);
+    return Tasks.mapInParallel(
+        memberCount,
+        index -> {
+          EmulatedDevice member = setup.members().get(index);
+          long delayNanos = member.machine().getDelay().toNanos();
+          Tasks.sleepUntil(startNanos + delayNanos);
+          return new Sample(
+              setup.group().awaitAllCommits(member, startNanos, POLL_INTERVAL),
+              delayNanos / 1e9,
+              0);
+        });
+  }
+
+  private ReconnectReport createReport(Setup setup) {
+    List<String> failures = new ArrayList<>();
+    if (Stream.concat(catchUps.stream(), propagations.stream())
+        .anyMatch(sample -> Double.isInfinite(sample.seconds()))) {
+      failures.add("A commit did not reach a connected member before the timeout");
+    }
+    if (!setup
+        .group()
+        .haveEqualRows(
+            Stream.concat(Stream.of(setup.writer()), setup.members().stream()).toList())) {
+      failures.add("The members' rows differ from the writer's");
+    }
+    return new ReconnectReport(
+        options.getSeed(),
+        delayRange.toString(),
+        pastAuthorCount + memberCount + 1,
+        missedCommitCount,
+        Distribution.of(catchUps, Sample::seconds),
+        Distribution.of(catchUps, Sample::getExcessMillis),
+        Distribution.of(catchUps, sample -> (double) sample.byteCount()),
+        Distribution.of(emptyReconnects, sample -> (double) sample.byteCount()),
+        Distribution.of(propagations, Sample::getExcessMillis),
+        failures);
+  }
+}
