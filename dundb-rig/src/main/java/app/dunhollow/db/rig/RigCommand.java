@@ -1,5 +1,8 @@
 package app.dunhollow.db.rig;
 
+import app.dunhollow.db.rig.bench.BenchCommand;
+import app.dunhollow.db.rig.checker.CheckHistoryCommand;
+import app.dunhollow.db.rig.faulttest.FaultTestCommand;
 import picocli.CommandLine.Command;
 
 /** {@code dundb rig}: the parent of the test and benchmark commands. */
@@ -7,5 +10,9 @@ import picocli.CommandLine.Command;
     name = "rig",
     mixinStandardHelpOptions = true,
     description = "Test rig: emulated networks, benchmarks, simulation and fault injection.",
-    subcommands = {})
+    subcommands = {
+      BenchCommand.class,
+      FaultTestCommand.class,
+      CheckHistoryCommand.class,
+    })
 public final class RigCommand {}

@@ -3,6 +3,7 @@ package app.dunhollow.db.rig.bench;
 import static app.dunhollow.db.rig.cluster.TestbedOptions.requireAtLeast;
 
 import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.rig.cluster.Choices;
 import app.dunhollow.db.rig.cluster.EmulatedDevice;
 import app.dunhollow.db.rig.cluster.Tasks;
 import app.dunhollow.db.rig.cluster.Testbed;
@@ -203,23 +204,14 @@ final class HealBenchCommand implements Callable<Integer> {
   }
 
   private Set<EmulatedMachine> drawSide(Testbed testbed, List<EmulatedDevice> members) {
-    Set<EmulatedMachine> side =
-        new HashSet<>(drawHalf(members.stream().map(EmulatedDevice::machine).toList()));
+    Set<EmulatedMachine> side = new HashSet<>();
+    Choices.drawHalf(members, random).forEach(member -> side.add(member.machine()));
     for (List<Testbed.Server> servers : List.of(testbed.getHosts(), testbed.getRelays())) {
-      side.addAll(
-          drawHalf(
-              servers.stream()
-                  .filter(server -> server.process().isAlive())
-                  .map(Testbed.Server::machine)
-                  .toList()));
+      List<Testbed.Server> liveServers =
+          servers.stream().filter(server -> server.process().isAlive()).toList();
+      Choices.drawHalf(liveServers, random).forEach(server -> side.add(server.machine()));
     }
     return side;
-  }
-
-  private List<EmulatedMachine> drawHalf(List<EmulatedMachine> machines) {
-    List<EmulatedMachine> shuffled = new ArrayList<>(machines);
-    Collections.shuffle(shuffled, random);
-    return shuffled.subList(0, shuffled.size() / 2);
   }
 
   /** Every member writes at once, and then at random intervals until {@code duration} ends. */

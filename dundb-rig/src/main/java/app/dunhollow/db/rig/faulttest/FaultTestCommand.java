@@ -1,0 +1,146 @@
+package app.dunhollow.db.rig.faulttest;
+
+import static app.dunhollow.db.rig.cluster.TestbedOptions.requireAtLeast;
+
+import app.dunhollow.db.rig.checker.HistoryChecker;
+import app.dunhollow.db.rig.checker.HistoryFile;
+import app.dunhollow.db.rig.checker.HistoryReport;
+import app.dunhollow.db.rig.cluster.EmulatedDevice;
+import app.dunhollow.db.rig.cluster.Testbed;
+import app.dunhollow.db.rig.cluster.TestbedOptions;
+import app.dunhollow.db.rig.network.DelayRange;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/**
+ * {@code dundb rig fault-test}: repeats rounds of load under faults, each followed by a heal and a
+ * read of every member, and then checks the recorded history.
+ */
+@Command(
+    name = "fault-test",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    sortOptions = false,
+    description = "Runs writes and joins on real processes under faults, and checks the promises.")
+public final class FaultTestCommand implements Callable<Integer> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FaultTestCommand.class);
+
+  @Option(names = "--duration-s", description = "No round starts after this time.")
+  int durationSeconds = 180;
+
+  @Option(names = "--round-s", description = "Duration of the faults in one round.")
+  int roundSeconds = 20;
+
+  @Option(names = "--devices", description = "Devices; each joins several groups.")
+  int deviceCount = 40;
+
+  @Option(
+      names = "--devices-per-process",
+      description = "Devices that are killed and paused together.")
+  int devicesPerProcess = 5;
+
+  @Option(names = "--hosts", description = "Hosts.")
+  int hostCount = 3;
+
+  @Option(names = "--relays", description = "Relays.")
+  int relayCount = 2;
+
+  @Option(
+      names = "--groups",
+      description = "Groups under load at a time; every second one has no hosts.")
+  int groupCount = 4;
+
+  @Option(names = "--writes-per-second", description = "Mean rate over all devices.")
+  int writesPerSecond = 50;
+
+  @Option(
+      names = "--delay-ms",
+      paramLabel = "N|MIN-MAX",
+      converter = DelayRange.Converter.class,
+      description = "One-way delay, drawn per device.")
+  DelayRange delayRange = new DelayRange(50, 900);
+
+  @Option(names = "--bandwidth-mbit", description = "Bandwidth of each device, each way.")
+  double bandwidthMegabits = 20;
+
+  @Mixin TestbedOptions options = new TestbedOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    requireAtLeast("--round-s", roundSeconds, 1);
+    requireAtLeast("--groups", groupCount, 1);
+    requireAtLeast("--devices", deviceCount, groupCount + 1);
+    requireAtLeast("--devices-per-process", devicesPerProcess, 1);
+    requireAtLeast("--hosts", hostCount, 3);
+    requireAtLeast("--relays", relayCount, 1);
+    requireAtLeast("--writes-per-second", writesPerSecond, 1);
+    Path outputDirectory = options.getOutputDirectory();
+    if (outputDirectory == null) {
+      throw new IllegalArgumentException(
+          "--output-dir is required; it receives the history, plot and logs");
+    }
+    LOGGER.info("Seed {}", options.getSeed());
+    Path historyFile = outputDirectory.resolve("history.jsonl.zst");
+    try (Testbed testbed = new Testbed(options);
+        HistoryFile history = new HistoryFile(historyFile)) {
+      runRounds(testbed, history);
+    }
+    return HistoryReport.checkHistory(historyFile).publishTo(outputDirectory);
+  }
+
+  private void runRounds(Testbed testbed, HistoryFile history) {
+    Random random = new Random(options.getSeed());
+    List<EmulatedDevice> devices = startMachines(testbed, random);
+    Recorder recorder = new Recorder(history);
+    Workload workload =
+        new Workload(recorder, devices, getHostedDeviceCount(), groupCount, random.nextLong());
+    FaultInjector injector =
+        new FaultInjector(testbed, devices, workload, recorder, random.nextLong());
+    HealObserver observer = new HealObserver(recorder);
+    boolean lastRound = false;
+    for (int round = 0; !lastRound; round++) {
+      workload.startRound(round, writesPerSecond);
+      injector.injectFaults(round, Duration.ofSeconds(roundSeconds));
+      workload.stopRound();
+      lastRound =
+          recorder.getTimeMicros() + HistoryChecker.CONVERGENCE_MICROS
+              >= TimeUnit.SECONDS.toMicros(durationSeconds);
+      injector.healNetwork();
+      LOGGER.info("Round {} healed at {} ms", round, recorder.getTimeMicros() / 1_000);
+      observer.observeHeal(lastRound ? workload.getAllGroups() : workload.getActiveGroups());
+    }
+  }
+
+  private List<EmulatedDevice> startMachines(Testbed testbed, Random random) {
+    testbed.startRelays(relayCount);
+    testbed.startHosts(hostCount);
+    int hostedCount = getHostedDeviceCount();
+    List<EmulatedDevice> devices =
+        new ArrayList<>(
+            testbed.startDeviceProcesses(
+                "a", hostedCount, devicesPerProcess, testbed.getFleetOptions()));
+    devices.addAll(
+        testbed.startDeviceProcesses("b", deviceCount - hostedCount, devicesPerProcess, List.of()));
+    for (EmulatedDevice device : devices) {
+      device.machine().setDelay(Duration.ofMillis(delayRange.drawMillis(random)));
+      device.machine().setBandwidth(bandwidthMegabits, bandwidthMegabits);
+    }
+    return devices;
+  }
+
+  /** Returns how many devices, at the start of the list, have the credential to use the hosts. */
+  private int getHostedDeviceCount() {
+    return deviceCount / 2;
+  }
+}

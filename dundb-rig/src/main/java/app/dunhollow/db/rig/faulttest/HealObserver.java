@@ -1,0 +1,84 @@
+package app.dunhollow.db.rig.faulttest;
+
+import app.dunhollow.db.rig.checker.Event;
+import app.dunhollow.db.rig.checker.Event.ReadKind;
+import app.dunhollow.db.rig.checker.HistoryChecker;
+import app.dunhollow.db.rig.cluster.EmulatedDevice;
+import app.dunhollow.db.rig.cluster.Tasks;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads every member at the convergence deadline after a heal, and again later if they differ. */
+final class HealObserver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HealObserver.class);
+  private static final long PROBE_INTERVAL_MICROS = 250_000;
+
+  /** A write that is still missing this long after the deadline counts as lost. */
+  private static final long SETTLE_TIMEOUT_MICROS = 50_000_000;
+
+  private final Recorder recorder;
+
+  HealObserver(Recorder recorder) {
+    this.recorder = recorder;
+  }
+
+  void observeHeal(List<TestGroup> groups) {
+    long healMicros = recorder.getTimeMicros();
+    recorder.recordEvent(
+        new Event.Heal(healMicros, groups.stream().map(group -> group.name).toList()));
+    Tasks.runInParallel(
+        groups, group -> observeGroup(group, healMicros + HistoryChecker.CONVERGENCE_MICROS));
+  }
+
+  private void observeGroup(TestGroup group, long deadlineMicros) {
+    CompletableFuture<Void> probes = Tasks.runAsync(() -> probeUntilEqual(group, deadlineMicros));
+    sleepUntil(deadlineMicros);
+    boolean equal = readMembers(group, ReadKind.DEADLINE);
+    probes.join();
+    if (!equal) {
+      for (EmulatedDevice member : group.getMembers()) {
+        LOGGER.info(
+            "Rows differ in {}; {} with delay {} ms has {} commits and status {}",
+            group.name,
+            member.getName(),
+            member.machine().getDelay().toMillis(),
+            recorder.probeCommitCount(member, group),
+            recorder.readStatus(member, group));
+      }
+      probeUntilEqual(group, deadlineMicros + SETTLE_TIMEOUT_MICROS);
+      readMembers(group, ReadKind.SETTLED);
+    }
+  }
+
+  private void probeUntilEqual(TestGroup group, long endMicros) {
+    List<EmulatedDevice> members = group.getMembers();
+    while (recorder.getTimeMicros() < endMicros) {
+      long nextMicros = recorder.getTimeMicros() + PROBE_INTERVAL_MICROS;
+      Set<Long> counts =
+          Set.copyOf(
+              Tasks.mapInParallel(
+                  members.size(), index -> recorder.probeCommitCount(members.get(index), group)));
+      if (counts.size() <= 1) {
+        return;
+      }
+      sleepUntil(nextMicros);
+    }
+  }
+
+  /** Returns whether all members returned the same rows. */
+  private boolean readMembers(TestGroup group, ReadKind kind) {
+    List<EmulatedDevice> members = group.getMembers();
+    List<Event.Read> reads =
+        Tasks.mapInParallel(
+            members.size(), index -> recorder.readGroup(members.get(index), group, kind));
+    return reads.stream().map(Event.Read::cells).distinct().count() <= 1;
+  }
+
+  private void sleepUntil(long timeMicros) {
+    Tasks.sleep(Duration.ofNanos((timeMicros - recorder.getTimeMicros()) * 1_000));
+  }
+}
