@@ -1,0 +1,66 @@
+package app.dunhollow.db.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import app.dunhollow.db.rig.RigCommand;
+import app.dunhollow.db.rig.cluster.ParentWatchdog;
+import java.io.PrintWriter;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import picocli.AutoComplete;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code dundb} command. Results go to standard output; logs and errors to standard error. */
+@Command(
+    name = "dundb",
+    description = "A peer-replicated SQL database for small groups.",
+    scope = ScopeType.INHERIT,
+    mixinStandardHelpOptions = true,
+    versionProvider = Main.VersionProvider.class,
+    usageHelpWidth = 100,
+    subcommands = {
+      RigCommand.class,
+      AutoComplete.GenerateCompletion.class,
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    ParentWatchdog.installIfRequested();
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  /** Returns the parser of all commands, with the shared output and error conventions. */
+  public static CommandLine createCommandLine() {
+    Map<String, String> exitCodes = new LinkedHashMap<>();
+    for (ExitCode code : ExitCode.values()) {
+      exitCodes.put(Integer.toString(code.getValue()), code.getDescription());
+    }
+    CommandLine commandLine = new CommandLine(new Main());
+    commandLine
+        .getCommandSpec()
+        .usageMessage()
+        .exitCodeListHeading("Exit codes:%n")
+        .exitCodeList(exitCodes);
+    FailureReporter reporter = new FailureReporter();
+    return commandLine
+        .setOut(new PrintWriter(System.out, true, UTF_8))
+        .setErr(new PrintWriter(System.err, true, UTF_8))
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler(reporter)
+        .setExecutionExceptionHandler(reporter);
+  }
+
+  /** Reads the version from the manifest of the jar. */
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = Main.class.getPackage().getImplementationVersion();
+      return new String[] {"dundb " + Objects.requireNonNullElse(version, "(unpackaged)")};
+    }
+  }
+}

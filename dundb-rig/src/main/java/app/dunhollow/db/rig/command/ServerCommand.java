@@ -1,0 +1,53 @@
+package app.dunhollow.db.rig.command;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import org.jline.utils.Signals;
+
+/**
+ * The lifecycle of every command that runs until it is stopped: start, print the {@code ready}
+ * line, wait for SIGTERM or SIGINT, close the resources in reverse order, and exit with code 0.
+ */
+public abstract class ServerCommand implements Callable<Integer> {
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+  /**
+   * Starts the server, and passes everything that it opens to {@link #closeOnStop}.
+   *
+   * @return the rest of the {@code ready} line: the bound addresses, as {@code NAME=VALUE} pairs
+   *     separated by spaces
+   */
+  protected abstract String start() throws Exception;
+
+  /** Closes {@code resource} when the server stops, or if the rest of its start fails. */
+  protected final <T extends AutoCloseable> T closeOnStop(T resource) {
+    resources.add(resource);
+    return resource;
+  }
+
+  @Override
+  public final Integer call() throws Exception {
+    try {
+      String addresses = start();
+      // A shutdown hook could not choose the exit code without skipping the other hooks.
+      CountDownLatch stopRequested = new CountDownLatch(1);
+      Signals.register("TERM", stopRequested::countDown);
+      Signals.register("INT", stopRequested::countDown);
+      System.out.println("ready " + addresses);
+      stopRequested.await();
+      return 0;
+    } finally {
+      closeResources();
+    }
+  }
+
+  private void closeResources() throws Exception {
+    try (AutoCloseable oldest = resources.poll()) {
+      if (oldest != null) {
+        closeResources();
+      }
+    }
+  }
+}
