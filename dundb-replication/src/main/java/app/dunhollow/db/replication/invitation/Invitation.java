@@ -1,0 +1,139 @@
+package app.dunhollow.db.replication.invitation;
+
+import app.dunhollow.db.core.crypto.Hashes;
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.membership.JoinProofs;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.membership.MembershipEditor;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+
+/** A bearer secret that admits devices to one group, and the donors to ask. Immutable. */
+public final class Invitation {
+  /** The length to which surplus addresses are dropped, so that a QR code stays easy to scan. */
+  public static final int TARGET_TEXT_LENGTH = 512;
+
+  static final int SECRET_LENGTH = 16;
+
+  private final GroupId groupId;
+  private final ByteString secret;
+  private final List<Endpoint> donors;
+  private final Identity key;
+
+  Invitation(GroupId groupId, ByteString secret, List<Endpoint> donors) {
+    this.groupId = groupId;
+    this.secret = secret;
+    this.donors = List.copyOf(donors);
+    key = deriveKey(secret);
+  }
+
+  /** Reverses {@link #encode}, ignoring whitespace; throws {@link InvalidInvitationException}. */
+  public static Invitation parse(String text) {
+    return InvitationCodec.decode(text);
+  }
+
+  static Invitation create(Membership membership, ByteString secret, Endpoint inviter) {
+    GroupId groupId = membership.getFounding().getGroupId();
+    List<Endpoint> donors = new ArrayList<>(membership.getHosts());
+    donors.add(inviter);
+    while (InvitationCodec.encode(groupId, secret, donors).length() > TARGET_TEXT_LENGTH) {
+      Endpoint largest =
+          Collections.max(donors, Comparator.comparingInt(donor -> donor.addresses().size()));
+      List<Address> addresses = largest.addresses();
+      if (addresses.size() <= 1) {
+        break;
+      }
+      donors.set(
+          donors.indexOf(largest), new Endpoint(largest.id(), dropLeastUsefulAddress(addresses)));
+    }
+    return new Invitation(groupId, secret, donors);
+  }
+
+  static ByteString generateSecret(Random random) {
+    return Bytes.generateRandom(random, SECRET_LENGTH);
+  }
+
+  static Identity deriveKey(ByteString secret) {
+    return new Identity(Hashes.computeHash("dundb/invitation-key", secret));
+  }
+
+  /** Returns URL-safe text that contains the secret. */
+  public String encode() {
+    return InvitationCodec.encode(groupId, secret, donors);
+  }
+
+  public GroupId getGroupId() {
+    return groupId;
+  }
+
+  /** Returns the group's hosts by rank, then the inviter. */
+  public List<Endpoint> getDonors() {
+    return donors;
+  }
+
+  /** Returns the key pair that signs join proofs and opens the keys sealed to this invitation. */
+  public Identity getKey() {
+    return key;
+  }
+
+  /** Returns a proof that admits {@code joiner} and no other device. */
+  public ByteString createJoinProof(MachineId joiner) {
+    return JoinProofs.createProof(groupId, getInviter(), key, joiner);
+  }
+
+  /** See {@link MembershipEditor#createRecovery}. */
+  public ByteString createRecoveryRecord(Membership membership, MachineId self) {
+    return new MembershipEditor(membership, self).createRecovery(key);
+  }
+
+  public boolean isRecordedIn(Membership membership) {
+    return membership.hasInvitation(getId());
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Invitation invitation
+        && groupId.equals(invitation.groupId)
+        && key.getId().equals(invitation.key.getId())
+        && donors.equals(invitation.donors);
+  }
+
+  @Override
+  public int hashCode() {
+    return key.getId().hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return "Invitation[groupId=" + groupId + ", invitationId=" + Bytes.encodeText(getId()) + "]";
+  }
+
+  ByteString getId() {
+    return JoinProofs.deriveInvitationId(getInviter(), key.getId());
+  }
+
+  private MachineId getInviter() {
+    return donors.get(donors.size() - 1).id();
+  }
+
+  /** Drops the last direct address if there is one, because a relay works from any network. */
+  private static List<Address> dropLeastUsefulAddress(List<Address> addresses) {
+    int index = addresses.size() - 1;
+    while (index >= 0 && addresses.get(index).isRelayed()) {
+      index--;
+    }
+    List<Address> remaining = new ArrayList<>(addresses);
+    remaining.remove(index < 0 ? addresses.size() - 1 : index);
+    return remaining;
+  }
+}

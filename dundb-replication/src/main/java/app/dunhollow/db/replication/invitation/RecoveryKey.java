@@ -1,0 +1,37 @@
+package app.dunhollow.db.replication.invitation;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.membership.Founding;
+import app.dunhollow.db.replication.membership.Membership;
+import com.google.protobuf.ByteString;
+import java.util.Random;
+
+/**
+ * The secret of the recovery invitation, which never expires and whose holder outranks every admin.
+ * The founding record fixes it: a key that a device could set later could also be replaced by
+ * whoever steals that device.
+ */
+public final class RecoveryKey {
+  private final ByteString secret;
+
+  private RecoveryKey(ByteString secret) {
+    this.secret = secret;
+  }
+
+  public static RecoveryKey generate(Random random) {
+    return new RecoveryKey(Invitation.generateSecret(random));
+  }
+
+  public MachineId getPublicKey() {
+    return Invitation.deriveKey(secret).getId();
+  }
+
+  /** Returns the invitation to keep offline, given the record that holds {@link #getPublicKey}. */
+  public Invitation toInvitation(Founding founding) {
+    Membership membership = new Membership(founding);
+    return Invitation.create(
+        membership, secret, requireNonNull(membership.getDevice(founding.getFounder())));
+  }
+}

@@ -1,0 +1,143 @@
+package app.dunhollow.db.replication.keys;
+
+import static java.util.stream.Collectors.toCollection;
+
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.crypto.SymmetricKey;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.membership.ContentKey;
+import app.dunhollow.db.replication.membership.KeyAccess;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.membership.MembershipEditor;
+import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.membership.wire.KeyShares;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The content keys of one device: a live view that derives them from the control records, and
+ * stores nothing. Not thread-safe.
+ *
+ * <p>A rotation creates a key that wraps its predecessors and is sealed to every entitled
+ * recipient. Concurrent rotations leave several <em>head keys</em>, which no other key wraps; a
+ * grant seals them to the recipients that their authors did not know.
+ */
+public final class KeyRing {
+  private static final long NO_VERSION = -1;
+
+  private final KeyAccess access;
+  private final MembershipEditor editor;
+  private final Membership membership;
+  private final MachineId self;
+  private final KeyDeriver deriver;
+  private long selectionVersion = NO_VERSION;
+  private @Nullable ByteString encryptionKeyId;
+  private long fullyGrantedVersion = NO_VERSION;
+
+  /** Creates the ring of {@code self}, which joined with the invitations in {@code redeemed}. */
+  public KeyRing(Membership membership, Identity self, List<Invitation> redeemed) {
+    this.membership = membership;
+    this.self = self.getId();
+    access = new KeyAccess(membership);
+    editor = new MembershipEditor(membership, self.getId());
+    List<Identity> identities =
+        redeemed.stream().map(Invitation::getKey).collect(toCollection(ArrayList::new));
+    identities.add(self);
+    deriver = new KeyDeriver(access, identities);
+  }
+
+  /** Returns null if this device cannot derive {@code keyId} from the present records. */
+  public @Nullable SymmetricKey findKey(ByteString keyId) {
+    ContentKey key = deriver.getKeys().get(keyId);
+    return key == null ? null : key.getKey();
+  }
+
+  /** Returns whether some record distributes {@code keyId}. */
+  public boolean isKnownKey(ByteString keyId) {
+    return deriver.isKnownKey(keyId);
+  }
+
+  /** Returns a key that no removed device can derive, or null if the caller must rotate first. */
+  public @Nullable ByteString getEncryptionKeyId() {
+    if (selectionVersion != access.getVersion()) {
+      Set<MachineId> entitled = access.getEntitledRecipients(true);
+      entitled.add(self);
+      KeyHolders holders = createHolders();
+      encryptionKeyId =
+          holders.getHeadKeys().stream()
+              .map(ContentKey::getId)
+              .filter(keyId -> holders.isConfinedTo(keyId, entitled))
+              .max(Comparator.comparingInt(holders::getRecipientCount))
+              .orElse(null);
+      selectionVersion = access.getVersion();
+    }
+    return encryptionKeyId;
+  }
+
+  /** Returns the fewest keys from which all keys of this device can be derived. */
+  public List<ContentKey> getHeadKeys() {
+    return deriver.getHeadKeys();
+  }
+
+  /** Returns a control record that introduces a new key. Needs a writer. */
+  public ByteString createRotationRecord(Random random) {
+    Set<MachineId> recipients = access.getEntitledRecipients(false);
+    recipients.add(self);
+    return editor.createKeyRecord(
+        List.of(ContentKey.generate(random).createShares(recipients, getHeadKeys(), random)));
+  }
+
+  /** Returns whether {@link #createGrantRecord} would return a record. Cheap if it would not. */
+  public boolean isGrantNeeded() {
+    return !findMissingRecipients().isEmpty();
+  }
+
+  /**
+   * Returns a control record that seals this device's keys to the entitled recipients that lack
+   * them. Returns null if there are none, or if this device is not a writer.
+   */
+  public @Nullable ByteString createGrantRecord(Random random) {
+    List<KeyShares> grants = new ArrayList<>();
+    findMissingRecipients()
+        .forEach((key, recipients) -> grants.add(key.createShares(recipients, List.of(), random)));
+    return grants.isEmpty() ? null : editor.createKeyRecord(grants);
+  }
+
+  private Map<ContentKey, List<MachineId>> findMissingRecipients() {
+    if (fullyGrantedVersion == access.getVersion()) {
+      return Map.of();
+    }
+    Role role = membership.getRole(self);
+    if (role == null || !role.canWrite()) {
+      return Map.of();
+    }
+    Map<ContentKey, List<MachineId>> missing = new LinkedHashMap<>();
+    KeyHolders holders = createHolders();
+    List<ContentKey> headKeys = holders.getHeadKeys();
+    for (MachineId recipient : access.getEntitledRecipients(false)) {
+      List<MachineId> publicKeys = access.getRedeemedInvitationKeys(recipient);
+      publicKeys.add(recipient);
+      for (ContentKey key : headKeys) {
+        if (!holders.isSealedToAny(key.getId(), publicKeys)) {
+          missing.computeIfAbsent(key, unused -> new ArrayList<>()).add(recipient);
+        }
+      }
+    }
+    if (missing.isEmpty()) {
+      fullyGrantedVersion = access.getVersion();
+    }
+    return missing;
+  }
+
+  private KeyHolders createHolders() {
+    return new KeyHolders(access.getDistributions(0), deriver);
+  }
+}

@@ -1,0 +1,18 @@
+package app.dunhollow.db.replication.membership;
+
+import com.google.protobuf.ByteString;
+
+/** What a donor does with a join request. */
+public sealed interface AdmissionDecision {
+  /** Store {@code controlRecord}, then serve the joiner. */
+  record Admit(ByteString controlRecord) implements AdmissionDecision {}
+
+  /** Serve the joiner, which is a present member. */
+  record AlreadyAdmitted() implements AdmissionDecision {}
+
+  /** Decide again when a record arrives: the invitation is unknown, or needs another admitter. */
+  record Park() implements AdmissionDecision {}
+
+  /** Tell the joiner {@code code} and {@code message}. */
+  record Reject(String code, String message) implements AdmissionDecision {}
+}

@@ -1,0 +1,117 @@
+package app.dunhollow.db.replication.membership;
+
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.fleet.GroupHosting;
+import app.dunhollow.db.replication.fleet.HostList;
+import app.dunhollow.db.replication.membership.wire.ControlRecord;
+import app.dunhollow.db.replication.membership.wire.InvitationRecord;
+import app.dunhollow.db.replication.membership.wire.KeyShares;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+
+/**
+ * Every record whose author was entitled to write it under the grants that it names, and every
+ * grant that those records issue. The graph only grows: {@link RecordLinker} adds to it, and {@link
+ * RevocationResolver} decides which part of it is in effect.
+ */
+final class AuthorityGraph {
+  /** Content keys that {@code source} distributes. */
+  record KeyNode(RecordNode source, KeyShares shares) {}
+
+  final GroupId groupId;
+  final RecordNode root;
+  final Map<ByteString, DeviceGrant> deviceGrants = new LinkedHashMap<>();
+  final Map<ByteString, RoleGrant> roleGrants = new HashMap<>();
+  final NavigableMap<MachineId, List<DeviceGrant>> grantsByDevice = new TreeMap<>();
+  final Map<ByteString, HostGrant> hostGrants = new HashMap<>();
+  final Map<ByteString, InvitationGrant> invitationsByRecord = new TreeMap<>(Bytes.ORDER);
+  final Map<ByteString, InvitationGrant> invitationsById = new HashMap<>();
+  final Map<ByteString, FleetChoice> fleets = new HashMap<>();
+  final List<Revocation> revocations = new ArrayList<>();
+  final List<RecordNode> confirmations = new ArrayList<>();
+  final List<RecordNode> deletions = new ArrayList<>();
+  final List<KeyNode> keys = new ArrayList<>();
+  final AddressBook addresses = new AddressBook();
+
+  AuthorityGraph(Founding founding) {
+    groupId = founding.getGroupId();
+    MachineId founder = founding.getFounder();
+    root =
+        new RecordNode(
+            RecordOrder.toId(groupId.bytes()), founder, ControlRecord.getDefaultInstance());
+    DeviceGrant grant = new DeviceGrant(root.id, founder, new MemberGrants(), null, 0);
+    addDeviceGrant(grant);
+    addIssuer(grant, root, founding.getBody().getAddressesList());
+    addRoleGrant(new RoleGrant(root.id, grant.member, Role.ADMIN, root, RoleGrant.FOUNDER_DEPTH));
+    keys.add(new KeyNode(root, founding.getBody().getKey()));
+    MachineId recoveryKey = founding.getRecoveryKey();
+    if (recoveryKey != null) {
+      addInvitation(
+          new InvitationGrant(
+              root,
+              InvitationRecord.newBuilder()
+                  .setPublicKey(recoveryKey.bytes())
+                  .setRole(Role.ADMIN.toCode())
+                  .setExpiresAtMillis(Long.MAX_VALUE)
+                  .build()));
+    }
+    GroupHosting hosting = founding.getHosting();
+    if (hosting != null) {
+      addHostList(new FleetChoice(root, hosting), root, hosting.getHostList());
+    }
+  }
+
+  List<DeviceGrant> getGrants(MachineId device) {
+    return grantsByDevice.getOrDefault(device, List.of());
+  }
+
+  void addDeviceGrant(DeviceGrant grant) {
+    deviceGrants.put(grant.id, grant);
+    grant.member.devices.add(grant);
+    grantsByDevice.computeIfAbsent(grant.device, device -> new ArrayList<>(1)).add(grant);
+    if (grant.invitation != null) {
+      grant.invitation.admitted.add(grant);
+    }
+  }
+
+  void addIssuer(DeviceGrant grant, RecordNode issuer, List<String> deviceAddresses) {
+    grant.addDependency(issuer);
+    grant.sequence = Math.min(grant.sequence, issuer.content.getSequence());
+    addresses.addAddresses(grant.device, false, issuer.getOrder(), deviceAddresses);
+  }
+
+  void addRoleGrant(RoleGrant grant) {
+    grant.addDependency(grant.source);
+    roleGrants.put(grant.id, grant);
+    grant.member.roles.add(grant);
+  }
+
+  void addInvitation(InvitationGrant invitation) {
+    invitationsByRecord.put(invitation.source.id, invitation);
+    invitationsById.merge(
+        invitation.getInvitationId(),
+        invitation,
+        BinaryOperator.minBy(Comparator.comparing(candidate -> candidate.source.getOrder())));
+  }
+
+  /** Throws {@link IllegalArgumentException}, and changes nothing, if {@code list} is malformed. */
+  void addHostList(FleetChoice fleet, RecordNode source, HostList list) {
+    List<Endpoint> hosts = list.selectHosts(groupId);
+    fleets.put(fleet.source.id, fleet);
+    fleet.addHosts(list.getVersion(), source, hosts);
+    for (Endpoint host : hosts) {
+      hostGrants.computeIfAbsent(host.id().bytes(), id -> new HostGrant()).addDependency(source);
+    }
+  }
+}

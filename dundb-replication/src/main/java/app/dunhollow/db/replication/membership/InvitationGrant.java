@@ -1,0 +1,63 @@
+package app.dunhollow.db.replication.membership;
+
+import static java.util.stream.Collectors.toList;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.membership.wire.InvitationRecord;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** An invitation as the control records describe it, and the devices that it has admitted. */
+final class InvitationGrant {
+  final RecordNode source;
+  final InvitationRecord terms;
+  final MachineId publicKey;
+  final List<DeviceGrant> admitted = new ArrayList<>();
+  final Set<Integer> useNumbers = new HashSet<>();
+
+  InvitationGrant(RecordNode source, InvitationRecord terms) {
+    this.source = source;
+    this.terms = terms;
+    publicKey = new MachineId(terms.getPublicKey());
+  }
+
+  ByteString getInvitationId() {
+    return JoinProofs.deriveInvitationId(source.author, publicKey);
+  }
+
+  /** Returns whether this is the recovery invitation, which the founding record defines. */
+  boolean isRecovery() {
+    return source.authority == null;
+  }
+
+  boolean isLimited() {
+    return terms.getMaxUses() > 0;
+  }
+
+  boolean isExhausted() {
+    return isLimited() && useNumbers.size() >= terms.getMaxUses();
+  }
+
+  /** Returns the machines that decide the uses of a limited invitation. */
+  List<MachineId> getAdmitters() {
+    return terms.getAdmittersCount() == 0
+        ? List.of(source.author)
+        : terms.getAdmittersList().stream().map(MachineId::new).collect(toList());
+  }
+
+  /**
+   * Returns whether a writer or host may admit with this invitation. The order of admissions
+   * decides seniority, so an invitation that can yield an admin is restricted to hosts and the
+   * inviter.
+   */
+  boolean allowsDonor(MachineId donor, boolean donorIsHost) {
+    if (isLimited()) {
+      return getAdmitters().contains(donor);
+    }
+    boolean decidesSeniority = terms.getLinkDevice() || terms.getRole() == Role.ADMIN.toCode();
+    return isRecovery() || !decidesSeniority || donorIsHost || donor.equals(source.author);
+  }
+}

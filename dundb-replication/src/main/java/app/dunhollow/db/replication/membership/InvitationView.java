@@ -1,0 +1,19 @@
+package app.dunhollow.db.replication.membership;
+
+import app.dunhollow.db.core.id.MachineId;
+
+/**
+ * The public part of an invitation.
+ *
+ * @param role for a link invitation, the role that the inviter had
+ * @param maxUses 0 if unlimited
+ */
+public record InvitationView(
+    String invitationId,
+    MachineId inviter,
+    Role role,
+    long expiresAtMillis,
+    int maxUses,
+    int useCount,
+    boolean linkDevice,
+    boolean revoked) {}

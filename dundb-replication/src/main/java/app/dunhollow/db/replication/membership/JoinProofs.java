@@ -1,0 +1,44 @@
+package app.dunhollow.db.replication.membership;
+
+import app.dunhollow.db.core.crypto.Hashes;
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.membership.wire.JoinProof;
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+
+/**
+ * Proofs of possession of an invitation. Each is bound to one device, so a replay gains nothing.
+ */
+public final class JoinProofs {
+  private static final int INVITATION_ID_LENGTH = 15;
+
+  private JoinProofs() {}
+
+  /** The id includes the inviter, so that no other member can write a record with the same id. */
+  public static ByteString deriveInvitationId(MachineId inviter, MachineId invitationKey) {
+    return Hashes.computeHash("dundb/invitation-id", inviter.bytes(), invitationKey.bytes())
+        .substring(0, INVITATION_ID_LENGTH);
+  }
+
+  /** Returns the serialized {@link JoinProof} that {@code joiner} sends to a donor. */
+  public static ByteString createProof(
+      GroupId groupId, MachineId inviter, Identity invitationKey, MachineId joiner) {
+    return JoinProof.newBuilder()
+        .setInvitationId(deriveInvitationId(inviter, invitationKey.getId()))
+        .setSignature(invitationKey.signHash(computeSignedHash(groupId, joiner, 0)))
+        .build()
+        .toByteString();
+  }
+
+  static ByteString computeSignedHash(GroupId groupId, MachineId device, int generation) {
+    return Hashes.computeHash(
+        "dundb/join-proof", groupId.bytes(), device.bytes(), encodeGeneration(generation));
+  }
+
+  static ByteString encodeGeneration(int generation) {
+    return Bytes.wrap(ByteBuffer.allocate(Integer.BYTES).putInt(generation).array());
+  }
+}

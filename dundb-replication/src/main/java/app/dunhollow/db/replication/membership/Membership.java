@@ -1,0 +1,292 @@
+package app.dunhollow.db.replication.membership;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.fleet.GroupHosting;
+import app.dunhollow.db.replication.fleet.HostList;
+import app.dunhollow.db.replication.membership.wire.AddressRecord;
+import app.dunhollow.db.replication.membership.wire.ControlRecord;
+import app.dunhollow.db.replication.membership.wire.HostListRecord;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The members, roles, invitations and hosts of one group: a pure function of its founding record
+ * and the set of its control records. Not thread-safe.
+ *
+ * <p>A record that no revocation affects is included in constant time. Any other marks the {@link
+ * Resolution} as out of date, and the next query recomputes it.
+ */
+public final class Membership {
+  /** Admits a key rotation for about 35,000 devices. */
+  public static final int MAX_RECORD_BYTES = 4 * 1024 * 1024;
+
+  private final Founding founding;
+  private final AuthorityGraph graph;
+  private final RecordLinker linker;
+  private final Map<ByteString, RecordNode> records = new LinkedHashMap<>();
+  private @Nullable Resolution resolution;
+  private long keyVersion;
+
+  public Membership(Founding founding) {
+    this.founding = founding;
+    graph = new AuthorityGraph(founding);
+    linker = new RecordLinker(graph, this::includeRecord);
+  }
+
+  public Founding getFounding() {
+    return founding;
+  }
+
+  /** Returns an independent membership with the same records, in time linear in their number. */
+  public Membership copy() {
+    Membership copy = new Membership(founding);
+    records
+        .values()
+        .forEach(record -> copy.addNode(new RecordNode(record.id, record.author, record.content)));
+    return copy;
+  }
+
+  /**
+   * Adds a record that this machine wrote, or that has passed {@link #acceptsRecord}. Idempotent.
+   * Verifies no signature. A malformed, unknown or unauthorized record has no effect.
+   */
+  public void addRecord(ByteString entryHash, MachineId author, ByteString payload) {
+    ControlRecord content = parseRecord(payload);
+    if (content != null) {
+      addNode(new RecordNode(RecordOrder.toId(entryHash), author, content));
+    }
+  }
+
+  /** Returns whether a control entry from the authenticated {@code forwarder} may be stored. */
+  public boolean acceptsRecord(MachineId author, ByteString payload, MachineId forwarder) {
+    ControlRecord content = parseRecord(payload);
+    return content != null && new RecordFilter(this).acceptsRecord(author, content, forwarder);
+  }
+
+  /** Checks a record whose forwarder is trusted, such as a donor that an invitation names. */
+  public boolean acceptsRecord(MachineId author, ByteString payload) {
+    ControlRecord content = parseRecord(payload);
+    return content != null && new RecordFilter(this).acceptsRecord(author, content, null);
+  }
+
+  /**
+   * Returns whether a commit or snapshot of {@code author} may be stored. If the author has lost
+   * the required role, {@code forwarder} must be a host or another member's writer, which vouches
+   * that it accepted the entry before it learned of the loss.
+   */
+  public boolean acceptsCommit(MachineId author, boolean needsAdmin, MachineId forwarder) {
+    Role requiredRole = needsAdmin ? Role.ADMIN : Role.WRITER;
+    Role role = getRole(author);
+    if (role != null && role.compareTo(requiredRole) <= 0) {
+      return true;
+    }
+    return canVouch(forwarder)
+        && (role == null || !Objects.equals(getMemberId(author), getMemberId(forwarder)))
+        && graph.getGrants(author).stream()
+            .flatMap(grant -> grant.member.roles.stream())
+            .anyMatch(grant -> grant.role.compareTo(requiredRole) <= 0);
+  }
+
+  /** Returns whether {@code machine} is a host or a present writer or admin. */
+  public boolean canVouch(MachineId machine) {
+    Role role = getRole(machine);
+    return (role != null && role.canWrite()) || isHost(machine);
+  }
+
+  /** Returns null unless {@code device} belongs to a present member. */
+  public @Nullable Role getRole(MachineId device) {
+    Authority authority = getResolution().findAuthority(device);
+    return authority == null ? null : getResolution().getRole(authority);
+  }
+
+  /** Returns null unless {@code device} belongs to a present member. */
+  public @Nullable String getMemberId(MachineId device) {
+    Authority authority = getResolution().findAuthority(device);
+    return authority == null ? null : authority.device().member.getMemberId();
+  }
+
+  /**
+   * Returns whether {@code device} was admitted and is no longer a member. A new admission reverses
+   * that, and so does a senior admin's concurrent removal of the remover.
+   */
+  public boolean isRemoved(MachineId device) {
+    return !graph.getGrants(device).isEmpty() && getResolution().findAuthority(device) == null;
+  }
+
+  public boolean isHost(MachineId machine) {
+    for (Endpoint host : getHosts()) {
+      if (host.id().equals(machine)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public boolean isDeleted() {
+    return !graph.deletions.isEmpty()
+        && graph.deletions.stream().anyMatch(getResolution()::isValid);
+  }
+
+  /** Returns the present hosts, best rank first. */
+  public List<Endpoint> getHosts() {
+    FleetChoice fleet = findFleet();
+    return fleet == null ? List.of() : fleet.getHosts();
+  }
+
+  /** Returns the present fleet, or null if the group has no hosts. */
+  public @Nullable GroupHosting getHosting() {
+    FleetChoice fleet = findFleet();
+    return fleet == null ? null : fleet.hosting;
+  }
+
+  /** Returns the present devices in the order of their ids. */
+  public Collection<Endpoint> getDevices() {
+    List<Endpoint> devices = new ArrayList<>();
+    for (MachineId device : graph.grantsByDevice.keySet()) {
+      Endpoint endpoint = getDevice(device);
+      if (endpoint != null) {
+        devices.add(endpoint);
+      }
+    }
+    return devices;
+  }
+
+  /** Returns null unless {@code device} belongs to a present member. */
+  public @Nullable Endpoint getDevice(MachineId device) {
+    return getRole(device) == null ? null : graph.addresses.getEndpoint(device);
+  }
+
+  /** Returns the present members, most senior first. */
+  public List<MemberView> getMembers() {
+    return MembershipViews.listMembers(graph, getResolution());
+  }
+
+  /** Returns every invitation, oldest first. */
+  public List<InvitationView> getInvitations() {
+    return MembershipViews.listInvitations(graph, getResolution());
+  }
+
+  public boolean hasInvitation(ByteString invitationId) {
+    return graph.invitationsById.containsKey(invitationId);
+  }
+
+  /** Returns a record that publishes {@code addresses}, or null if they are already recorded. */
+  public @Nullable ByteString createAddressRecord(MachineId self, List<Address> addresses) {
+    List<String> uris = AddressBook.encodeAddresses(addresses);
+    if (getRole(self) == null || uris.equals(graph.addresses.getUris(self))) {
+      return null;
+    }
+    return createRecordBuilder(null)
+        .setAddresses(AddressRecord.newBuilder().addAllAddresses(uris))
+        .build()
+        .toByteString();
+  }
+
+  /**
+   * Returns a record that adopts {@code list}, or null unless that list is newer and changes this
+   * group's hosts. The operator's signature certifies the record, so a new host may write it.
+   */
+  public @Nullable ByteString createHostListRecord(HostList list) {
+    FleetChoice fleet = findFleet();
+    if (fleet == null
+        || list.getVersion() <= fleet.getVersion()
+        || !fleet.hasOperatorOf(list)
+        || list.selectHosts(graph.groupId).equals(fleet.getHosts())) {
+      return null;
+    }
+    return createRecordBuilder(null)
+        .setHostList(
+            HostListRecord.newBuilder()
+                .setFleetRecord(fleet.source.id)
+                .setHostList(list.toDocument()))
+        .build()
+        .toByteString();
+  }
+
+  /** Decides the request of {@code joiner}, whose key the connection has authenticated. */
+  public AdmissionDecision decideAdmission(
+      MachineId donor,
+      MachineId joiner,
+      ByteString joinProof,
+      List<Address> joinerAddresses,
+      long wallMillis) {
+    return new AdmissionRequest(
+            this, donor, new Endpoint(joiner, joinerAddresses), joinProof, wallMillis)
+        .decide();
+  }
+
+  AuthorityGraph getGraph() {
+    return graph;
+  }
+
+  Resolution getResolution() {
+    if (resolution == null) {
+      resolution = RevocationResolver.resolve(graph);
+    }
+    return resolution;
+  }
+
+  long getKeyVersion() {
+    return keyVersion;
+  }
+
+  ControlRecord.Builder createRecordBuilder(@Nullable Authority authority) {
+    ControlRecord.Builder builder = ControlRecord.newBuilder().setSequence(records.size() + 1L);
+    if (authority != null) {
+      builder.setDeviceGrant(authority.device().id);
+      if (!authority.role().id.equals(authority.device().id)) {
+        builder.setRoleGrant(authority.role().id);
+      }
+    }
+    return builder;
+  }
+
+  private void addNode(RecordNode record) {
+    if (records.putIfAbsent(record.id, record) == null) {
+      linker.addRecord(record);
+    }
+  }
+
+  private void includeRecord(RecordNode record) {
+    if (record.content.hasAddresses()) {
+      return;
+    }
+    if (resolution != null && !resolution.tryInclude(record)) {
+      resolution = null;
+    }
+    // Without revocations, every open invitation receives the keys that its joiners need.
+    if (!record.content.hasAdmission()
+        || !graph.revocations.isEmpty()
+        || record.content.getAdmission().getUseNumber() > 0) {
+      keyVersion++;
+    }
+  }
+
+  private @Nullable FleetChoice findFleet() {
+    FleetChoice latest = null;
+    for (FleetChoice fleet : graph.fleets.values()) {
+      if (getResolution().isValid(fleet.source)
+          && (latest == null || fleet.source.getOrder().compareTo(latest.source.getOrder()) > 0)) {
+        latest = fleet;
+      }
+    }
+    return latest;
+  }
+
+  private static @Nullable ControlRecord parseRecord(ByteString payload) {
+    try {
+      return payload.size() > MAX_RECORD_BYTES ? null : ControlRecord.parseFrom(payload);
+    } catch (InvalidProtocolBufferException e) {
+      return null;
+    }
+  }
+}

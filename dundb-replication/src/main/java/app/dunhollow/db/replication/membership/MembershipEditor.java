@@ -1,0 +1,310 @@
+package app.dunhollow.db.replication.membership;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toList;
+
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.error.NotFoundException;
+import app.dunhollow.db.error.PermissionDeniedException;
+import app.dunhollow.db.replication.fleet.FleetCredential;
+import app.dunhollow.db.replication.membership.wire.AdmissionRecord;
+import app.dunhollow.db.replication.membership.wire.ConfirmationRecord;
+import app.dunhollow.db.replication.membership.wire.DeletionRecord;
+import app.dunhollow.db.replication.membership.wire.InvitationRecord;
+import app.dunhollow.db.replication.membership.wire.KeyRecord;
+import app.dunhollow.db.replication.membership.wire.KeyShares;
+import app.dunhollow.db.replication.membership.wire.RevocationRecord;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/**
+ * Creates the control records with which one device changes the membership. No method changes
+ * anything: the caller appends the result to the log. Each throws {@link
+ * PermissionDeniedException}, {@link NotFoundException} or {@link InvalidRequestException} if the
+ * record would have no effect.
+ */
+public final class MembershipEditor {
+  private final Membership membership;
+  private final AuthorityGraph graph;
+  private final MachineId self;
+
+  public MembershipEditor(Membership membership, MachineId self) {
+    this.membership = membership;
+    this.graph = membership.getGraph();
+    this.self = self;
+  }
+
+  /** Needs an admin, unless the invitation links a device to the caller's member. */
+  public ByteString createInvitation(InvitationRecord terms) {
+    Authority authority =
+        getAuthority(terms.getLinkDevice() ? Role.READER : Role.ADMIN, "Inviting");
+    return membership.createRecordBuilder(authority).setInvitation(terms).build().toByteString();
+  }
+
+  /** Distributes content keys. Needs a writer, which may be unconfirmed. */
+  public ByteString createKeyRecord(List<KeyShares> keys) {
+    return membership
+        .createRecordBuilder(getPossiblyUnconfirmedAuthority(Role.WRITER, "Distributing keys"))
+        .setKeys(KeyRecord.newBuilder().addAllKeys(keys))
+        .build()
+        .toByteString();
+  }
+
+  /** Needs an admin, unless the caller's member wrote the invitation. */
+  public ByteString createInvitationRevocation(String invitationId) {
+    for (InvitationGrant invitation : graph.invitationsById.values()) {
+      Authority inviter = invitation.source.authority;
+      if (inviter != null && Bytes.encodeText(invitation.getInvitationId()).equals(invitationId)) {
+        Authority authority = getAuthorityOver(inviter.device().member, "Revoking an invitation");
+        RevocationRecord.Builder revocation = RevocationRecord.newBuilder();
+        addInvitation(revocation, invitation);
+        return buildRevocation(authority, revocation);
+      }
+    }
+    // The argument may be an invitation's secret text, passed by mistake, so it is not quoted.
+    throw new NotFoundException("Group " + graph.groupId + " has no invitation with the given id");
+  }
+
+  /** Needs an admin, and a more senior one if the member is an admin. */
+  public ByteString createRoleChange(String memberId, Role role) {
+    Authority authority = getAuthority(Role.ADMIN, "Changing a role");
+    MemberGrants member = getMember(memberId);
+    checkSeniority(authority, member.devices);
+    if (role != Role.ADMIN) {
+      checkAdminRemains(member.devices);
+    }
+    RevocationRecord.Builder revocation = RevocationRecord.newBuilder().setNewRole(role.toCode());
+    List<RoleGrant> active =
+        member.roles.stream().filter(membership.getResolution()::isActive).collect(toList());
+    // Granting the present role again revokes nothing, so that it cannot lower seniority.
+    if (active.stream().anyMatch(grant -> grant.role != role)) {
+      for (RoleGrant grant : active) {
+        addSeenRecords(revocation.addRoleGrants(grant.id), grant);
+      }
+      addOpenInvitations(
+          revocation,
+          invitation ->
+              !invitation.terms.getLinkDevice() && isWrittenBy(invitation, member.devices));
+    }
+    return buildRevocation(authority, revocation);
+  }
+
+  /** Removes every device of a member; see {@link #createDeviceRemoval}. */
+  public ByteString createMemberRemoval(String memberId) {
+    MemberGrants member = getMember(memberId);
+    Set<MachineId> devices = new TreeSet<>();
+    for (DeviceGrant grant : member.devices) {
+      if (membership.getResolution().isActive(grant)) {
+        devices.add(grant.device);
+      }
+    }
+    // A device that applied the recovery key has moved to another member, and stays there.
+    devices.removeIf(device -> !memberId.equals(membership.getMemberId(device)));
+    return createRemoval(member, devices);
+  }
+
+  /**
+   * Needs an admin, unless the device belongs to the caller's member, and a more senior one if the
+   * device is an admin's. An admin that removes another device also revokes every open invitation.
+   */
+  public ByteString createDeviceRemoval(MachineId device) {
+    return createRemoval(getPresentAuthority(device).device().member, Set.of(device));
+  }
+
+  /** Removes the caller's own member. The last admin cannot leave. */
+  public ByteString createLeave() {
+    return createMemberRemoval(getAuthority(Role.READER, "Leaving").device().member.getMemberId());
+  }
+
+  /** Entitles one of {@link MemberView#unconfirmedDevices} to new keys. Needs an admin. */
+  public ByteString createConfirmation(MachineId device) {
+    return membership
+        .createRecordBuilder(getAuthority(Role.ADMIN, "Confirming a device"))
+        .setConfirmation(
+            ConfirmationRecord.newBuilder()
+                .addDeviceGrants(getPresentAuthority(device).device().id))
+        .build()
+        .toByteString();
+  }
+
+  /** Needs an admin. */
+  public ByteString createDeletion() {
+    return membership
+        .createRecordBuilder(getAuthority(Role.ADMIN, "Deleting the group"))
+        .setDeletion(DeletionRecord.getDefaultInstance())
+        .build()
+        .toByteString();
+  }
+
+  /**
+   * Hosts the group on {@code fleet}, instead of its present fleet if it has one. Needs an admin.
+   */
+  public ByteString createFleetChange(FleetCredential fleet) {
+    return membership
+        .createRecordBuilder(getAuthority(Role.ADMIN, "Changing the fleet"))
+        .setFleetChange(fleet.createHosting(graph.groupId).toDocument())
+        .build()
+        .toByteString();
+  }
+
+  /** Makes the caller the only device of a new member that outranks every admin. */
+  public ByteString createRecovery(Identity recoveryKey) {
+    InvitationGrant invitation = graph.invitationsByRecord.get(graph.root.id);
+    if (invitation == null || !invitation.publicKey.equals(recoveryKey.getId())) {
+      throw new PermissionDeniedException(
+          "The text is not the recovery key of group " + graph.groupId);
+    }
+    long leastDepth =
+        invitation.admitted.stream()
+            .mapToLong(grant -> grant.member.roles.get(0).depth)
+            .min()
+            .orElse(0);
+    int generation = (int) Math.min(Integer.MAX_VALUE, 1 - leastDepth);
+    return membership
+        .createRecordBuilder(null)
+        .setAdmission(
+            AdmissionRecord.newBuilder()
+                .setInvitationRecord(graph.root.id)
+                .setDevice(self.bytes())
+                .setGeneration(generation)
+                .addAllAddresses(graph.addresses.getUris(self))
+                .setProof(
+                    recoveryKey.signHash(
+                        JoinProofs.computeSignedHash(graph.groupId, self, generation))))
+        .build()
+        .toByteString();
+  }
+
+  private ByteString createRemoval(MemberGrants member, Set<MachineId> devices) {
+    Authority authority = getAuthorityOver(member, "Removing another member's device");
+    List<DeviceGrant> grants =
+        devices.stream()
+            .flatMap(device -> graph.getGrants(device).stream())
+            .filter(grant -> authority.isAdmin() || grant.member == member)
+            .collect(toList());
+    checkSeniority(authority, grants);
+    checkAdminRemains(grants);
+    RevocationRecord.Builder revocation = RevocationRecord.newBuilder();
+    for (DeviceGrant grant : grants) {
+      addSeenRecords(revocation.addDeviceGrants(grant.id), grant);
+    }
+    boolean revokesAll = authority.isAdmin() && !devices.contains(self);
+    addOpenInvitations(
+        revocation, invitation -> revokesAll || isWrittenBy(invitation, member.devices));
+    return buildRevocation(authority, revocation);
+  }
+
+  private void addOpenInvitations(
+      RevocationRecord.Builder revocation, Predicate<InvitationGrant> filter) {
+    for (InvitationGrant invitation : graph.invitationsByRecord.values()) {
+      if (!invitation.isRecovery()
+          && !membership.getResolution().revokedInvitations.contains(invitation)
+          && filter.test(invitation)) {
+        addInvitation(revocation, invitation);
+      }
+    }
+  }
+
+  private static boolean isWrittenBy(InvitationGrant invitation, List<DeviceGrant> devices) {
+    return devices.contains(requireNonNull(invitation.source.authority).device());
+  }
+
+  private static void addInvitation(
+      RevocationRecord.Builder revocation, InvitationGrant invitation) {
+    revocation.addInvitationRecords(invitation.source.id);
+    invitation.admitted.forEach(grant -> revocation.addSeen(grant.id));
+  }
+
+  private static void addSeenRecords(RevocationRecord.Builder revocation, Node grant) {
+    for (Node dependent : grant.dependents) {
+      if (dependent instanceof RecordNode record) {
+        revocation.addSeen(record.id);
+      }
+    }
+  }
+
+  private ByteString buildRevocation(Authority authority, RevocationRecord.Builder revocation) {
+    return membership
+        .createRecordBuilder(authority)
+        .setRevocation(revocation)
+        .build()
+        .toByteString();
+  }
+
+  private void checkSeniority(Authority authority, List<DeviceGrant> targets) {
+    for (DeviceGrant target : targets) {
+      if (membership.getResolution().isProtected(target, authority)) {
+        throw new PermissionDeniedException(
+            "Device "
+                + target.device
+                + " is a more senior admin than device "
+                + self
+                + "; make this change on that device, on a more senior one, or with the recovery key");
+      }
+    }
+  }
+
+  private void checkAdminRemains(List<DeviceGrant> targets) {
+    for (DeviceGrant grant : graph.deviceGrants.values()) {
+      if (!targets.contains(grant) && membership.getResolution().isAdmin(grant)) {
+        return;
+      }
+    }
+    throw new InvalidRequestException(
+        "Group "
+            + graph.groupId
+            + " would have no admin; make another member an admin first, or delete the group");
+  }
+
+  private MemberGrants getMember(String memberId) {
+    for (MachineId device : graph.grantsByDevice.keySet()) {
+      if (memberId.equals(membership.getMemberId(device))) {
+        return getPresentAuthority(device).device().member;
+      }
+    }
+    throw new NotFoundException("Group " + graph.groupId + " has no member " + memberId);
+  }
+
+  private Authority getPresentAuthority(MachineId device) {
+    Authority authority = membership.getResolution().findAuthority(device);
+    if (authority == null) {
+      throw new NotFoundException("Group " + graph.groupId + " has no device " + device);
+    }
+    return authority;
+  }
+
+  private Authority getAuthorityOver(MemberGrants member, String operation) {
+    boolean ownMember = member.getMemberId().equals(membership.getMemberId(self));
+    return getAuthority(ownMember ? Role.READER : Role.ADMIN, operation);
+  }
+
+  private Authority getAuthority(Role requiredRole, String operation) {
+    Authority authority = getPossiblyUnconfirmedAuthority(requiredRole, operation);
+    if (!membership.getResolution().isConfirmed(authority)) {
+      throw new PermissionDeniedException(
+          operation + " needs an admin to confirm device " + self + " first");
+    }
+    return authority;
+  }
+
+  private Authority getPossiblyUnconfirmedAuthority(Role requiredRole, String operation) {
+    Role role = membership.getRole(self);
+    if (role == null || role.compareTo(requiredRole) > 0) {
+      throw new PermissionDeniedException(
+          operation
+              + " needs role "
+              + requiredRole
+              + ": deviceId="
+              + self
+              + ", role="
+              + (role == null ? "none" : role));
+    }
+    return getPresentAuthority(self);
+  }
+}

@@ -1,0 +1,70 @@
+package app.dunhollow.db.replication.membership;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toList;
+
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.membership.wire.InvitationRecord;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Builds the member and invitation lists that an app displays. */
+final class MembershipViews {
+  private MembershipViews() {}
+
+  static List<MemberView> listMembers(AuthorityGraph graph, Resolution resolution) {
+    List<Authority> authorities = new ArrayList<>();
+    for (MachineId device : graph.grantsByDevice.keySet()) {
+      Authority authority = resolution.findAuthority(device);
+      if (authority != null) {
+        authorities.add(authority);
+      }
+    }
+    Collections.sort(authorities);
+    Map<MemberGrants, MemberView> views = new LinkedHashMap<>();
+    for (Authority authority : authorities) {
+      MemberView view =
+          views.computeIfAbsent(
+              authority.device().member,
+              member ->
+                  new MemberView(
+                      member.getMemberId(),
+                      authority.role().role,
+                      new ArrayList<>(),
+                      new ArrayList<>()));
+      view.devices().add(authority.device().device);
+      if (!resolution.isConfirmed(authority)) {
+        view.unconfirmedDevices().add(authority.device().device);
+      }
+    }
+    return List.copyOf(views.values());
+  }
+
+  static List<InvitationView> listInvitations(AuthorityGraph graph, Resolution resolution) {
+    return graph.invitationsById.values().stream()
+        .filter(invitation -> !invitation.isRecovery())
+        .sorted(Comparator.comparing(invitation -> invitation.source.getOrder()))
+        .map(invitation -> createView(invitation, resolution.isRevoked(invitation)))
+        .collect(toList());
+  }
+
+  private static InvitationView createView(InvitationGrant invitation, boolean revoked) {
+    InvitationRecord terms = invitation.terms;
+    return new InvitationView(
+        Bytes.encodeText(invitation.getInvitationId()),
+        invitation.source.author,
+        terms.getLinkDevice()
+            ? requireNonNull(invitation.source.authority).role().role
+            : Role.fromCode(terms.getRole()),
+        terms.getExpiresAtMillis(),
+        terms.getMaxUses(),
+        invitation.admitted.size(),
+        terms.getLinkDevice(),
+        revoked);
+  }
+}

@@ -1,0 +1,95 @@
+package app.dunhollow.db.replication.membership;
+
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.fleet.GroupHosting;
+import app.dunhollow.db.replication.fleet.HostList;
+import app.dunhollow.db.replication.membership.wire.AdmissionRecord;
+import app.dunhollow.db.replication.membership.wire.ControlRecord;
+import app.dunhollow.db.replication.membership.wire.RevocationRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a control record from the network may be stored. */
+final class RecordFilter {
+  private final Membership membership;
+  private final AuthorityGraph graph;
+
+  RecordFilter(Membership membership) {
+    this.membership = membership;
+    graph = membership.getGraph();
+  }
+
+  /** A null {@code forwarder} stands for a peer that may vouch. */
+  boolean acceptsRecord(MachineId author, ControlRecord content, @Nullable MachineId forwarder) {
+    try {
+      return isAuthentic(author, content)
+          && (forwarder == null || acceptsForwarder(author, content, forwarder));
+    } catch (IllegalArgumentException e) {
+      return false;
+    }
+  }
+
+  /** Verifies that the author is known, and every signature inside the record. */
+  private boolean isAuthentic(MachineId author, ControlRecord content) {
+    boolean knownAuthor =
+        graph.hostGrants.containsKey(author.bytes()) || graph.grantsByDevice.containsKey(author);
+    if (content.hasHostList()) {
+      FleetChoice fleet = graph.fleets.get(content.getHostList().getFleetRecord());
+      HostList list = HostList.fromTrustedDocument(content.getHostList().getHostList());
+      list.verify();
+      return fleet != null
+          && fleet.hasOperatorOf(list)
+          && (knownAuthor || list.findHost(author) != null);
+    }
+    if (knownAuthor && content.hasFleetChange()) {
+      GroupHosting hosting = new GroupHosting(graph.groupId, content.getFleetChange());
+      hosting.getHostList().verify();
+      return hosting.isAuthorizedBy(hosting.getHostList().getOperator());
+    }
+    return knownAuthor && (!content.hasAdmission() || hasValidProof(content.getAdmission()));
+  }
+
+  private boolean hasValidProof(AdmissionRecord admission) {
+    InvitationGrant invitation = graph.invitationsByRecord.get(admission.getInvitationRecord());
+    return invitation != null
+        && Identity.verifySignature(
+            invitation.publicKey,
+            JoinProofs.computeSignedHash(
+                graph.groupId, new MachineId(admission.getDevice()), admission.getGeneration()),
+            admission.getProof());
+  }
+
+  /**
+   * A late record under a revoked grant has no effect, so any member may forward it. The exception
+   * is a second resignation, with which a former admin could disown its earlier grants.
+   */
+  private boolean acceptsForwarder(MachineId author, ControlRecord content, MachineId forwarder) {
+    if (content.getAdmission().getInvitationRecord().equals(graph.root.id)) {
+      return true;
+    }
+    if (membership.isRemoved(author) && membership.isRemoved(forwarder)) {
+      return false;
+    }
+    DeviceGrant device = graph.deviceGrants.get(content.getDeviceGrant());
+    RoleGrant role = graph.roleGrants.get(RecordLinker.getRoleGrantId(content));
+    if (device == null || role == null) {
+      return true;
+    }
+    RevocationRecord revocation = content.getRevocation();
+    boolean resigns =
+        revocation.getDeviceGrantsList().contains(device.id)
+            || revocation.getRoleGrantsList().contains(role.id);
+    boolean hasResigned =
+        resigns
+            && graph.revocations.stream()
+                .anyMatch(
+                    earlier ->
+                        earlier.author().equals(new Authority(device, role))
+                            && earlier.isResignation());
+    Resolution resolution = membership.getResolution();
+    return !hasResigned
+        || (resolution.isActive(device) && resolution.isActive(role))
+        || (membership.canVouch(forwarder)
+            && !device.member.getMemberId().equals(membership.getMemberId(forwarder)));
+  }
+}

@@ -1,0 +1,281 @@
+package app.dunhollow.db.replication.membership;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.fleet.GroupHosting;
+import app.dunhollow.db.replication.fleet.HostList;
+import app.dunhollow.db.replication.membership.wire.AdmissionRecord;
+import app.dunhollow.db.replication.membership.wire.ControlRecord;
+import app.dunhollow.db.replication.membership.wire.HostListRecord;
+import app.dunhollow.db.replication.membership.wire.InvitationRecord;
+import app.dunhollow.db.replication.membership.wire.KeyShares;
+import app.dunhollow.db.replication.membership.wire.RevocationRecord;
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Adds control records to an {@link AuthorityGraph}. It applies the rules that do not depend on
+ * revocations: which role may write which record. A record that breaks one is ignored for good, and
+ * one that names an unknown id waits for it, so the graph does not depend on arrival order.
+ */
+final class RecordLinker {
+  private static final Logger LOG = LoggerFactory.getLogger(RecordLinker.class);
+
+  /** Aborts the linking of a record. Every check precedes the first change of the graph. */
+  private static final class UnknownIdException extends Exception {
+    private static final long serialVersionUID = 1L;
+
+    private final ByteString id;
+
+    UnknownIdException(ByteString id) {
+      super(null, null, false, false);
+      this.id = id;
+    }
+  }
+
+  private final AuthorityGraph graph;
+  private final Consumer<RecordNode> listener;
+  private final Map<ByteString, List<RecordNode>> waitingById = new HashMap<>();
+  private final Deque<RecordNode> ready = new ArrayDeque<>();
+
+  /** Calls {@code listener} after each record that becomes part of {@code graph}. */
+  RecordLinker(AuthorityGraph graph, Consumer<RecordNode> listener) {
+    this.graph = graph;
+    this.listener = listener;
+  }
+
+  static ByteString getRoleGrantId(ControlRecord content) {
+    return content.getRoleGrant().isEmpty() ? content.getDeviceGrant() : content.getRoleGrant();
+  }
+
+  void addRecord(RecordNode added) {
+    ready.add(added);
+    for (RecordNode record = ready.poll(); record != null; record = ready.poll()) {
+      try {
+        linkRecord(record);
+        listener.accept(record);
+        resumeWaiting(record.id);
+      } catch (UnknownIdException e) {
+        waitingById.computeIfAbsent(e.id, id -> new ArrayList<>()).add(record);
+      } catch (IllegalArgumentException e) {
+        LOG.debug("Ignoring a control record of author {}: {}", record.author, e.getMessage());
+      }
+    }
+  }
+
+  private void linkRecord(RecordNode record) throws UnknownIdException {
+    ControlRecord content = record.content;
+    switch (content.getActionCase()) {
+      case INVITATION -> linkInvitation(record, content.getInvitation());
+      case ADMISSION -> linkAdmission(record, content.getAdmission());
+      case ADDRESSES ->
+          graph.addresses.addAddresses(
+              record.author, true, record.getOrder(), content.getAddresses().getAddressesList());
+      case REVOCATION -> linkRevocation(record, content.getRevocation());
+      case CONFIRMATION -> {
+        attachRecord(record, findAuthority(record, Role.ADMIN));
+        graph.confirmations.add(record);
+      }
+      case KEYS -> {
+        attachRecord(record, findAuthority(record, Role.WRITER));
+        addKeys(record, content.getKeys().getKeysList());
+      }
+      case FLEET_CHANGE -> {
+        Authority authority = findAuthority(record, Role.ADMIN);
+        GroupHosting hosting = new GroupHosting(graph.groupId, content.getFleetChange());
+        addHostList(new FleetChoice(record, hosting), record, hosting.getHostList());
+        attachRecord(record, authority);
+      }
+      case HOST_LIST -> linkHostList(record, content.getHostList());
+      case DELETION -> {
+        attachRecord(record, findAuthority(record, Role.ADMIN));
+        graph.deletions.add(record);
+      }
+      case ACTION_NOT_SET -> throw new IllegalArgumentException("unknown action");
+    }
+  }
+
+  private void linkInvitation(RecordNode record, InvitationRecord terms) throws UnknownIdException {
+    Authority authority = findAuthority(record, terms.getLinkDevice() ? Role.READER : Role.ADMIN);
+    if (!terms.getLinkDevice()) {
+      Role.fromCode(terms.getRole());
+    }
+    checkRule(terms.getMaxUses() >= 0, "use limit out of range");
+    checkRule(
+        terms.getAdmittersCount() <= HostList.HOSTS_PER_GROUP
+            && terms.getAdmittersList().stream().allMatch(id -> id.size() == MachineId.LENGTH),
+        "invalid admitters");
+    for (KeyShares key : terms.getKeysList()) {
+      checkRule(
+          key.getPredecessorsCount() == 0
+              && key.getSharesCount() == 1
+              && key.getShares(0).getRecipient().equals(terms.getPublicKey()),
+          "an invitation distributes keys only to itself");
+    }
+    InvitationGrant invitation = new InvitationGrant(record, terms);
+    attachRecord(record, authority);
+    graph.addInvitation(invitation);
+    addKeys(record, terms.getKeysList());
+  }
+
+  private void linkAdmission(RecordNode record, AdmissionRecord admission)
+      throws UnknownIdException {
+    InvitationGrant invitation =
+        findById(graph.invitationsByRecord, admission.getInvitationRecord());
+    MachineId device = new MachineId(admission.getDevice());
+    int generation = admission.getGeneration();
+    boolean donorIsHost = record.content.getDeviceGrant().isEmpty();
+    checkRule(invitation.allowsDonor(record.author, donorIsHost), "author may not admit");
+    checkRule(generation == 0 || (generation > 0 && invitation.isRecovery()), "invalid generation");
+    checkRule(
+        !invitation.isLimited()
+            || (admission.getUseNumber() >= 1
+                && admission.getUseNumber() <= invitation.terms.getMaxUses()),
+        "use number out of range");
+    // An admission by the recovery key does not depend on its donor, whom a thief could remove.
+    if (!invitation.isRecovery()) {
+      if (donorIsHost) {
+        record.addDependency(findById(graph.hostGrants, record.author.bytes()));
+      } else {
+        attachRecord(
+            record,
+            findAuthority(record, invitation.terms.getLinkDevice() ? Role.READER : Role.WRITER));
+      }
+    }
+    record.addDependency(invitation.source);
+    ByteString grantId = DeviceGrant.deriveId(invitation.source.id, device, generation);
+    DeviceGrant grant = graph.deviceGrants.get(grantId);
+    if (grant == null) {
+      grant = createGrant(grantId, device, invitation, generation);
+      graph.addDeviceGrant(grant);
+      resumeWaiting(grantId);
+    }
+    graph.addIssuer(grant, record, admission.getAddressesList());
+    if (invitation.isLimited()) {
+      invitation.useNumbers.add(admission.getUseNumber());
+    }
+  }
+
+  private DeviceGrant createGrant(
+      ByteString id, MachineId device, InvitationGrant invitation, int generation) {
+    Authority inviter = invitation.source.authority;
+    if (inviter != null && invitation.terms.getLinkDevice()) {
+      return new DeviceGrant(
+          id, device, inviter.device().member, invitation, inviter.device().linkDepth + 1);
+    }
+    MemberGrants member = new MemberGrants();
+    long depth = inviter == null ? -generation : inviter.role().depth + 1;
+    graph.addRoleGrant(
+        new RoleGrant(
+            id, member, Role.fromCode(invitation.terms.getRole()), invitation.source, depth));
+    return new DeviceGrant(id, device, member, invitation, 0);
+  }
+
+  private void linkRevocation(RecordNode record, RevocationRecord content)
+      throws UnknownIdException {
+    boolean changesRole = content.getRoleGrantsCount() > 0;
+    Authority author = findAuthority(record, changesRole ? Role.ADMIN : Role.READER);
+    MemberGrants ownMember = author.device().member;
+    List<DeviceGrant> devices = findAllById(graph.deviceGrants, content.getDeviceGrantsList());
+    List<RoleGrant> roles = findAllById(graph.roleGrants, content.getRoleGrantsList());
+    List<InvitationGrant> invitations =
+        findAllById(graph.invitationsByRecord, content.getInvitationRecordsList());
+    for (DeviceGrant device : devices) {
+      checkRule(author.isAdmin() || device.member == ownMember, "device of another member");
+    }
+    for (InvitationGrant invitation : invitations) {
+      Authority inviter = invitation.source.authority;
+      checkRule(
+          inviter != null && (author.isAdmin() || inviter.device().member == ownMember),
+          "invitation of another member");
+    }
+    if (changesRole) {
+      MemberGrants member = roles.get(0).member;
+      checkRule(roles.stream().allMatch(role -> role.member == member), "roles of several members");
+      graph.addRoleGrant(
+          new RoleGrant(
+              record.id,
+              member,
+              Role.fromCode(content.getNewRole()),
+              record,
+              author.role().depth + 1));
+    }
+    attachRecord(record, author);
+    graph.revocations.add(
+        new Revocation(
+            record, author, devices, roles, invitations, new HashSet<>(content.getSeenList())));
+  }
+
+  private void linkHostList(RecordNode record, HostListRecord content) throws UnknownIdException {
+    FleetChoice fleet = findById(graph.fleets, content.getFleetRecord());
+    HostList list = HostList.fromTrustedDocument(content.getHostList());
+    checkRule(fleet.hasOperatorOf(list), "host list of another operator");
+    addHostList(fleet, record, list);
+    record.addDependency(fleet.source);
+  }
+
+  private void addHostList(FleetChoice fleet, RecordNode record, HostList list) {
+    graph.addHostList(fleet, record, list);
+    graph.hostGrants.keySet().forEach(this::resumeWaiting);
+  }
+
+  private void addKeys(RecordNode record, List<KeyShares> keys) {
+    keys.forEach(shares -> graph.keys.add(new AuthorityGraph.KeyNode(record, shares)));
+  }
+
+  private Authority findAuthority(RecordNode record, Role requiredRole) throws UnknownIdException {
+    DeviceGrant device = findById(graph.deviceGrants, record.content.getDeviceGrant());
+    RoleGrant role = findById(graph.roleGrants, getRoleGrantId(record.content));
+    checkRule(
+        device.device.equals(record.author) && device.member == role.member,
+        "grant of another device");
+    checkRule(role.role.compareTo(requiredRole) <= 0, "insufficient role");
+    return new Authority(device, role);
+  }
+
+  private void resumeWaiting(ByteString id) {
+    List<RecordNode> records = waitingById.remove(id);
+    if (records != null) {
+      ready.addAll(records);
+    }
+  }
+
+  private static void attachRecord(RecordNode record, Authority authority) {
+    record.authority = authority;
+    record.addDependency(authority.device());
+    record.addDependency(authority.role());
+  }
+
+  private static <T> T findById(Map<ByteString, T> values, ByteString id)
+      throws UnknownIdException {
+    T value = values.get(id);
+    if (value == null) {
+      throw new UnknownIdException(id);
+    }
+    return value;
+  }
+
+  private static <T> List<T> findAllById(Map<ByteString, T> values, List<ByteString> ids)
+      throws UnknownIdException {
+    List<T> found = new ArrayList<>();
+    for (ByteString id : new LinkedHashSet<>(ids)) {
+      found.add(findById(values, id));
+    }
+    return found;
+  }
+
+  private static void checkRule(boolean condition, String violation) {
+    if (!condition) {
+      throw new IllegalArgumentException(violation);
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package app.dunhollow.db.replication.membership;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.membership.wire.ControlRecord;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of an {@link AuthorityGraph} that is in effect. A node is <em>valid</em> if it can be
+ * derived from the founding record without an excluded record. A grant is <em>active</em> if it is
+ * valid and not revoked. A revoked grant stays valid, and so do the records that its revoker saw.
+ */
+final class Resolution {
+  final Set<Node> revokedGrants = new HashSet<>();
+  final Set<InvitationGrant> revokedInvitations = new HashSet<>();
+
+  /** Grants issued concurrently with the revocation of their invitation, until confirmed. */
+  final Set<DeviceGrant> unconfirmedGrants = new HashSet<>();
+
+  /** Changes take effect at the next {@link #recomputeValidity}. */
+  final Set<Node> excludedNodes = new HashSet<>();
+
+  private final AuthorityGraph graph;
+  private final Set<Node> validNodes = new HashSet<>();
+
+  Resolution(AuthorityGraph graph) {
+    this.graph = graph;
+    markValid(graph.root);
+  }
+
+  /** Derives validity anew from the founding record and from {@code pinnedNodes}. */
+  void recomputeValidity(Collection<Node> pinnedNodes) {
+    validNodes.clear();
+    markValid(graph.root);
+    pinnedNodes.forEach(this::markValid);
+  }
+
+  /**
+   * Includes a new {@code record} in constant time. Returns false if a revocation may affect the
+   * record, or the reverse; this resolution is then out of date.
+   */
+  boolean tryInclude(RecordNode record) {
+    ControlRecord content = record.content;
+    if (content.hasRevocation() || content.hasConfirmation()) {
+      return false;
+    }
+    for (Node dependency : record.dependencies) {
+      if (!isActive(dependency) || unconfirmedGrants.contains(dependency)) {
+        return false;
+      }
+    }
+    for (Node dependent : record.dependents) {
+      if (!isValid(dependent) && dependent.dependencies.size() > 1) {
+        return false;
+      }
+      if (dependent instanceof DeviceGrant grant) {
+        if (!graph.revocations.isEmpty() && canAffectRevocations(grant)) {
+          return false;
+        }
+        if (grant.linkDepth == 0) {
+          markValid(grant.member.roles.get(0));
+        }
+      }
+    }
+    markValid(record);
+    return true;
+  }
+
+  boolean isValid(Node node) {
+    return validNodes.contains(node);
+  }
+
+  boolean isActive(Node grant) {
+    return isValid(grant) && !revokedGrants.contains(grant);
+  }
+
+  boolean isRevoked(InvitationGrant invitation) {
+    return !isValid(invitation.source) || revokedInvitations.contains(invitation);
+  }
+
+  /** Returns the most senior authority that {@code grant} provides, or null if it is not active. */
+  @Nullable Authority findAuthority(DeviceGrant grant) {
+    if (!isActive(grant)) {
+      return null;
+    }
+    Authority best = null;
+    for (RoleGrant role : grant.member.roles) {
+      if (isActive(role)) {
+        best = selectSenior(best, new Authority(grant, role));
+      }
+    }
+    return best;
+  }
+
+  /**
+   * Returns the authority of {@code device}, or null unless it is a present member. An unconfirmed
+   * grant counts only for a device that has never been removed.
+   */
+  @Nullable Authority findAuthority(MachineId device) {
+    Authority confirmed = null;
+    Authority unconfirmed = null;
+    boolean wasRemoved = false;
+    for (DeviceGrant grant : graph.getGrants(device)) {
+      wasRemoved |= revokedGrants.contains(grant);
+      if (unconfirmedGrants.contains(grant)) {
+        unconfirmed = selectSenior(unconfirmed, findAuthority(grant));
+      } else {
+        confirmed = selectSenior(confirmed, findAuthority(grant));
+      }
+    }
+    return confirmed != null || wasRemoved ? confirmed : unconfirmed;
+  }
+
+  boolean isConfirmed(Authority authority) {
+    return !unconfirmedGrants.contains(authority.device());
+  }
+
+  /** Returns the role in effect: an admin acts as a writer until it is confirmed. */
+  Role getRole(Authority authority) {
+    return authority.isAdmin() && !isConfirmed(authority) ? Role.WRITER : authority.role().role;
+  }
+
+  /** Returns whether {@code grant} belongs to an admin whom {@code revoker} cannot affect. */
+  boolean isProtected(DeviceGrant grant, Authority revoker) {
+    Authority authority = findAuthority(grant);
+    return authority != null && isConfirmed(authority) && authority.isAdminSeniorTo(revoker);
+  }
+
+  boolean isAdmin(DeviceGrant grant) {
+    Authority authority = findAuthority(grant);
+    return authority != null && getRole(authority) == Role.ADMIN;
+  }
+
+  /** A second admission can change seniority, and a new admin decides which revocations apply. */
+  private boolean canAffectRevocations(DeviceGrant grant) {
+    return revokedInvitations.contains(grant.invitation)
+        || grant.dependencies.size() > 1
+        || grant.member.roles.stream().anyMatch(role -> role.role == Role.ADMIN);
+  }
+
+  private void markValid(Node start) {
+    Deque<Node> queue = new ArrayDeque<>();
+    if (validNodes.add(start)) {
+      queue.add(start);
+    }
+    for (Node node = queue.poll(); node != null; node = queue.poll()) {
+      for (Node dependent : node.dependents) {
+        boolean derivable =
+            !dependent.needsAllDependencies() || validNodes.containsAll(dependent.dependencies);
+        if (derivable && !excludedNodes.contains(dependent) && validNodes.add(dependent)) {
+          queue.add(dependent);
+        }
+      }
+    }
+  }
+
+  private static @Nullable Authority selectSenior(
+      @Nullable Authority first, @Nullable Authority second) {
+    return first == null || (second != null && second.compareTo(first) < 0) ? second : first;
+  }
+}

@@ -1,0 +1,20 @@
+package app.dunhollow.db.replication.membership;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Set;
+
+/** A {@link RevocationRecord} whose references have been resolved. */
+record Revocation(
+    RecordNode source,
+    Authority author,
+    List<DeviceGrant> devices,
+    List<RoleGrant> roles,
+    List<InvitationGrant> invitations,
+    Set<ByteString> seenIds) {
+
+  /** Returns whether the author revokes one of the grants under which it acts. */
+  boolean isResignation() {
+    return devices.contains(author.device()) || roles.contains(author.role());
+  }
+}

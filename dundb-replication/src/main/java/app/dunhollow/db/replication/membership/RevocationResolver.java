@@ -1,0 +1,157 @@
+package app.dunhollow.db.replication.membership;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Computes the {@link Resolution} of a graph. Revocations apply in the order of their authors'
+ * seniority. Each excludes the records of the revoked grants that its author had not seen, which
+ * include any revocation that the target wrote in return. No revocation affects a more senior
+ * admin, so a later step never invalidates an earlier one.
+ */
+final class RevocationResolver {
+  /** A resignation precedes its author's other revocations, so that it excludes later ones. */
+  private static final Comparator<Revocation> APPLICATION_ORDER =
+      Comparator.comparing(Revocation::author)
+          .thenComparing(revocation -> !revocation.isResignation())
+          .thenComparing(revocation -> revocation.source().getOrder());
+
+  private final AuthorityGraph graph;
+  private final Set<ByteString> confirmedIds;
+  private final Resolution resolution;
+  private final Set<Node> pinnedNodes = new HashSet<>();
+  private final List<Revocation> adminResignations = new ArrayList<>();
+
+  private RevocationResolver(AuthorityGraph graph, Set<ByteString> confirmedIds) {
+    this.graph = graph;
+    this.confirmedIds = confirmedIds;
+    resolution = new Resolution(graph);
+  }
+
+  static Resolution resolve(AuthorityGraph graph) {
+    List<Revocation> revocations = new ArrayList<>(graph.revocations);
+    revocations.sort(APPLICATION_ORDER);
+    Set<ByteString> confirmedIds = new HashSet<>();
+    while (true) {
+      RevocationResolver pass = new RevocationResolver(graph, confirmedIds);
+      revocations.forEach(pass::applyRevocation);
+      if (pass.collectConfirmations()) {
+        continue;
+      }
+      if (pass.adminResignations.isEmpty()
+          || graph.deviceGrants.values().stream().anyMatch(pass.resolution::isAdmin)) {
+        return pass.resolution;
+      }
+      // The last admins resigned concurrently. The latest resignation has no effect.
+      revocations.remove(
+          Collections.max(
+              pass.adminResignations,
+              Comparator.comparing(resignation -> resignation.source().getOrder())));
+    }
+  }
+
+  /** Returns whether a valid confirmation names a grant that this pass treated as unconfirmed. */
+  private boolean collectConfirmations() {
+    boolean changed = false;
+    for (RecordNode confirmation : graph.confirmations) {
+      if (resolution.isValid(confirmation)) {
+        changed |=
+            confirmedIds.addAll(confirmation.content.getConfirmation().getDeviceGrantsList());
+      }
+    }
+    return changed && !resolution.unconfirmedGrants.isEmpty();
+  }
+
+  private void applyRevocation(Revocation revocation) {
+    if (!resolution.isValid(revocation.source())) {
+      return;
+    }
+    Authority author = revocation.author();
+    List<Node> targets = new ArrayList<>();
+    for (DeviceGrant grant : revocation.devices()) {
+      if (!resolution.isProtected(grant, author)) {
+        targets.add(grant);
+      }
+    }
+    for (RoleGrant grant : revocation.roles()) {
+      if (grant.member.devices.stream()
+          .noneMatch(device -> resolution.isProtected(device, author))) {
+        targets.add(grant);
+      }
+    }
+    resolution.revokedGrants.addAll(targets);
+    List<Node> excluded = new ArrayList<>();
+    for (Node target : targets) {
+      // What the target wrote as a more senior admin, before it lost that role, stays valid.
+      findUnseenRecords(target, revocation).stream()
+          .filter(record -> !requireNonNull(record.authority).isAdminSeniorTo(author))
+          .forEach(excluded::add);
+    }
+    for (InvitationGrant invitation : revocation.invitations()) {
+      revokeInvitation(invitation, revocation, excluded);
+    }
+    if (author.isAdmin() && revocation.isResignation()) {
+      adminResignations.add(revocation);
+    }
+    resolution.excludedNodes.addAll(excluded);
+    if (excluded.stream().anyMatch(resolution::isValid)) {
+      pinSeniorGrants(author);
+      resolution.recomputeValidity(pinnedNodes);
+    }
+  }
+
+  private void revokeInvitation(
+      InvitationGrant invitation, Revocation revocation, List<Node> excluded) {
+    resolution.revokedInvitations.add(invitation);
+    boolean linksRemovedDevice =
+        invitation.terms.getLinkDevice()
+            && resolution.revokedGrants.contains(
+                requireNonNull(invitation.source.authority).device());
+    for (DeviceGrant grant : invitation.admitted) {
+      if (revocation.seenIds().contains(grant.id)
+          || resolution.isProtected(grant, revocation.author())) {
+        continue;
+      }
+      if (linksRemovedDevice) {
+        excluded.add(grant);
+      } else if (!confirmedIds.contains(grant.id)) {
+        resolution.unconfirmedGrants.add(grant);
+        // An unconfirmed device keeps its key records, because it needs them to write.
+        findUnseenRecords(grant, revocation).stream()
+            .filter(record -> !record.content.hasKeys())
+            .forEach(excluded::add);
+      }
+    }
+  }
+
+  private static List<RecordNode> findUnseenRecords(Node grant, Revocation revocation) {
+    List<RecordNode> records = new ArrayList<>();
+    for (Node dependent : grant.dependents) {
+      if (dependent instanceof RecordNode record
+          && record != revocation.source()
+          && !revocation.seenIds().contains(record.id)) {
+        records.add(record);
+      }
+    }
+    return records;
+  }
+
+  /** Keeps {@code author} and its seniors valid, even if an excluded record admitted them. */
+  private void pinSeniorGrants(Authority author) {
+    pinnedNodes.add(author.device());
+    pinnedNodes.add(author.role());
+    for (DeviceGrant grant : graph.deviceGrants.values()) {
+      if (resolution.isProtected(grant, author)) {
+        pinnedNodes.add(grant);
+        pinnedNodes.add(requireNonNull(resolution.findAuthority(grant)).role());
+      }
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package app.dunhollow.db.replication.membership;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.core.crypto.Hashes;
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.invitation.InvitationOptions;
+import app.dunhollow.db.replication.invitation.IssuedInvitation;
+import app.dunhollow.db.replication.keys.KeyRing;
+import app.dunhollow.db.replication.membership.wire.ControlRecord;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+
+/** A machine that holds only control records, and copies them from others on request. */
+public final class ControlReplica {
+  /** A control entry as the log delivers it. */
+  public record ControlEntry(ByteString hash, MachineId author, ByteString payload) {}
+
+  public final Identity identity;
+  public final Membership membership;
+  private final Set<ControlEntry> entries = new LinkedHashSet<>();
+  private final Environment environment;
+  private final List<Invitation> redeemed = new ArrayList<>();
+  private KeyRing keyRing;
+
+  ControlReplica(Identity identity, Founding founding, Environment environment) {
+    this.identity = identity;
+    this.environment = environment;
+    membership = new Membership(founding);
+    keyRing = new KeyRing(membership, identity, redeemed);
+  }
+
+  public MachineId getId() {
+    return identity.getId();
+  }
+
+  public KeyRing getKeyRing() {
+    return keyRing;
+  }
+
+  public List<ControlEntry> getEntries() {
+    return List.copyOf(entries);
+  }
+
+  public void appendRecord(ByteString payload) {
+    assertThat(membership.acceptsRecord(getId(), payload)).isTrue();
+    addEntry(
+        new ControlEntry(Hashes.computeHash("test", getId().bytes(), payload), getId(), payload));
+  }
+
+  public void applyEdit(Function<MembershipEditor, ByteString> edit) {
+    appendRecord(edit.apply(new MembershipEditor(membership, getId())));
+  }
+
+  public void syncFrom(ControlReplica... sources) {
+    for (ControlReplica source : sources) {
+      source.getEntries().forEach(this::addEntry);
+    }
+  }
+
+  public IssuedInvitation issueInvitation(InvitationOptions options) {
+    IssuedInvitation issued =
+        IssuedInvitation.create(
+            membership, getId(), List.of(), keyRing.getHeadKeys(), options, environment);
+    appendRecord(issued.controlRecord());
+    return issued;
+  }
+
+  public Invitation createInvitation(Role role) {
+    return issueInvitation(new InvitationOptions(role, 1_000, 0, false)).invitation();
+  }
+
+  public Invitation createLinkInvitation() {
+    return issueInvitation(new InvitationOptions(Role.READER, 1_000, 0, true)).invitation();
+  }
+
+  /** Asks {@code donor} for admission, and copies its records if it admits this device. */
+  public AdmissionDecision redeemInvitation(Invitation invitation, ControlReplica donor) {
+    AdmissionDecision decision =
+        donor.membership.decideAdmission(
+            donor.getId(),
+            getId(),
+            invitation.createJoinProof(getId()),
+            List.of(),
+            environment.clock().getWallMillis());
+    if (decision instanceof AdmissionDecision.Admit admit) {
+      donor.appendRecord(admit.controlRecord());
+      syncFrom(donor);
+      redeemed.add(invitation);
+      keyRing = new KeyRing(membership, identity, redeemed);
+    }
+    return decision;
+  }
+
+  /** Returns the id of the key under which this device would commit, after a rotation if needed. */
+  public ByteString prepareEncryptionKey() {
+    if (keyRing.getEncryptionKeyId() == null) {
+      appendRecord(keyRing.createRotationRecord(environment.random()));
+    }
+    return requireNonNull(keyRing.getEncryptionKeyId());
+  }
+
+  /** Returns whether a grant was needed. */
+  public boolean grantKeys() {
+    ByteString grant = keyRing.createGrantRecord(environment.random());
+    if (grant != null) {
+      appendRecord(grant);
+    }
+    return grant != null;
+  }
+
+  public boolean holdsKey(ByteString keyId) {
+    return keyRing.findKey(keyId) != null;
+  }
+
+  /** Returns a record under this device's present grants, to be completed without any check. */
+  ControlRecord.Builder createUncheckedRecord() {
+    return membership.createRecordBuilder(membership.getResolution().findAuthority(getId()));
+  }
+
+  private void addEntry(ControlEntry entry) {
+    if (entries.add(entry)) {
+      membership.addRecord(entry.hash(), entry.author(), entry.payload());
+      // A query after each record exercises the incremental path, as a replica does.
+      membership.getRole(getId());
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package app.dunhollow.db.replication.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.error.NotFoundException;
+import app.dunhollow.db.error.PermissionDeniedException;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.membership.ControlReplica.ControlEntry;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Random concurrent histories of every membership operation. */
+class MembershipPropertyTest {
+  private static final int STEP_COUNT = 70;
+
+  private final List<ControlReplica> devices = new ArrayList<>();
+  private final List<Invitation> invitations = new ArrayList<>();
+  private final Set<ByteString> usedKeyIds = new LinkedHashSet<>();
+  private ControlGroup group;
+  private Random random;
+
+  static LongStream getSeeds() {
+    return LongStream.range(0, Long.getLong("membership.seedCount", 25));
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void invariantsHoldAfterARandomHistory(long seed) {
+    group = new ControlGroup(seed);
+    random = group.random;
+    devices.add(group.founder);
+    for (int index = 0; index < 3; index++) {
+      devices.add(group.addMember(selectRandom(devices), Role.ADMIN));
+    }
+    syncEverything();
+    for (int step = 0; step < STEP_COUNT; step++) {
+      ControlReplica device = selectRandom(devices);
+      try {
+        runRandomOperation(device);
+      } catch (PermissionDeniedException | InvalidRequestException | NotFoundException e) {
+        device.syncFrom(selectRandom(devices));
+      }
+      assertThat(devices)
+          .as("an admin remains")
+          .anyMatch(admin -> device.membership.getRole(admin.getId()) == Role.ADMIN);
+    }
+    syncEverything();
+    checkEqualMembership();
+    checkRemovedDevicesLackNewKeys();
+    checkNoLockOut();
+  }
+
+  private void runRandomOperation(ControlReplica device) {
+    MachineId target = selectRandom(devices).getId();
+    String memberId = selectRandom(device.membership.getMembers()).memberId();
+    Role role = selectRandom(List.of(Role.values()));
+    switch (random.nextInt(16)) {
+      case 0, 1 -> invitations.add(device.createInvitation(role));
+      case 2 -> invitations.add(device.createLinkInvitation());
+      case 3, 4, 5, 6 -> redeemRandomInvitation(device);
+      case 7 -> device.applyEdit(editor -> editor.createDeviceRemoval(target));
+      case 8 ->
+          device.applyEdit(
+              editor ->
+                  random.nextBoolean()
+                      ? editor.createMemberRemoval(memberId)
+                      : editor.createLeave());
+      case 9 -> device.applyEdit(editor -> editor.createRoleChange(memberId, role));
+      case 10 ->
+          device.applyEdit(
+              editor ->
+                  random.nextInt(6) == 0
+                      ? editor.createRecovery(group.recoveryInvitation.getKey())
+                      : editor.createConfirmation(target));
+      case 11, 12 -> usedKeyIds.add(device.prepareEncryptionKey());
+      case 13 -> device.grantKeys();
+      default -> ControlGroup.syncAll(device, selectRandom(group.hosts), selectRandom(devices));
+    }
+  }
+
+  private void redeemRandomInvitation(ControlReplica device) {
+    ControlReplica donor = random.nextBoolean() ? device : selectRandom(group.hosts);
+    donor.syncFrom(device);
+    List<Invitation> known =
+        invitations.stream()
+            .filter(invitation -> invitation.isRecordedIn(donor.membership))
+            .toList();
+    ControlReplica joiner = random.nextInt(3) == 0 ? selectRandom(devices) : group.createDevice();
+    if (!known.isEmpty()
+        && joiner.redeemInvitation(selectRandom(known), donor) instanceof AdmissionDecision.Admit
+        && !devices.contains(joiner)) {
+      devices.add(joiner);
+    }
+  }
+
+  private void checkEqualMembership() {
+    List<ControlEntry> entries = new ArrayList<>(group.founder.getEntries());
+    entries.addAll(group.founder.getEntries());
+    Collections.shuffle(entries, random);
+    Membership expected = new Membership(group.founding);
+    entries.forEach(entry -> expected.addRecord(entry.hash(), entry.author(), entry.payload()));
+    for (ControlReplica device : devices) {
+      assertThat(device.membership.getMembers()).isEqualTo(expected.getMembers());
+      assertThat(device.membership.getInvitations()).isEqualTo(expected.getInvitations());
+      assertThat(device.membership.copy().getDevices()).isEqualTo(expected.getDevices());
+    }
+  }
+
+  /** Removed devices hold every record here, as if a host had leaked the log to them. */
+  private void checkRemovedDevicesLackNewKeys() {
+    Membership membership = group.founder.membership;
+    for (ControlReplica writer : devices) {
+      if (membership.canVouch(writer.getId())) {
+        ByteString keyId = writer.prepareEncryptionKey();
+        usedKeyIds.add(keyId);
+        syncEverything();
+        assertThat(devices)
+            .noneMatch(device -> membership.isRemoved(device.getId()) && device.holdsKey(keyId));
+      }
+    }
+  }
+
+  private void checkNoLockOut() {
+    Membership membership = group.founder.membership;
+    ControlReplica admin =
+        devices.stream()
+            .filter(device -> membership.getRole(device.getId()) == Role.ADMIN)
+            .findFirst()
+            .orElseThrow();
+    for (MemberView member : membership.getMembers()) {
+      member
+          .unconfirmedDevices()
+          .forEach(device -> admin.applyEdit(editor -> editor.createConfirmation(device)));
+    }
+    for (ControlReplica device : devices) {
+      syncEverything();
+      device.grantKeys();
+    }
+    syncEverything();
+    assertThat(devices).as("grants come to an end").noneMatch(ControlReplica::grantKeys);
+    Set<MachineId> entitled = new KeyAccess(membership).getEntitledRecipients(false);
+    List<ControlReplica> members =
+        devices.stream().filter(device -> entitled.contains(device.getId())).toList();
+    for (ByteString keyId : usedKeyIds) {
+      if (members.stream().anyMatch(device -> device.holdsKey(keyId))) {
+        assertThat(members)
+            .as("every member holds each key that one holds")
+            .allMatch(device -> device.holdsKey(keyId));
+      }
+    }
+  }
+
+  private void syncEverything() {
+    group.hosts.forEach(group.founder::syncFrom);
+    ControlGroup.syncAll(devices.toArray(ControlReplica[]::new));
+  }
+
+  private <T> T selectRandom(List<T> values) {
+    return values.get(random.nextInt(values.size()));
+  }
+}
