@@ -2,6 +2,7 @@ package app.dunhollow.db.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import app.dunhollow.db.cli.server.FleetCommand;
 import app.dunhollow.db.rig.RigCommand;
 import app.dunhollow.db.rig.cluster.ParentWatchdog;
 import java.io.PrintWriter;
@@ -22,6 +23,7 @@ import picocli.CommandLine.ScopeType;
     versionProvider = Main.VersionProvider.class,
     usageHelpWidth = 100,
     subcommands = {
+      FleetCommand.class,
       RigCommand.class,
       AutoComplete.GenerateCompletion.class,
     })

@@ -1,5 +1,6 @@
 package app.dunhollow.db.rig.bench;
 
+import app.dunhollow.db.rig.storage.StorageBenchmarkCommand;
 import picocli.CommandLine.Command;
 
 /** {@code dundb rig bench}: the parent of the benchmarks. */
@@ -11,5 +12,6 @@ import picocli.CommandLine.Command;
       JoinBenchCommand.class,
       ReconnectBenchCommand.class,
       HealBenchCommand.class,
+      StorageBenchmarkCommand.class,
     })
 public final class BenchCommand {}

@@ -1,0 +1,12 @@
+package app.dunhollow.db.cli.server;
+
+import picocli.CommandLine.Command;
+
+/** {@code dundb fleet}: the parent of the operator's commands. */
+@Command(
+    name = "fleet",
+    description = "Manages the keys and the host list of a fleet.",
+    subcommands = {
+      FleetInitCommand.class,
+    })
+public final class FleetCommand {}

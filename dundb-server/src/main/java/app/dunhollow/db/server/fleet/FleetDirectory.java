@@ -1,0 +1,102 @@
+package app.dunhollow.db.server.fleet;
+
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.internal.files.PrivateFiles;
+import app.dunhollow.db.replication.fleet.FleetCredential;
+import app.dunhollow.db.replication.fleet.FleetHost;
+import app.dunhollow.db.replication.fleet.HostList;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+
+/** The operator's directory of {@link FleetFiles}. */
+public record FleetDirectory(Path path) {
+  private static final long FIRST_LIST_VERSION = 1;
+
+  public Path getOperatorKeyFile() {
+    return path.resolve("operator.key");
+  }
+
+  public Path getHostListFile() {
+    return path.resolve("fleet.json");
+  }
+
+  public Path getCredentialFile() {
+    return path.resolve("client.json");
+  }
+
+  public Path getHostKeyFile(String stableId) {
+    return path.resolve(stableId + ".key");
+  }
+
+  /**
+   * Writes the files of a new fleet, whose hosts have the stable ids {@code host-0}, {@code host-1}
+   * and so on. Throws {@link InvalidRequestException}, and writes nothing, if one of them exists.
+   *
+   * @param quotaBytes how much each host stores at most for one group
+   */
+  public HostList createFleet(
+      List<Address> hostAddresses, List<Address> relays, long quotaBytes, Random random)
+      throws IOException {
+    checkAddresses(hostAddresses, relays);
+    if (quotaBytes < 1) {
+      throw new InvalidRequestException(
+          "Group quota is " + quotaBytes + " bytes, expected at least 1");
+    }
+    Identity operator = Identity.generate(random);
+    Map<Path, Identity> keysByFile = new LinkedHashMap<>();
+    keysByFile.put(getOperatorKeyFile(), operator);
+    List<FleetHost> hosts = new ArrayList<>();
+    for (Address address : hostAddresses) {
+      String stableId = "host-" + hosts.size();
+      Identity key = Identity.generate(random);
+      keysByFile.put(getHostKeyFile(stableId), key);
+      hosts.add(new FleetHost(stableId, new Endpoint(key.getId(), List.of(address))));
+    }
+    HostList hostList = HostList.create(operator, FIRST_LIST_VERSION, hosts, relays);
+    keysByFile.keySet().forEach(FleetDirectory::checkAbsent);
+    checkAbsent(getHostListFile());
+    checkAbsent(getCredentialFile());
+
+    PrivateFiles.createDirectories(path);
+    for (Map.Entry<Path, Identity> entry : keysByFile.entrySet()) {
+      FleetFiles.writeKey(entry.getKey(), entry.getValue());
+    }
+    FleetFiles.writeCredential(
+        getCredentialFile(), FleetCredential.create(operator, hostList, quotaBytes, random));
+    FleetFiles.writeHostList(getHostListFile(), hostList);
+    return hostList;
+  }
+
+  private static void checkAddresses(List<Address> hostAddresses, List<Address> relays) {
+    List<Address> addresses = new ArrayList<>(hostAddresses);
+    addresses.addAll(relays);
+    Set<Address> distinctAddresses = new HashSet<>();
+    for (Address address : addresses) {
+      if (address.isRelayed() || address.getServerUri().getPort() == 0) {
+        throw new InvalidRequestException(
+            "Address " + address + " is not a direct address with a fixed port");
+      }
+      if (!distinctAddresses.add(address)) {
+        throw new InvalidRequestException("Address " + address + " is listed twice");
+      }
+    }
+  }
+
+  private static void checkAbsent(Path file) {
+    if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
+      throw new InvalidRequestException("Cannot create a fleet, because " + file + " exists");
+    }
+  }
+}

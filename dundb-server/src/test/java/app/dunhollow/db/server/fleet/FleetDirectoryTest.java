@@ -1,0 +1,106 @@
+package app.dunhollow.db.server.fleet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.replication.fleet.HostList;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+class FleetDirectoryTest {
+  private static final List<Address> HOSTS =
+      List.of(Address.parse("127.0.0.1:7401"), Address.parse("127.0.0.1:7402"));
+  private static final List<Address> RELAYS = List.of(Address.parse("127.0.0.1:7400"));
+
+  private final Random random = new Random(1);
+  private FleetDirectory fleet;
+
+  @BeforeEach
+  void createFleet(@TempDir Path directory) throws IOException {
+    fleet = new FleetDirectory(directory.resolve("fleet"));
+    fleet.createFleet(HOSTS, RELAYS, 1000, random);
+  }
+
+  @Test
+  void filesDescribeOneFleet() {
+    HostList hostList = FleetFiles.readHostList(fleet.getHostListFile());
+    MachineId secondHost = FleetFiles.readKey(fleet.path().resolve("host-1.key")).getId();
+
+    assertThat(hostList.getOperator())
+        .isEqualTo(FleetFiles.readKey(fleet.getOperatorKeyFile()).getId());
+    assertThat(hostList.findHost(secondHost).endpoint().addresses()).containsExactly(HOSTS.get(1));
+    assertThat(hostList.getRelays()).isEqualTo(RELAYS);
+    assertThat(FleetFiles.readCredential(fleet.getCredentialFile()).getHostList().toByteString())
+        .isEqualTo(hostList.toByteString());
+  }
+
+  @Test
+  @DisabledOnOs(OS.WINDOWS)
+  void onlyTheOwnerCanReadSecrets() throws IOException {
+    for (Path file :
+        List.of(
+            fleet.getOperatorKeyFile(),
+            fleet.getHostKeyFile("host-0"),
+            fleet.getCredentialFile())) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+          .isEqualTo("rw-------");
+    }
+  }
+
+  @Test
+  void existingFileIsNeverReplaced() throws IOException {
+    Files.delete(fleet.getOperatorKeyFile());
+    String hostKey = Files.readString(fleet.getHostKeyFile("host-0"));
+
+    assertThatThrownBy(() -> fleet.createFleet(HOSTS, RELAYS, 1000, random))
+        .hasMessageContaining("host-0.key exists");
+    assertThat(fleet.getOperatorKeyFile()).doesNotExist();
+    assertThat(fleet.getHostKeyFile("host-0")).hasContent(hostKey);
+  }
+
+  @Test
+  void repeatedAddressIsRefused() {
+    FleetDirectory other = new FleetDirectory(fleet.path().resolveSibling("other"));
+
+    assertThatThrownBy(() -> other.createFleet(HOSTS, HOSTS, 1000, random))
+        .hasMessageContaining("7401 is listed twice");
+    assertThat(other.path()).doesNotExist();
+  }
+
+  @Test
+  void editedAddressIsRefused() throws IOException {
+    Path file = fleet.getHostListFile();
+    Files.writeString(file, Files.readString(file).replace(":7401", ":7409"));
+
+    assertThatThrownBy(() -> FleetFiles.readHostList(file))
+        .hasMessageContaining("readable fields differ");
+  }
+
+  @Test
+  void fileOfAnotherKindIsRefused() {
+    assertThatThrownBy(() -> FleetFiles.readCredential(fleet.getHostListFile()))
+        .isInstanceOf(InvalidRequestException.class)
+        .hasMessageContaining("format is \"dundb-fleet 1\", expected \"dundb-client 1\"");
+  }
+
+  @Test
+  void errorDoesNotQuoteAMalformedKey() throws IOException {
+    Path file = Files.writeString(fleet.getOperatorKeyFile(), "{\"secret_key\": topSecret}");
+
+    assertThatThrownBy(() -> FleetFiles.readKey(file))
+        .hasMessage("Invalid file " + file + ": malformed JSON")
+        .hasNoCause();
+  }
+}
