@@ -26,6 +26,11 @@ public interface GroupStore {
    */
   void commit(SortedMap<ByteString, ByteString> changes);
 
+  /** Returns whether there are row changes that only a {@link #commit} makes durable. */
+  default boolean hasUncommittedRows() {
+    return false;
+  }
+
   /** Discards the row changes since the previous commit. A store without rows has none. */
   default void rollback() {}
 }

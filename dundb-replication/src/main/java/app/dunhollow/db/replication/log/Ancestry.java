@@ -1,0 +1,253 @@
+package app.dunhollow.db.replication.log;
+
+import app.dunhollow.db.replication.proto.BranchPoint;
+import app.dunhollow.db.replication.proto.BranchRecord;
+import app.dunhollow.db.replication.proto.IndexRecord;
+import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.replication.store.RecordType;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ids that a machine can prove it holds, and their parent relation.
+ *
+ * <p>Ids are grouped into branches: runs of consecutive entries of one chain. A chain has one
+ * branch until a restored or cloned disk forks it. Only the branches stay in memory; the hashes
+ * inside a branch are in an index on disk.
+ */
+public final class Ancestry {
+  private final RecordStore store;
+  private final List<BranchRecord> branches;
+  private final Map<ChainId, List<Integer>> branchesByChain = new HashMap<>();
+
+  /** Branches that changed since {@link #saveBranches}. */
+  private final Set<Integer> changedBranches = new HashSet<>();
+
+  Ancestry(RecordStore store) {
+    this.store = store;
+    branches = store.readMessages(RecordType.BRANCH, 0, Long.MAX_VALUE, BranchRecord.parser());
+    for (int branch = 0; branch < branches.size(); branch++) {
+      registerBranch(getLastId(branch).chain(), branch);
+    }
+  }
+
+  /** Returns where {@code id} is, or null if this machine cannot prove that it holds it. */
+  public @Nullable BranchPoint findEntry(EntryId id) {
+    for (int branch : getBranches(id.chain())) {
+      BranchRecord record = branches.get(branch);
+      if (id.sequence() >= record.getFirstSequence()
+          && id.sequence() <= record.getLast().getSequence()
+          && readIndex(branch, id.sequence()).getHash().equals(id.hash())) {
+        return createPoint(branch, id.sequence());
+      }
+    }
+    return null;
+  }
+
+  /** Returns the id of the entry at log {@code position}, or null for a snapshot item. */
+  public @Nullable EntryId findEntryAt(long position) {
+    for (int branch = 0; branch < branches.size(); branch++) {
+      BranchRecord record = branches.get(branch);
+      boolean snapshotTip = record.getFromSnapshot() && record.getFirstPosition() == position;
+      if (!snapshotTip && record.getLastPosition() >= position) {
+        long sequence = findSequenceAfter(branch, position - 1);
+        IndexRecord index = readIndex(branch, sequence);
+        if (index.getPosition() == position) {
+          return new EntryId(getLastId(branch).chain(), sequence, index.getHash());
+        }
+      }
+    }
+    return null;
+  }
+
+  public boolean containsEntry(EntryId id) {
+    return findEntry(id) != null;
+  }
+
+  public boolean containsAll(Collection<EntryId> ids) {
+    return ids.stream().allMatch(this::containsEntry);
+  }
+
+  /** Returns the tips that were appended after {@code position}; 0 gives the whole frontier. */
+  public List<EntryId> getTipsAfter(long position) {
+    List<EntryId> tips = new ArrayList<>();
+    for (BranchRecord record : branches) {
+      if (record.getTip() && record.getLastPosition() > position) {
+        tips.add(EntryId.fromMessage(record.getLast()));
+      }
+    }
+    return tips;
+  }
+
+  public List<EntryId> getTips(ChainId chain) {
+    List<EntryId> tips = new ArrayList<>(1);
+    for (int branch : getBranches(chain)) {
+      if (branches.get(branch).getTip()) {
+        tips.add(getLastId(branch));
+      }
+    }
+    return tips;
+  }
+
+  /** Returns ids of {@code chain} at doubling distances, from which a peer can locate a fork. */
+  public List<EntryId> sampleChain(ChainId chain) {
+    List<EntryId> samples = new ArrayList<>();
+    for (int branch : getBranches(chain)) {
+      BranchRecord record = branches.get(branch);
+      long sequence = record.getLast().getSequence();
+      for (long step = 1; sequence >= record.getFirstSequence(); sequence -= step, step *= 2) {
+        samples.add(new EntryId(chain, sequence, readIndex(branch, sequence).getHash()));
+      }
+    }
+    return samples;
+  }
+
+  /** Returns the log position of the latest entry of {@code chain}, or 0. */
+  public long getLastPosition(ChainId chain) {
+    long position = 0;
+    for (int branch : getBranches(chain)) {
+      position = Math.max(position, branches.get(branch).getLastPosition());
+    }
+    return position;
+  }
+
+  public long countEntriesAfter(ChainId chain, long position) {
+    long entryCount = 0;
+    for (int branch : getBranches(chain)) {
+      entryCount +=
+          branches.get(branch).getLast().getSequence() + 1 - findSequenceAfter(branch, position);
+    }
+    return entryCount;
+  }
+
+  /** Returns whether each parent of {@code entry} is known, or can be inside a snapshot. */
+  public boolean holdsParents(Entry entry) {
+    return entry.getParents().stream()
+        .allMatch(parent -> containsEntry(parent) || canBeInSnapshot(parent));
+  }
+
+  int getBranchCount() {
+    return branches.size();
+  }
+
+  BranchRecord getBranch(int branch) {
+    return branches.get(branch);
+  }
+
+  IndexRecord readIndex(int branch, long sequence) {
+    BranchRecord record = branches.get(branch);
+    return sequence == record.getLast().getSequence()
+        ? IndexRecord.newBuilder()
+            .setHash(record.getLast().getHash())
+            .setPosition(record.getLastPosition())
+            .build()
+        : store.getMessage(RecordType.INDEX.createKey(branch, sequence), IndexRecord.parser());
+  }
+
+  /** Records {@code entry} at log {@code position}, and returns its branch. */
+  int addEntry(Entry entry, long position) {
+    BranchRecord.Builder newBranch = BranchRecord.newBuilder();
+    for (EntryId parentId : entry.getParents()) {
+      BranchPoint parent = findEntry(parentId);
+      if (parent == null) {
+        continue;
+      }
+      BranchRecord record = branches.get(parent.getBranch());
+      if (parent.getSequence() == record.getLast().getSequence()) {
+        if (entry.getParents().size() == 1) {
+          return extendBranch(parent.getBranch(), entry.getId(), position);
+        }
+        replaceBranch(parent.getBranch(), record.toBuilder().setTip(false));
+      }
+      newBranch.addParents(parent);
+    }
+    return startBranch(newBranch, entry.getId(), position);
+  }
+
+  /** Records an unknown {@code tip} of the snapshot at log {@code position}. */
+  void addSnapshotTip(EntryId tip, long position) {
+    startBranch(BranchRecord.newBuilder().setFromSnapshot(true), tip, position);
+  }
+
+  void saveBranches() {
+    changedBranches.forEach(
+        branch -> store.putMessage(RecordType.BRANCH.createKey(branch), branches.get(branch)));
+    changedBranches.clear();
+  }
+
+  static BranchPoint createPoint(int branch, long sequence) {
+    return BranchPoint.newBuilder().setBranch(branch).setSequence(sequence).build();
+  }
+
+  /** Returns the first sequence of {@code branch} after {@code position}, or its last plus one. */
+  private long findSequenceAfter(int branch, long position) {
+    BranchRecord record = branches.get(branch);
+    long low = record.getFirstSequence();
+    long high = record.getLast().getSequence();
+    if (record.getLastPosition() <= position) {
+      return high + 1;
+    }
+    if (record.getFirstPosition() > position) {
+      return low;
+    }
+    // Each entry takes a position, which bounds the search when few items follow.
+    low = Math.max(low, high - (record.getLastPosition() - position - 1));
+    while (low < high) {
+      long middle = (low + high) / 2;
+      if (readIndex(branch, middle).getPosition() > position) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+
+  private boolean canBeInSnapshot(EntryId id) {
+    return getBranches(id.chain()).stream()
+        .map(branches::get)
+        .anyMatch(record -> record.getFromSnapshot() && record.getFirstSequence() > id.sequence());
+  }
+
+  private int startBranch(BranchRecord.Builder record, EntryId id, long position) {
+    int branch = branches.size();
+    branches.add(record.setFirstSequence(id.sequence()).setFirstPosition(position).build());
+    registerBranch(id.chain(), branch);
+    return extendBranch(branch, id, position);
+  }
+
+  private int extendBranch(int branch, EntryId id, long position) {
+    replaceBranch(
+        branch,
+        branches.get(branch).toBuilder()
+            .setLast(id.toMessage())
+            .setLastPosition(position)
+            .setTip(true));
+    store.putMessage(
+        RecordType.INDEX.createKey(branch, id.sequence()), readIndex(branch, id.sequence()));
+    return branch;
+  }
+
+  private void replaceBranch(int branch, BranchRecord.Builder record) {
+    branches.set(branch, record.build());
+    changedBranches.add(branch);
+  }
+
+  private void registerBranch(ChainId chain, int branch) {
+    branchesByChain.computeIfAbsent(chain, unused -> new ArrayList<>(1)).add(branch);
+  }
+
+  private List<Integer> getBranches(ChainId chain) {
+    return branchesByChain.getOrDefault(chain, List.of());
+  }
+
+  private EntryId getLastId(int branch) {
+    return EntryId.fromMessage(branches.get(branch).getLast());
+  }
+}

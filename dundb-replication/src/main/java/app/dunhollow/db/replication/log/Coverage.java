@@ -1,0 +1,79 @@
+package app.dunhollow.db.replication.log;
+
+import app.dunhollow.db.replication.proto.BranchPoint;
+import app.dunhollow.db.replication.proto.BranchRecord;
+import app.dunhollow.db.replication.proto.LogItem;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+
+/** The part of this machine's log that a peer or a snapshot holds. It includes all ancestors. */
+public final class Coverage {
+  private final Ancestry ancestry;
+
+  /** The greatest covered sequence of each branch, or 0. */
+  private long[] sequences = new long[0];
+
+  public Coverage(Ancestry ancestry) {
+    this.ancestry = ancestry;
+  }
+
+  /** Adds {@code id} and its ancestors; returns false if the id is unknown on this machine. */
+  public boolean addEntry(EntryId id) {
+    BranchPoint point = ancestry.findEntry(id);
+    if (point == null) {
+      return false;
+    }
+    if (sequences.length < ancestry.getBranchCount()) {
+      sequences = Arrays.copyOf(sequences, ancestry.getBranchCount() * 3 / 2);
+    }
+    Deque<BranchPoint> pending = new ArrayDeque<>(1);
+    for (; point != null; point = pending.poll()) {
+      int branch = point.getBranch();
+      if (sequences[branch] == 0) {
+        pending.addAll(ancestry.getBranch(branch).getParentsList());
+      }
+      sequences[branch] = Math.max(sequences[branch], point.getSequence());
+    }
+    return true;
+  }
+
+  public boolean containsEntry(EntryId id) {
+    BranchPoint point = ancestry.findEntry(id);
+    return point != null && getSequence(point.getBranch()) >= point.getSequence();
+  }
+
+  /** Returns whether {@code item} adds nothing to this coverage and the items before it. */
+  public boolean containsItem(LogItem item) {
+    if (item.getSnapshotSlot() == 0) {
+      return getSequence(item.getBranch()) >= item.getSequence();
+    }
+    for (int offset = 0; offset < item.getSnapshotBranchCount(); offset++) {
+      if (getSequence(item.getBranch() + offset) == 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Extends the covered log prefix that ends at {@code position}, at most to {@code logEnd}. */
+  public long extendPrefix(long position, long logEnd) {
+    long prefixEnd = logEnd;
+    for (int branch = 0; branch < ancestry.getBranchCount() && prefixEnd > position; branch++) {
+      BranchRecord record = ancestry.getBranch(branch);
+      long sequence = getSequence(branch);
+      if (record.getLastPosition() > position && sequence < record.getLast().getSequence()) {
+        long uncoveredPosition =
+            sequence == 0
+                ? record.getFirstPosition()
+                : ancestry.readIndex(branch, sequence + 1).getPosition();
+        prefixEnd = Math.min(prefixEnd, uncoveredPosition - 1);
+      }
+    }
+    return Math.max(position, prefixEnd);
+  }
+
+  private long getSequence(int branch) {
+    return branch < sequences.length ? sequences[branch] : 0;
+  }
+}

@@ -1,0 +1,160 @@
+package app.dunhollow.db.replication.log;
+
+import static app.dunhollow.db.replication.log.RefusedInputException.checkInput;
+
+import app.dunhollow.db.core.crypto.Hashes;
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.proto.SignedEntry;
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A signed commit or control record.
+ *
+ * <p>The signature covers the hash of the payload, so that a payload can be erased. The id's hash
+ * covers the signature too, so a verified child proves that its parents are unaltered.
+ */
+public final class Entry {
+  public static final int KIND_CONTROL = 1;
+  public static final int KIND_COMMIT = 2;
+  public static final int KIND_ADMIN_COMMIT = 3;
+
+  /** The limit for the plaintext of a commit. */
+  public static final int MAX_COMMIT_BYTES = 32 * 1024 * 1024;
+
+  /** The limit for a control record; it fits a message on a stream that is not yet authorized. */
+  public static final int MAX_CONTROL_BYTES = 384 * 1024;
+
+  private static final int MAX_ENCRYPTION_OVERHEAD_BYTES = 64;
+  private static final int MAX_PARENT_COUNT = 64;
+
+  private final SignedEntry message;
+  private final List<EntryId> parents = new ArrayList<>(1);
+  private final ByteString signedHash;
+  private final EntryId id;
+
+  private Entry(SignedEntry message, ByteString signedHash) {
+    this.message = message;
+    this.signedHash = signedHash;
+    MachineId author = RefusedInputException.decodeInput(() -> new MachineId(message.getAuthor()));
+    ChainId chain = new ChainId(author, message.getKind() == KIND_CONTROL);
+    long sequence = 1;
+    for (SignedEntry.Parent parent : message.getParentsList()) {
+      parents.add(new EntryId(chain, parent.getSequence(), parent.getHash()));
+      sequence = Math.max(sequence, parent.getSequence() + 1);
+    }
+    id =
+        new EntryId(
+            chain,
+            sequence,
+            Hashes.computeHash("dundb/entry-id/1", signedHash, message.getSignature()));
+  }
+
+  /** Creates the entry that follows {@code tips}, the present tips of the author's chain. */
+  public static Entry sign(
+      GroupId groupId,
+      Identity author,
+      int kind,
+      List<EntryId> tips,
+      ByteString keyId,
+      ByteString payload) {
+    SignedEntry.Builder builder =
+        SignedEntry.newBuilder()
+            .setAuthor(author.getId().bytes())
+            .setKind(kind)
+            .setKeyId(keyId)
+            .setPayload(payload);
+    for (EntryId tip : tips.subList(0, Math.min(tips.size(), MAX_PARENT_COUNT))) {
+      addParent(builder, tip.sequence(), tip.hash());
+    }
+    ByteString signedHash = computeSignedHash(groupId, builder);
+    return new Entry(builder.setSignature(author.signHash(signedHash)).build(), signedHash);
+  }
+
+  /** Parses an entry and checks its limits, but not its signature. */
+  public static Entry parse(GroupId groupId, ByteString bytes) {
+    SignedEntry parsed = RefusedInputException.parseInput(SignedEntry.parser(), bytes);
+    int maxPayloadBytes =
+        parsed.getKind() == KIND_CONTROL
+            ? MAX_CONTROL_BYTES
+            : MAX_COMMIT_BYTES + MAX_ENCRYPTION_OVERHEAD_BYTES;
+    checkInput(parsed.getPayload().size() <= maxPayloadBytes, "Entry payload is too large");
+    checkInput(parsed.getParentsCount() <= MAX_PARENT_COUNT, "Entry has too many parents");
+    checkInput(parsed.getKeyId().size() <= Hashes.LENGTH, "Entry key id is too long");
+    // Copying the known fields drops any that a forwarder added outside the signature.
+    SignedEntry.Builder builder =
+        SignedEntry.newBuilder()
+            .setAuthor(parsed.getAuthor())
+            .setKind(parsed.getKind())
+            .setKeyId(parsed.getKeyId())
+            .setPayload(parsed.getPayload())
+            .setSignature(parsed.getSignature());
+    parsed
+        .getParentsList()
+        .forEach(parent -> addParent(builder, parent.getSequence(), parent.getHash()));
+    ByteString signedHash = computeSignedHash(groupId, builder);
+    return new Entry(builder.build(), signedHash);
+  }
+
+  public EntryId getId() {
+    return id;
+  }
+
+  public MachineId getAuthor() {
+    return id.chain().author();
+  }
+
+  public int getKind() {
+    return message.getKind();
+  }
+
+  public boolean isControl() {
+    return id.chain().control();
+  }
+
+  public List<EntryId> getParents() {
+    return parents;
+  }
+
+  public ByteString getKeyId() {
+    return message.getKeyId();
+  }
+
+  public ByteString getPayload() {
+    return message.getPayload();
+  }
+
+  public boolean hasValidSignature() {
+    return Identity.verifySignature(getAuthor(), signedHash, message.getSignature());
+  }
+
+  public ByteString toByteString() {
+    return message.toByteString();
+  }
+
+  private static void addParent(SignedEntry.Builder builder, long sequence, ByteString hash) {
+    builder.addParents(SignedEntry.Parent.newBuilder().setSequence(sequence).setHash(hash));
+  }
+
+  private static ByteString computeSignedHash(GroupId groupId, SignedEntry.Builder entry) {
+    ByteBuffer header =
+        ByteBuffer.allocate(Integer.BYTES + entry.getParentsCount() * (Long.BYTES + Hashes.LENGTH));
+    header.putInt(entry.getKind());
+    for (SignedEntry.Parent parent : entry.getParentsList()) {
+      checkInput(parent.getHash().size() == Hashes.LENGTH, "Parent hash has the wrong length");
+      parent.getHash().copyTo(header.putLong(parent.getSequence()));
+    }
+    return Hashes.computeHash(
+        "dundb/entry/1",
+        groupId.bytes(),
+        entry.getAuthor(),
+        Bytes.wrap(header.array()),
+        entry.getKeyId(),
+        Hashes.computeHash("dundb/payload/1", entry.getPayload()));
+  }
+}

@@ -1,0 +1,189 @@
+package app.dunhollow.db.replication.log;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.crypto.Hashes;
+import app.dunhollow.db.replication.proto.BranchPoint;
+import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogPosition;
+import app.dunhollow.db.replication.store.CorruptRecordException;
+import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.replication.store.RecordType;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries and snapshots of one machine, in arrival order, at positions from 1. Each prefix that
+ * does not end in a staged control record is causally closed.
+ */
+public final class EntryLog {
+  /** Lets the fan-out of a new entry to many peers proceed without a disk read. */
+  private static final int MAX_CACHED_BYTES = 64 * 1024;
+
+  private final RecordStore store;
+  private final Ancestry ancestry;
+  private final NavigableMap<Long, LogItem> recentItems = new TreeMap<>();
+  private long cachedBytes;
+  private LogItem lastItem = LogItem.getDefaultInstance();
+  private long durableEnd;
+
+  public EntryLog(RecordStore store) {
+    this.store = store;
+    ancestry = new Ancestry(store);
+    for (int branch = 0; branch < ancestry.getBranchCount(); branch++) {
+      durableEnd = Math.max(durableEnd, ancestry.getBranch(branch).getLastPosition());
+    }
+    lastItem = getItem(durableEnd);
+  }
+
+  public Ancestry getAncestry() {
+    return ancestry;
+  }
+
+  /** Returns the position of the last item, or 0. */
+  public long getEnd() {
+    return lastItem.getPosition().getPosition();
+  }
+
+  public LogItem getLastItem() {
+    return lastItem;
+  }
+
+  /** Returns whether every item is on disk. Nothing about the log is sent until then. */
+  public boolean isDurable() {
+    return durableEnd == getEnd();
+  }
+
+  /** Returns the item at {@code position}; position 0 has an empty item. */
+  public LogItem getItem(long position) {
+    if (position == 0) {
+      return LogItem.getDefaultInstance();
+    }
+    LogItem item = position == getEnd() ? lastItem : recentItems.get(position);
+    return item != null
+        ? item
+        : store.getMessage(RecordType.LOG.createKey(position), LogItem.parser());
+  }
+
+  /** Returns whether {@code prefix} is a prefix of this log, and not of an earlier disk's. */
+  public boolean hasPrefix(LogPosition prefix) {
+    long position = prefix.getPosition();
+    return position >= 0
+        && position <= getEnd()
+        && getItem(position).getPosition().getRunningHash() == prefix.getRunningHash();
+  }
+
+  /** Returns consecutive durable items from {@code start} on: one, and about {@code maxBytes}. */
+  public List<LogItem> readItems(long start, int maxBytes) {
+    if (recentItems.containsKey(start)) {
+      return new ArrayList<>(recentItems.tailMap(start).values());
+    }
+    List<LogItem> items = store.readMessages(RecordType.LOG, start, maxBytes, LogItem.parser());
+    for (int index = 0; index == 0 || index < items.size(); index++) {
+      if (items.isEmpty() || items.get(index).getPosition().getPosition() != start + index) {
+        throw new CorruptRecordException(RecordType.LOG.createKey(start + index));
+      }
+    }
+    return items;
+  }
+
+  /** Returns the durable control records, in log order. */
+  public List<LogItem> readControlItems() {
+    return store.readMessages(RecordType.CONTROL, 0, Long.MAX_VALUE, LogItem.parser());
+  }
+
+  /** Appends an {@code entry} that the log does not contain. */
+  public void appendEntry(Entry entry, boolean staged) {
+    appendItem(
+        describeEntry(entry, ancestry.addEntry(entry, getEnd() + 1)).setStaged(staged),
+        entry.isControl());
+  }
+
+  /** Appends the snapshot in {@code slot}, which is the only source of {@code unknownTips}. */
+  public void appendSnapshot(long slot, ByteString snapshotId, Collection<EntryId> unknownTips) {
+    int firstBranch = ancestry.getBranchCount();
+    unknownTips.forEach(tip -> ancestry.addSnapshotTip(tip, getEnd() + 1));
+    appendItem(
+        LogItem.newBuilder()
+            .setHash(snapshotId)
+            .setSnapshotSlot(slot)
+            .setBranch(firstBranch)
+            .setSnapshotBranchCount(unknownTips.size()),
+        false);
+  }
+
+  /** Returns the serialized entry {@code id}, or null if it is unknown or inside a snapshot. */
+  public @Nullable ByteString findEntryBytes(EntryId id) {
+    BranchPoint point = ancestry.findEntry(id);
+    ByteString bytes =
+        point == null
+            ? ByteString.EMPTY
+            : getItem(ancestry.readIndex(point.getBranch(), point.getSequence()).getPosition())
+                .getEntry();
+    return bytes.isEmpty() ? null : bytes;
+  }
+
+  /** Rewrites the corrupt item at {@code position} from a peer's copy of its {@code entry}. */
+  public void replaceEntry(long position, Entry entry) {
+    if (entry.isControl()) {
+      store.putBytes(
+          RecordType.LOG.createKey(position),
+          store.getBytes(RecordType.CONTROL.createKey(position)));
+    } else {
+      storeItem(
+          getItem(position - 1),
+          describeEntry(entry, requireNonNull(ancestry.findEntry(entry.getId())).getBranch()),
+          false);
+    }
+  }
+
+  /** Commits the store, and with it every appended item. */
+  public void commit() {
+    ancestry.saveBranches();
+    store.commit();
+    durableEnd = getEnd();
+  }
+
+  private static LogItem.Builder describeEntry(Entry entry, int branch) {
+    return LogItem.newBuilder()
+        .setEntry(entry.toByteString())
+        .setHash(entry.getId().hash())
+        .setBranch(branch)
+        .setSequence(entry.getId().sequence());
+  }
+
+  private void appendItem(LogItem.Builder builder, boolean control) {
+    lastItem = storeItem(lastItem, builder, control);
+    recentItems.put(getEnd(), lastItem);
+    cachedBytes += lastItem.getSerializedSize();
+    while (cachedBytes > MAX_CACHED_BYTES) {
+      cachedBytes -= recentItems.pollFirstEntry().getValue().getSerializedSize();
+    }
+  }
+
+  private LogItem storeItem(LogItem previous, LogItem.Builder builder, boolean control) {
+    long position = previous.getPosition().getPosition() + 1;
+    ByteString runningHash =
+        Hashes.computeHash("dundb/log/1", previous.getPosition().toByteString(), builder.getHash());
+    int entryBytes = builder.getEntry().size();
+    LogItem item =
+        builder
+            .setPosition(
+                LogPosition.newBuilder()
+                    .setPosition(position)
+                    .setRunningHash(runningHash.asReadOnlyByteBuffer().getLong()))
+            .setTotalCommitBytes(previous.getTotalCommitBytes() + (control ? 0 : entryBytes))
+            .setTotalControlBytes(previous.getTotalControlBytes() + (control ? entryBytes : 0))
+            .build();
+    store.putMessage(RecordType.LOG.createKey(position), item);
+    if (control) {
+      store.putMessage(RecordType.CONTROL.createKey(position), item);
+    }
+    return item;
+  }
+}

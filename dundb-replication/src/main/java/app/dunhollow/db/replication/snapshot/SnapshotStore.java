@@ -1,0 +1,183 @@
+package app.dunhollow.db.replication.snapshot;
+
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.replication.log.Coverage;
+import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.SnapshotRecord;
+import app.dunhollow.db.replication.proto.SnapshotState;
+import app.dunhollow.db.replication.store.CorruptRecordException;
+import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.replication.store.RecordType;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The snapshots of one machine. It keeps those that are log items, the current one, which serves
+ * joins, the latest partial one, so that its transfer can resume, and those in transfer.
+ */
+public final class SnapshotStore {
+  private final RecordStore store;
+  private final NavigableMap<Long, StoredSnapshot> snapshots = new TreeMap<>();
+  private long lastSlot;
+  private @Nullable StoredSnapshot current;
+
+  public SnapshotStore(GroupId groupId, RecordStore store) {
+    this.store = store;
+    for (SnapshotRecord record :
+        store.readMessages(RecordType.MANIFEST, 0, Long.MAX_VALUE, SnapshotRecord.parser())) {
+      lastSlot = record.getSlot();
+      if (record.hasManifest()) {
+        StoredSnapshot snapshot =
+            new StoredSnapshot(store, lastSlot, new Manifest(groupId, record.getManifest()));
+        snapshots.put(lastSlot, snapshot);
+        selectIfBetter(snapshot);
+      } else {
+        deleteSlot(lastSlot);
+      }
+    }
+  }
+
+  /** Returns the complete snapshot with the greatest weight. */
+  public @Nullable StoredSnapshot getCurrent() {
+    return current;
+  }
+
+  public long getCurrentWeight() {
+    return current == null ? 0 : current.getManifest().getWeight();
+  }
+
+  /** Returns the latest snapshot whose transfer to this machine has not ended. */
+  public @Nullable StoredSnapshot getPartial() {
+    return findSnapshot(snapshot -> !snapshot.getState().getComplete());
+  }
+
+  /** Returns the snapshot of which a joiner's tables hold a part. */
+  public @Nullable StoredSnapshot getPartlyInstalled() {
+    return findSnapshot(snapshot -> snapshot.getState().getPartlyInstalled());
+  }
+
+  public @Nullable StoredSnapshot findById(ByteString snapshotId) {
+    return findSnapshot(snapshot -> snapshot.getManifest().getId().equals(snapshotId));
+  }
+
+  /** Returns the snapshot that a log item names. */
+  public StoredSnapshot getBySlot(long slot) {
+    StoredSnapshot snapshot = snapshots.get(slot);
+    if (snapshot == null) {
+      throw new CorruptRecordException(RecordType.MANIFEST.createKey(slot));
+    }
+    return snapshot;
+  }
+
+  /** Returns the size of the snapshots that are log items. */
+  public long countLogItemBytes() {
+    return snapshots.values().stream()
+        .filter(snapshot -> snapshot.getState().getInLog())
+        .mapToLong(snapshot -> snapshot.getManifest().getByteCount())
+        .sum();
+  }
+
+  /** Returns the stored snapshot of a verified {@code manifest}, which starts with no chunks. */
+  public StoredSnapshot openSnapshot(Manifest manifest) {
+    StoredSnapshot existing = findById(manifest.getId());
+    return existing != null ? existing : saveManifest(++lastSlot, manifest);
+  }
+
+  /** Records that {@code snapshot} has all its chunks and that {@code log} covers its frontier. */
+  public void markComplete(StoredSnapshot snapshot, EntryLog log) {
+    Coverage coverage = new Coverage(log.getAncestry());
+    snapshot.getManifest().getFrontier().forEach(coverage::addEntry);
+    LogItem lastCoveredItem = log.getItem(coverage.extendPrefix(0, log.getEnd()));
+    snapshot.saveState(
+        snapshot.getState().toBuilder()
+            .setComplete(true)
+            .setPartlyInstalled(false)
+            .setCoveredCommitBytes(lastCoveredItem.getTotalCommitBytes()));
+    selectIfBetter(snapshot);
+  }
+
+  /** Deletes the snapshots that are no longer needed. */
+  public void deleteUnused() {
+    if (snapshots.size() < 2) {
+      return;
+    }
+    StoredSnapshot partial = getPartial();
+    for (StoredSnapshot snapshot : List.copyOf(snapshots.values())) {
+      SnapshotState state = snapshot.getState();
+      if (snapshot != current
+          && snapshot != partial
+          && !state.getInLog()
+          && !state.getPartlyInstalled()
+          && !snapshot.isInTransfer()) {
+        deleteSnapshot(snapshot);
+      }
+    }
+  }
+
+  /** Deletes a {@code snapshot} that is not a log item. */
+  public void deleteSnapshot(StoredSnapshot snapshot) {
+    snapshots.remove(snapshot.getSlot());
+    deleteSlot(snapshot.getSlot());
+    if (snapshot == current) {
+      current = null;
+      snapshots.values().forEach(this::selectIfBetter);
+    }
+  }
+
+  /** Reserves a slot for a snapshot that this machine builds. A restart deletes it. */
+  long createDraft() {
+    lastSlot++;
+    store.putMessage(
+        RecordType.MANIFEST.createKey(lastSlot),
+        SnapshotRecord.newBuilder().setSlot(lastSlot).build());
+    return lastSlot;
+  }
+
+  void storeDraftChunk(long slot, int index, int chunkCount, ByteString ciphertext) {
+    store.putBytes(RecordType.CHUNK.createKey(slot, index), ciphertext);
+    store.putMessage(
+        RecordType.SNAPSHOT.createKey(slot),
+        SnapshotState.newBuilder().setStoredChunkCount(chunkCount).build());
+  }
+
+  StoredSnapshot saveManifest(long slot, Manifest manifest) {
+    store.putMessage(
+        RecordType.MANIFEST.createKey(slot),
+        SnapshotRecord.newBuilder().setSlot(slot).setManifest(manifest.toMessage()).build());
+    StoredSnapshot snapshot = new StoredSnapshot(store, slot, manifest);
+    snapshots.put(slot, snapshot);
+    return snapshot;
+  }
+
+  void deleteSlot(long slot) {
+    ByteString stateKey = RecordType.SNAPSHOT.createKey(slot);
+    int chunkCount =
+        store.getMessageOrEmpty(stateKey, SnapshotState.parser()).getStoredChunkCount();
+    for (int index = 0; index < chunkCount; index++) {
+      store.deleteRecord(RecordType.CHUNK.createKey(slot, index));
+    }
+    store.deleteRecord(stateKey);
+    store.deleteRecord(RecordType.MANIFEST.createKey(slot));
+  }
+
+  private void selectIfBetter(StoredSnapshot snapshot) {
+    if (snapshot.getState().getComplete()
+        && snapshot.getManifest().getWeight() >= getCurrentWeight()) {
+      current = snapshot;
+    }
+  }
+
+  private @Nullable StoredSnapshot findSnapshot(Predicate<StoredSnapshot> condition) {
+    for (StoredSnapshot snapshot : snapshots.descendingMap().values()) {
+      if (condition.test(snapshot)) {
+        return snapshot;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,112 @@
+package app.dunhollow.db.replication.state;
+
+import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.membership.Founding;
+import app.dunhollow.db.replication.proto.GateRecord;
+import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.replication.store.RecordType;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The durable write gate of a device, and the founding record of any machine.
+ *
+ * <pre>
+ * NONE -> SYNCED: the founder stored its founding record and first commit
+ * NONE, REJECTED, REMOVED -> JOINING: an invitation was redeemed
+ * JOINING -> SYNCED: everything up to a donor's target frontier is stored and applied
+ * JOINING -> REJECTED: a donor refused the invitation
+ * SYNCED -> REMOVED: a peer proved the removal of this device
+ * </pre>
+ */
+public final class Gate {
+  private static final int FORMAT_VERSION = 1;
+  private static final ByteString KEY = RecordType.GATE.createKey();
+
+  private final RecordStore store;
+  private GateRecord record;
+
+  Gate(RecordStore store) {
+    this.store = store;
+    record = store.getMessageOrEmpty(KEY, GateRecord.parser());
+    if (record.getFormatVersion() > FORMAT_VERSION) {
+      throw StorageException.forFailure(
+          "The group's log has format version "
+              + record.getFormatVersion()
+              + ", but this release reads up to version "
+              + FORMAT_VERSION,
+          null);
+    }
+  }
+
+  public GateRecord.Phase getPhase() {
+    return record.getPhase();
+  }
+
+  public boolean isSynced() {
+    return getPhase() == GateRecord.Phase.SYNCED;
+  }
+
+  /** Returns every redeemed invitation, newest last. */
+  public List<Invitation> getInvitations() {
+    List<Invitation> invitations = new ArrayList<>();
+    record.getInvitationsList().forEach(text -> invitations.add(Invitation.parse(text)));
+    return invitations;
+  }
+
+  /** Returns whether a join with {@code invitation} is in progress. */
+  public boolean isJoiningWith(Invitation invitation) {
+    return getPhase() == GateRecord.Phase.JOINING
+        && record.getInvitations(record.getInvitationsCount() - 1).equals(invitation.encode());
+  }
+
+  /** Returns why the join was rejected. */
+  public ReplicaError getRejection() {
+    return new ReplicaError(record.getRejectionCode(), record.getRejectionMessage());
+  }
+
+  public void markSynced() {
+    saveRecord(record.toBuilder().setPhase(GateRecord.Phase.SYNCED));
+  }
+
+  public void markRejected(ReplicaError reason) {
+    saveRecord(
+        record.toBuilder()
+            .setPhase(GateRecord.Phase.REJECTED)
+            .setRejectionCode(reason.code())
+            .setRejectionMessage(reason.message()));
+  }
+
+  public void markRemoved() {
+    saveRecord(record.toBuilder().setPhase(GateRecord.Phase.REMOVED));
+  }
+
+  void markJoining(Invitation invitation) {
+    String text = invitation.encode();
+    List<String> invitations = new ArrayList<>(record.getInvitationsList());
+    invitations.remove(text);
+    invitations.add(text);
+    saveRecord(
+        record.toBuilder()
+            .setPhase(GateRecord.Phase.JOINING)
+            .clearInvitations()
+            .addAllInvitations(invitations));
+  }
+
+  /** Returns the serialized founding record, or an empty string. */
+  ByteString getFounding() {
+    return record.getFounding();
+  }
+
+  void saveFounding(Founding founding) {
+    saveRecord(record.toBuilder().setFounding(founding.toByteString()));
+  }
+
+  private void saveRecord(GateRecord.Builder newRecord) {
+    record = newRecord.setFormatVersion(FORMAT_VERSION).build();
+    store.putMessage(KEY, record);
+  }
+}

@@ -1,0 +1,274 @@
+package app.dunhollow.db.replication.state;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.crypto.SymmetricKey;
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.state.ReplicatedState;
+import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.error.LimitExceededException;
+import app.dunhollow.db.error.NotYetSyncedException;
+import app.dunhollow.db.replication.LocalCommit;
+import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.keys.KeyRing;
+import app.dunhollow.db.replication.log.Ancestry;
+import app.dunhollow.db.replication.log.ChainId;
+import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.membership.Founding;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.SignedEntry;
+import app.dunhollow.db.replication.snapshot.Manifest;
+import app.dunhollow.db.replication.snapshot.SnapshotStore;
+import app.dunhollow.db.replication.snapshot.StoredSnapshot;
+import app.dunhollow.db.replication.store.RecordStore;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that one machine stores about one group, and the operations that change it. Changes
+ * are buffered until {@link EntryLog#commit}. If that fails, this object must be discarded.
+ */
+public final class GroupState {
+  private final Machine machine;
+  private final GroupId groupId;
+  private final RecordStore store;
+  private final Gate gate;
+  private final EntryLog log;
+  private final SnapshotStore snapshots;
+  private final @Nullable LogApplier applier;
+  private @Nullable Membership membership;
+  private @Nullable KeyRing keyRing;
+  private long membershipVersion;
+
+  /** Loads the group from {@code groupStore}. A host has no {@code tables}. */
+  public GroupState(
+      Machine machine, GroupId groupId, GroupStore groupStore, @Nullable ReplicatedState tables) {
+    this.machine = machine;
+    this.groupId = groupId;
+    store = new RecordStore(groupStore);
+    gate = new Gate(store);
+    log = new EntryLog(store);
+    snapshots = new SnapshotStore(groupId, store);
+    applier = tables == null ? null : new LogApplier(groupId, store, snapshots, tables);
+    if (!gate.getFounding().isEmpty()) {
+      initializeMembership(Founding.parseTrusted(gate.getFounding()));
+      log.readControlItems().forEach(item -> addControlItem(getMembership(), item));
+    }
+  }
+
+  /** Adds a control record from this machine's own log to {@code records}. */
+  public static void addControlItem(Membership records, LogItem item) {
+    SignedEntry entry = RefusedInputException.parseInput(SignedEntry.parser(), item.getEntry());
+    records.addRecord(item.getHash(), new MachineId(entry.getAuthor()), entry.getPayload());
+  }
+
+  /** Returns the size of the entries and snapshots of the log. */
+  public long countLogBytes() {
+    return log.getLastItem().getTotalCommitBytes()
+        + log.getLastItem().getTotalControlBytes()
+        + snapshots.countLogItemBytes();
+  }
+
+  public GroupId getGroupId() {
+    return groupId;
+  }
+
+  public RecordStore getStore() {
+    return store;
+  }
+
+  public Gate getGate() {
+    return gate;
+  }
+
+  public EntryLog getLog() {
+    return log;
+  }
+
+  public Ancestry getAncestry() {
+    return log.getAncestry();
+  }
+
+  public SnapshotStore getSnapshots() {
+    return snapshots;
+  }
+
+  /** Returns null on a host. */
+  public @Nullable LogApplier getApplier() {
+    return applier;
+  }
+
+  public boolean hasFounding() {
+    return membership != null;
+  }
+
+  public Membership getMembership() {
+    if (membership == null) {
+      throw new NotYetSyncedException(
+          "The group is not yet synced, and has no founding record: groupId=" + groupId);
+    }
+    return membership;
+  }
+
+  /** Returns a number that changes whenever the membership or the keys may have changed. */
+  public long getMembershipVersion() {
+    return membershipVersion;
+  }
+
+  public KeyRing getKeyRing() {
+    if (keyRing == null) {
+      keyRing = createKeyRing(getMembership());
+    }
+    return keyRing;
+  }
+
+  /** Returns the keys that this device can derive from {@code records}. */
+  public KeyRing createKeyRing(Membership records) {
+    return new KeyRing(records, machine.identity(), gate.getInvitations());
+  }
+
+  /** Parses a founding record from a peer, and checks that it is this group's. */
+  public Founding verifyFounding(ByteString bytes) {
+    Founding founding = RefusedInputException.decodeInput(() -> Founding.parse(bytes));
+    RefusedInputException.checkInput(
+        founding.getGroupId().equals(groupId), "Founding record does not match the group id");
+    return founding;
+  }
+
+  /** Stores a verified founding record, unless there is one. */
+  public void storeFounding(Founding founding) {
+    if (membership == null) {
+      gate.saveFounding(founding);
+      initializeMembership(founding);
+    }
+  }
+
+  public void beginJoin(Invitation invitation) {
+    gate.markJoining(invitation);
+    keyRing = null;
+    membershipVersion++;
+  }
+
+  /** Appends a control record by this machine. */
+  public LocalCommit appendControl(ByteString record) {
+    checkSize("Control record", record, Entry.MAX_CONTROL_BYTES);
+    return appendOwnEntry(Entry.KIND_CONTROL, ByteString.EMPTY, record);
+  }
+
+  /** Appends a commit whose rows this device has already written, rotating the key if needed. */
+  public LocalCommit appendCommit(ByteString payload, boolean needsAdmin) {
+    checkSize("Commit", payload, Entry.MAX_COMMIT_BYTES);
+    Random random = machine.environment().random();
+    if (getKeyRing().getEncryptionKeyId() == null) {
+      appendControl(getKeyRing().createRotationRecord(random));
+    }
+    ByteString keyId = requireNonNull(getKeyRing().getEncryptionKeyId());
+    ByteString ciphertext =
+        requireNonNull(getKeyRing().findKey(keyId)).encrypt(payload, groupId.bytes(), random);
+    return appendOwnEntry(
+        needsAdmin ? Entry.KIND_ADMIN_COMMIT : Entry.KIND_COMMIT, keyId, ciphertext);
+  }
+
+  /** Appends and applies a validated {@code entry} that the log does not contain. */
+  public void appendReceivedEntry(Entry entry) {
+    if (applier != null && log.getEnd() == 0) {
+      applier.discardEarlyInstall();
+    }
+    appendEntry(entry, false);
+    if (applier != null && !entry.isControl()) {
+      applier.applyCommit(entry, log.getEnd(), getKeyRing());
+    }
+  }
+
+  /** Appends the control records of a snapshot whose commits the log already holds. */
+  public void appendControls(StagedControls controls) {
+    appendControls(controls, false);
+  }
+
+  private void appendControls(StagedControls controls, boolean staged) {
+    for (Entry entry : controls.getEntries()) {
+      if (!getAncestry().containsEntry(entry.getId())) {
+        appendEntry(entry, staged);
+      }
+    }
+  }
+
+  /** Returns the commits in the frontier of {@code manifest} that the log cannot prove it holds. */
+  public List<EntryId> findUnknownCommits(Manifest manifest) {
+    List<EntryId> tips = new ArrayList<>(manifest.getFrontier());
+    tips.removeIf(tip -> tip.chain().control() || getAncestry().containsEntry(tip));
+    return tips;
+  }
+
+  /**
+   * Advances the frontier by a whole {@code snapshot} and its {@code controls}, in one step.
+   *
+   * @param earlyKey the key with which the chunks were installed as they arrived
+   */
+  public void appendSnapshot(
+      StoredSnapshot snapshot, StagedControls controls, @Nullable SymmetricKey earlyKey) {
+    boolean installed = snapshot.getState().getPartlyInstalled();
+    if (applier != null && !installed) {
+      applier.discardEarlyInstall();
+    } else if (applier != null && !applier.finishEarlyInstall(snapshot, earlyKey)) {
+      throw new RefusedInputException(
+          ReplicaError.INVALID_SNAPSHOT,
+          "The snapshot cannot be decoded: author=" + snapshot.getManifest().getAuthor());
+    }
+    List<EntryId> unknownTips = findUnknownCommits(snapshot.getManifest());
+    appendControls(controls, !unknownTips.isEmpty());
+    if (!unknownTips.isEmpty()) {
+      log.appendSnapshot(snapshot.getSlot(), snapshot.getManifest().getId(), unknownTips);
+      snapshot.saveState(snapshot.getState().toBuilder().setInLog(true));
+      if (applier != null && !installed) {
+        applier.applySnapshot(snapshot, log.getEnd(), getKeyRing());
+      }
+    }
+    snapshots.markComplete(snapshot, log);
+  }
+
+  /** Applies the items whose keys have arrived. */
+  public void retryUnapplied() {
+    if (applier != null) {
+      applier.retryUnapplied(log, getKeyRing());
+    }
+  }
+
+  private void initializeMembership(Founding founding) {
+    membership = new Membership(founding);
+    membershipVersion++;
+  }
+
+  private LocalCommit appendOwnEntry(int kind, ByteString keyId, ByteString payload) {
+    List<EntryId> tips =
+        getAncestry().getTips(new ChainId(machine.identity().getId(), kind == Entry.KIND_CONTROL));
+    Entry entry = Entry.sign(groupId, machine.identity(), kind, tips, keyId, payload);
+    appendEntry(entry, false);
+    return new LocalCommit(entry.getId().hash(), log.getEnd());
+  }
+
+  private void appendEntry(Entry entry, boolean staged) {
+    log.appendEntry(entry, staged);
+    if (entry.isControl()) {
+      getMembership().addRecord(entry.getId().hash(), entry.getAuthor(), entry.getPayload());
+      membershipVersion++;
+    }
+  }
+
+  private static void checkSize(String name, ByteString payload, int maxBytes) {
+    if (payload.size() > maxBytes) {
+      throw new LimitExceededException(
+          name + " has " + payload.size() + " bytes, limit " + maxBytes);
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package app.dunhollow.db.replication.state;
+
+import app.dunhollow.db.core.crypto.SymmetricKey;
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.state.ReplicatedState;
+import app.dunhollow.db.core.state.SnapshotInstaller;
+import app.dunhollow.db.core.state.SnapshotSource;
+import app.dunhollow.db.replication.keys.KeyRing;
+import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.snapshot.SnapshotStore;
+import app.dunhollow.db.replication.snapshot.StoredSnapshot;
+import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.replication.store.RecordType;
+import com.google.protobuf.ByteString;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decrypts log items and merges them into a device's tables. An item whose key has not arrived, or
+ * whose kind this release does not know, is remembered and tried again; later items do not wait.
+ */
+public final class LogApplier {
+  private static final Logger LOG = LoggerFactory.getLogger(LogApplier.class);
+
+  private final GroupId groupId;
+  private final RecordStore store;
+  private final SnapshotStore snapshots;
+  private final ReplicatedState tables;
+
+  /** Log position to the missing key's id, which is empty for an entry of an unknown kind. */
+  private final Map<Long, ByteString> unappliedItems = new TreeMap<>();
+
+  /** The installer of the partly installed snapshot. */
+  private @Nullable SnapshotInstaller earlyInstaller;
+
+  LogApplier(GroupId groupId, RecordStore store, SnapshotStore snapshots, ReplicatedState tables) {
+    this.groupId = groupId;
+    this.store = store;
+    this.snapshots = snapshots;
+    this.tables = tables;
+    store.scanBytes(
+        RecordType.UNAPPLIED,
+        0,
+        (key, keyId) -> unappliedItems.put(RecordType.readNumber(key), keyId) == null);
+  }
+
+  /** Returns whether an item waits for a content key that some member holds. */
+  public boolean isWaitingForKey(KeyRing keyRing) {
+    return unappliedItems.values().stream().anyMatch(keyRing::isKnownKey);
+  }
+
+  /** Returns a view of the tables, or null if they do not hold every item of the log. */
+  public @Nullable SnapshotSource openSnapshot() {
+    return unappliedItems.isEmpty() ? tables.openSnapshot() : null;
+  }
+
+  /**
+   * Merges the latest stored chunk of {@code snapshot} ahead of the log, so that a join's download
+   * and installation overlap. The log must be empty: readers can see a part of the snapshot.
+   */
+  public void installChunkEarly(StoredSnapshot snapshot, ByteString ciphertext, SymmetricKey key) {
+    int index = snapshot.getStoredChunkCount() - 1;
+    if (index == 0) {
+      discardEarlyInstall();
+      snapshot.saveState(snapshot.getState().toBuilder().setPartlyInstalled(true));
+    }
+    if (snapshot.getState().getPartlyInstalled()) {
+      SnapshotInstaller installer = getEarlyInstaller(snapshot, key);
+      if (index > 0) {
+        installer.installChunk(index, decrypt(key, ciphertext));
+      }
+    }
+  }
+
+  /** Ends an early installation, and undoes it if the snapshot is invalid. */
+  boolean finishEarlyInstall(StoredSnapshot snapshot, @Nullable SymmetricKey key) {
+    boolean valid = key != null && getEarlyInstaller(snapshot, key).finish();
+    earlyInstaller = null;
+    if (!valid) {
+      discardEarlyInstall();
+    }
+    return valid;
+  }
+
+  /** Removes a partly installed snapshot, whose rows no item of the log accounts for. */
+  void discardEarlyInstall() {
+    StoredSnapshot snapshot = snapshots.getPartlyInstalled();
+    if (snapshot != null) {
+      earlyInstaller = null;
+      tables.clear();
+      snapshots.deleteSnapshot(snapshot);
+    }
+  }
+
+  void applyCommit(Entry entry, long position, KeyRing keyRing) {
+    boolean byAdmin = entry.getKind() == Entry.KIND_ADMIN_COMMIT;
+    boolean knownKind = byAdmin || entry.getKind() == Entry.KIND_COMMIT;
+    SymmetricKey key =
+        findKeyOrDefer(knownKind ? entry.getKeyId() : ByteString.EMPTY, position, keyRing);
+    if (key != null) {
+      tables.applyCommit(entry.getAuthor(), decrypt(key, entry.getPayload()), byAdmin);
+    }
+  }
+
+  void applySnapshot(StoredSnapshot snapshot, long position, KeyRing keyRing) {
+    SymmetricKey key = findKeyOrDefer(snapshot.getManifest().getKeyId(), position, keyRing);
+    if (key == null) {
+      return;
+    }
+    SnapshotInstaller installer = beginSnapshot(snapshot, key);
+    for (int index = 1; index < snapshot.getStoredChunkCount(); index++) {
+      installer.installChunk(index, decrypt(key, snapshot.readChunk(index)));
+    }
+    if (!installer.finish()) {
+      LOG.warn(
+          "Invalid snapshot: groupId={}, author={}", groupId, snapshot.getManifest().getAuthor());
+    }
+  }
+
+  /** Applies the deferred items that have become applicable. */
+  void retryUnapplied(EntryLog log, KeyRing keyRing) {
+    for (Map.Entry<Long, ByteString> unapplied : new TreeMap<>(unappliedItems).entrySet()) {
+      if (unapplied.getValue().isEmpty() || keyRing.findKey(unapplied.getValue()) != null) {
+        LogItem item = log.getItem(unapplied.getKey());
+        if (item.getSnapshotSlot() == 0) {
+          applyCommit(Entry.parse(groupId, item.getEntry()), unapplied.getKey(), keyRing);
+        } else {
+          applySnapshot(snapshots.getBySlot(item.getSnapshotSlot()), unapplied.getKey(), keyRing);
+        }
+      }
+    }
+  }
+
+  private @Nullable SymmetricKey findKeyOrDefer(ByteString keyId, long position, KeyRing keyRing) {
+    SymmetricKey key = keyId.isEmpty() ? null : keyRing.findKey(keyId);
+    if (key == null && unappliedItems.put(position, keyId) == null) {
+      store.putBytes(RecordType.UNAPPLIED.createKey(position), keyId);
+    } else if (key != null && unappliedItems.remove(position) != null) {
+      store.deleteRecord(RecordType.UNAPPLIED.createKey(position));
+    }
+    return key;
+  }
+
+  private SnapshotInstaller getEarlyInstaller(StoredSnapshot snapshot, SymmetricKey key) {
+    if (earlyInstaller == null) {
+      earlyInstaller = beginSnapshot(snapshot, key);
+    }
+    return earlyInstaller;
+  }
+
+  private SnapshotInstaller beginSnapshot(StoredSnapshot snapshot, SymmetricKey key) {
+    return tables.beginSnapshot(decrypt(key, snapshot.readChunk(0)));
+  }
+
+  /** A signed but undecryptable payload becomes an empty one, which the tables report. */
+  private ByteString decrypt(SymmetricKey key, ByteString ciphertext) {
+    ByteString plaintext = key.decrypt(ciphertext, groupId.bytes());
+    return plaintext == null ? ByteString.EMPTY : plaintext;
+  }
+}

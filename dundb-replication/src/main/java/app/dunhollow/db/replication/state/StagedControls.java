@@ -1,0 +1,64 @@
+package app.dunhollow.db.replication.state;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.log.Ancestry;
+import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.membership.Membership;
+import com.google.protobuf.ByteString;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Verified control records that arrived ahead of causal order, before a snapshot or as proof of
+ * membership. They stay outside the log and its frontier.
+ */
+public final class StagedControls {
+  private static final int MAX_STAGED_BYTES = 64 * 1024 * 1024;
+
+  private final EntryValidator validator;
+  private final Ancestry ancestry;
+  private final Membership membership;
+  private final Map<EntryId, Entry> entries = new LinkedHashMap<>();
+  private long byteCount;
+
+  /** Stages records on top of {@code membership}, which this object modifies. */
+  public StagedControls(GroupState state, MachineId forwarder, Membership membership) {
+    this.validator = new EntryValidator(state, forwarder);
+    this.ancestry = state.getAncestry();
+    this.membership = membership;
+  }
+
+  /** Returns the membership that includes the staged records. */
+  public Membership getMembership() {
+    return membership;
+  }
+
+  public void addEntries(List<ByteString> serializedEntries) {
+    serializedEntries.forEach(bytes -> byteCount += bytes.size());
+    RefusedInputException.checkInput(
+        byteCount <= MAX_STAGED_BYTES, "Too many staged control records");
+    for (Entry entry : validator.authenticateEntries(serializedEntries)) {
+      RefusedInputException.checkInput(
+          entry.isControl() && entry.getParents().stream().allMatch(this::containsEntry),
+          "Staged entry is not a control record, or follows a gap");
+      if (!containsEntry(entry.getId())) {
+        validator.checkRole(entry, membership);
+        entries.put(entry.getId(), entry);
+      }
+      membership.addRecord(entry.getId().hash(), entry.getAuthor(), entry.getPayload());
+    }
+  }
+
+  /** Returns whether {@code id} is staged or in the log. */
+  public boolean containsEntry(EntryId id) {
+    return entries.containsKey(id) || ancestry.containsEntry(id);
+  }
+
+  Collection<Entry> getEntries() {
+    return entries.values();
+  }
+}

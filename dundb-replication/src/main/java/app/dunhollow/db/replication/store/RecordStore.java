@@ -1,0 +1,132 @@
+package app.dunhollow.db.replication.store;
+
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.storage.GroupStore;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
+import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
+
+/** Adds a write buffer and a checksum per record to a {@link GroupStore}. */
+public final class RecordStore {
+  private final GroupStore store;
+  private SortedMap<ByteString, ByteString> changes = new TreeMap<>(Bytes.ORDER);
+
+  public RecordStore(GroupStore store) {
+    this.store = store;
+  }
+
+  /** Returns the value of {@code key}, including a buffered one. */
+  public @Nullable ByteString findBytes(ByteString key) {
+    ByteString stored = changes.get(key);
+    if (stored == null) {
+      stored = store.get(key);
+    }
+    return stored == null || stored.isEmpty() ? null : verifyChecksum(key, stored);
+  }
+
+  /** Returns the value of a {@code key} that must exist. */
+  public ByteString getBytes(ByteString key) {
+    ByteString value = findBytes(key);
+    if (value == null) {
+      throw new CorruptRecordException(key);
+    }
+    return value;
+  }
+
+  /** Returns the message at a {@code key} that must exist. */
+  public <T> T getMessage(ByteString key, Parser<T> parser) {
+    return parseMessage(key, getBytes(key), parser);
+  }
+
+  /** Returns the message at {@code key}, or an empty message if there is none. */
+  public <T> T getMessageOrEmpty(ByteString key, Parser<T> parser) {
+    ByteString value = findBytes(key);
+    return parseMessage(key, value == null ? ByteString.EMPTY : value, parser);
+  }
+
+  /** Visits the committed records of {@code type} from {@code startNumber} on. */
+  public void scanBytes(
+      RecordType type, long startNumber, BiPredicate<ByteString, ByteString> visitor) {
+    store.scan(
+        type.createKey(startNumber),
+        type.createEndKey(),
+        (key, stored) -> visitor.test(key, verifyChecksum(key, stored)));
+  }
+
+  /** Returns committed messages from {@code startNumber} on, until they exceed {@code maxBytes}. */
+  public <T> List<T> readMessages(
+      RecordType type, long startNumber, long maxBytes, Parser<T> parser) {
+    List<T> messages = new ArrayList<>();
+    AtomicLong byteCount = new AtomicLong();
+    scanBytes(
+        type,
+        startNumber,
+        (key, value) -> {
+          messages.add(parseMessage(key, value, parser));
+          return byteCount.addAndGet(value.size()) < maxBytes;
+        });
+    return messages;
+  }
+
+  public void putBytes(ByteString key, ByteString value) {
+    byte[] stored = new byte[value.size() + Integer.BYTES];
+    value.copyTo(stored, 0);
+    ByteBuffer.wrap(stored).putInt(value.size(), computeChecksum(key, value));
+    changes.put(key, Bytes.wrap(stored));
+  }
+
+  public void putMessage(ByteString key, MessageLite message) {
+    putBytes(key, message.toByteString());
+  }
+
+  public void deleteRecord(ByteString key) {
+    changes.put(key, ByteString.EMPTY);
+  }
+
+  public boolean hasChanges() {
+    return !changes.isEmpty();
+  }
+
+  /** Makes the buffered changes durable, together with the open row changes of a device. */
+  public void commit() {
+    store.commit(changes);
+    changes = new TreeMap<>(Bytes.ORDER);
+  }
+
+  private static <T> T parseMessage(ByteString key, ByteString value, Parser<T> parser) {
+    try {
+      return parser.parseFrom(value);
+    } catch (InvalidProtocolBufferException e) {
+      throw new CorruptRecordException(key);
+    }
+  }
+
+  private static ByteString verifyChecksum(ByteString key, ByteString stored) {
+    int length = stored.size() - Integer.BYTES;
+    if (length < 0) {
+      throw new CorruptRecordException(key);
+    }
+    ByteString value = stored.substring(0, length);
+    if (stored.substring(length).asReadOnlyByteBuffer().getInt() != computeChecksum(key, value)) {
+      throw new CorruptRecordException(key);
+    }
+    return value;
+  }
+
+  private static int computeChecksum(ByteString key, ByteString value) {
+    CRC32 checksum = new CRC32();
+    checksum.update(key.toByteArray(), 0, key.size());
+    checksum.update(value.asReadOnlyByteBuffer());
+    return (int) checksum.getValue();
+  }
+}

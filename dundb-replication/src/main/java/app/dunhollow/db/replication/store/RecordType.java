@@ -1,0 +1,59 @@
+package app.dunhollow.db.replication.store;
+
+import app.dunhollow.db.core.id.Bytes;
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+
+/** The key ranges of a group's store. Each key starts with the byte of its type. */
+public enum RecordType {
+  /** Branch index to {@code BranchRecord}. */
+  BRANCH('B'),
+  /** Log position to a second copy of the {@code LogItem} of a control record. */
+  CONTROL('C'),
+  /** The only {@code GateRecord}. */
+  GATE('G'),
+  /** Branch index and sequence to {@code IndexRecord}. */
+  INDEX('I'),
+  /** Snapshot slot and chunk index to ciphertext. */
+  CHUNK('K'),
+  /** Snapshot slot to {@code SnapshotRecord}. */
+  MANIFEST('M'),
+  /** Machine id to {@code CursorRecord}. */
+  CURSOR('P'),
+  /** The only {@code ProgressRecord}. */
+  PROGRESS('R'),
+  /** Snapshot slot to {@code SnapshotState}. */
+  SNAPSHOT('S'),
+  /** Log position of an item that is not yet applied, to the id of its content key. */
+  UNAPPLIED('U'),
+  /** Log position to {@code LogItem}. It sorts last, so that an append extends the key range. */
+  LOG('Z');
+
+  private final byte prefix;
+
+  RecordType(char prefix) {
+    this.prefix = (byte) prefix;
+  }
+
+  /** Returns the key of this type with the big-endian {@code numbers}. */
+  public ByteString createKey(long... numbers) {
+    ByteBuffer key = ByteBuffer.allocate(1 + numbers.length * Long.BYTES).put(prefix);
+    for (long number : numbers) {
+      key.putLong(number);
+    }
+    return Bytes.wrap(key.array());
+  }
+
+  /** Returns the first number of a key from {@link #createKey}. */
+  public static long readNumber(ByteString key) {
+    return key.substring(1).asReadOnlyByteBuffer().getLong();
+  }
+
+  public boolean matchesKey(ByteString key) {
+    return key.byteAt(0) == prefix;
+  }
+
+  ByteString createEndKey() {
+    return Bytes.wrap(new byte[] {(byte) (prefix + 1)});
+  }
+}

@@ -1,0 +1,241 @@
+package app.dunhollow.db.replication.sync;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.link.PeerStream;
+import app.dunhollow.db.replication.link.StreamListener;
+import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.proto.Refusal;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.store.CorruptRecordException;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Connects one stream to a group's executor. Outgoing messages wait until the log is on disk, so
+ * that no peer learns of an entry that a power failure could remove.
+ */
+public final class Channel implements StreamListener {
+  private static final Logger LOG = LoggerFactory.getLogger(Channel.class);
+  private static final int REFUSAL_RETRY_MILLIS = 5_000;
+  private static final int MAX_RETRY_MILLIS = 300_000;
+
+  private final Executor groupExecutor;
+  private @Nullable PeerStream stream;
+  private @Nullable SyncContext context;
+  private @Nullable ChannelHandler handler;
+  private final List<ByteString> heldMessages = new ArrayList<>();
+  private @Nullable Refusal refusal;
+  private boolean connected;
+  private boolean dialFailed;
+  private boolean closed;
+  private long receivedBytes;
+
+  Channel(Executor groupExecutor) {
+    this.groupExecutor = groupExecutor;
+  }
+
+  /** Creates the listener of a stream that is then passed to {@link SyncEngine#acceptStream}. */
+  public static Channel createUnattached(Executor groupExecutor) {
+    return new Channel(groupExecutor);
+  }
+
+  /** Opens the stream. {@code openingMessage} is called on any thread. */
+  void dial(SyncContext newContext, Endpoint peer, Supplier<SyncMessage> openingMessage) {
+    GroupId groupId = newContext.state.getGroupId();
+    attach(
+        newContext,
+        newContext
+            .machine
+            .network()
+            .openStream(peer, () -> OpeningMessage.encode(groupId, openingMessage.get()), this));
+  }
+
+  void attach(SyncContext newContext, PeerStream newStream) {
+    context = newContext;
+    stream = newStream;
+    newContext.channels.add(this);
+  }
+
+  void setHandler(ChannelHandler newHandler) {
+    handler = newHandler;
+  }
+
+  PeerStream getStream() {
+    return requireNonNull(stream);
+  }
+
+  MachineId getPeer() {
+    return getStream().getPeer();
+  }
+
+  boolean isConnected() {
+    return connected && !closed;
+  }
+
+  boolean hasDialFailed() {
+    return dialFailed && !connected;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  long getReceivedBytes() {
+    return receivedBytes;
+  }
+
+  /** Returns the refusal, by either side, that ended this channel. */
+  @Nullable Refusal getRefusal() {
+    return refusal;
+  }
+
+  void sendMessage(SyncMessage.Builder message) {
+    ByteString bytes = message.build().toByteString();
+    if (heldMessages.isEmpty() && getContext().state.getLog().isDurable()) {
+      getStream().sendMessage(bytes);
+      return;
+    }
+    if (heldMessages.isEmpty()) {
+      getContext().channelsWithHeldMessages.add(this);
+    }
+    heldMessages.add(bytes);
+  }
+
+  void releaseHeldMessages() {
+    heldMessages.forEach(getStream()::sendMessage);
+    heldMessages.clear();
+  }
+
+  void refuse(Refusal.Builder reason) {
+    refusal = reason.build();
+    getStream().sendMessage(SyncMessage.newBuilder().setRefusal(refusal).build().toByteString());
+    close();
+  }
+
+  void close() {
+    if (closed) {
+      return;
+    }
+    abort();
+    getContext().channels.remove(this);
+    getContext().topologyChanged = true;
+    if (handler != null) {
+      handler.handleClose();
+    }
+  }
+
+  /** Closes the stream without notifying the handler. */
+  void abort() {
+    closed = true;
+    getStream().close();
+  }
+
+  void dispatchMessage(ByteString bytes) {
+    receivedBytes += bytes.size();
+    runGuarded(
+        () -> {
+          SyncMessage message = RefusedInputException.parseInput(SyncMessage.parser(), bytes);
+          if (message.hasRefusal()) {
+            recordRefusal(message.getRefusal());
+            close();
+          } else {
+            requireNonNull(handler).handleMessage(message);
+          }
+        });
+  }
+
+  /** Runs {@code action}, and limits the effect of bad input or a bad record to this channel. */
+  void runGuarded(Runnable action) {
+    try {
+      action.run();
+    } catch (RefusedInputException e) {
+      LOG.info(
+          "Refused input: peer={}, code={}, reason={}", getPeer(), e.getCode(), e.getMessage());
+      Refusal.Builder reason =
+          Refusal.newBuilder()
+              .setCode(e.getCode())
+              .setMessage(e.getMessage())
+              .setRetryAfterMillis(REFUSAL_RETRY_MILLIS);
+      recordRefusal(reason.build());
+      refuse(reason);
+    } catch (CorruptRecordException e) {
+      close();
+      getContext().repair.scheduleRepair(e, getContext().getNowMillis());
+    }
+  }
+
+  @Override
+  public void onConnected() {
+    queueEvent(
+        () -> {
+          connected = true;
+          getContext().topologyChanged = true;
+        });
+  }
+
+  @Override
+  public void onDialFailed(String reason) {
+    queueEvent(
+        () -> {
+          dialFailed = true;
+          getContext().topologyChanged = true;
+        });
+  }
+
+  @Override
+  public void onMessage(ByteString message) {
+    queueEvent(
+        () -> {
+          dispatchMessage(message);
+          getStream().releaseBytes(message.size());
+        });
+  }
+
+  @Override
+  public void onWritable() {
+    // The pass that follows every event resumes the sender.
+    queueEvent(() -> {});
+  }
+
+  @Override
+  public void onClose(String reason) {
+    queueEvent(
+        () -> {
+          LOG.debug("Stream closed: peer={}, reason={}", getPeer(), reason);
+          close();
+        });
+  }
+
+  private void recordRefusal(Refusal reason) {
+    refusal = reason;
+    if (connected || getContext().isTrusted(getPeer())) {
+      getContext().lastError = new ReplicaError(reason.getCode(), reason.getMessage());
+      getContext()
+          .postponeDial(getPeer(), Math.min(reason.getRetryAfterMillis(), MAX_RETRY_MILLIS));
+    }
+  }
+
+  private void queueEvent(Runnable event) {
+    groupExecutor.execute(
+        () -> {
+          if (context != null && !closed) {
+            event.run();
+          }
+        });
+  }
+
+  private SyncContext getContext() {
+    return requireNonNull(context);
+  }
+}

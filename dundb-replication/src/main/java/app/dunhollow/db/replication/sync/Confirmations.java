@@ -1,0 +1,86 @@
+package app.dunhollow.db.replication.sync;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.proto.Batch;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** The confirmations that one session owes its peer, and those that it has received. */
+final class Confirmations {
+  private static final int MAX_AWAITED_BATCHES = 1_024;
+
+  /** A device's log up to {@code peerPosition} is within this host's up to {@code localEnd}. */
+  private record AwaitedBatch(long peerPosition, long localEnd) {}
+
+  private final SyncContext context;
+  private final MachineId peer;
+  private final Deque<AwaitedBatch> awaitedBatches = new ArrayDeque<>(1);
+  private long storedPosition;
+  private long sentStoredPosition;
+  private long replicatedPosition;
+  private long peerStoredPosition;
+  private boolean replyOwed;
+
+  Confirmations(SyncContext context, MachineId peer) {
+    this.context = context;
+    this.peer = peer;
+  }
+
+  /** Records what the peer says it holds of this machine's log. */
+  void recordPeerPositions(long stored, long replicated) {
+    long logEnd = context.state.getLog().getEnd();
+    RefusedInputException.checkInput(
+        stored <= logEnd && replicated <= logEnd, "Confirmation is past the end of the log");
+    peerStoredPosition = Math.max(peerStoredPosition, stored);
+    if (!context.isHost() && context.isTrusted(peer)) {
+      context.progress.recordConfirmation(peer, stored, replicated);
+    }
+  }
+
+  /** Records that the entries of {@code batch} are in the log. */
+  void recordStoredBatch(Batch batch) {
+    storedPosition = batch.getPosition().getPosition();
+    replyOwed |= batch.getConfirmationRequested();
+    if (context.isTrusted(peer)) {
+      context.progress.recordBatch(peer, batch);
+    }
+    if (batch.getConfirmationRequested()
+        && context.isHost()
+        && !context.state.getMembership().isHost(peer)) {
+      if (awaitedBatches.size() == MAX_AWAITED_BATCHES) {
+        awaitedBatches.removeLast();
+      }
+      long logEnd = context.state.getLog().getEnd();
+      awaitedBatches.add(new AwaitedBatch(storedPosition, logEnd));
+      context.progress.setAwaitedPosition(logEnd);
+    }
+  }
+
+  /** On a host: records that a majority of the hosts holds this log up to {@code position}. */
+  void recordMajorityPosition(long position) {
+    while (!awaitedBatches.isEmpty() && awaitedBatches.getFirst().localEnd() <= position) {
+      replicatedPosition = awaitedBatches.removeFirst().peerPosition();
+      replyOwed = true;
+    }
+  }
+
+  long getPeerStoredPosition() {
+    return peerStoredPosition;
+  }
+
+  /** Returns whether the peer waits for a confirmation. */
+  boolean isReplyOwed() {
+    return replyOwed;
+  }
+
+  boolean hasUnsentPosition() {
+    return storedPosition != sentStoredPosition;
+  }
+
+  void addToBatch(Batch.Builder batch) {
+    batch.setStoredPosition(storedPosition).setReplicatedPosition(replicatedPosition);
+    sentStoredPosition = storedPosition;
+    replyOwed = false;
+  }
+}

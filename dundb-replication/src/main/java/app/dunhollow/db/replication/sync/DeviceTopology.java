@@ -1,0 +1,192 @@
+package app.dunhollow.db.replication.sync;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.proto.Route;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses a device's upstream: its best-ranked connected peer that outranks the device itself.
+ * Hosts rank first, then the founder, then the other members by id, so upstreams form a forest.
+ *
+ * <p>An upstream host that reaches the other hosts is all that a device needs. Otherwise the device
+ * also holds passive sessions with the other hosts and members. Such a session becomes active when
+ * its two ends keep different upstreams, which joins the trees of the forest. So any machines that
+ * working links connect converge, and no entry crosses a full mesh.
+ */
+final class DeviceTopology extends Topology {
+  private static final long OTHER_HOSTS_DELAY_MILLIS = 500;
+  private static final long MEMBERS_DELAY_MILLIS = 2_000;
+
+  /** After a heal, both ends find their common upstream and announce it within this time. */
+  private static final long BRIDGE_DELAY_MILLIS = 2_200;
+
+  private static final int MAX_FULL_MESH_MEMBERS = 48;
+  private static final int LARGE_GROUP_BEST_COUNT = 3;
+  private static final int SAMPLE_COUNT = 2;
+  private static final int SAMPLE_COUNT_WITHOUT_UPSTREAM = 16;
+  private static final long SAMPLE_PERIOD_MILLIS = 30_000;
+  private static final long SAMPLE_PERIOD_WITHOUT_UPSTREAM_MILLIS = 6_000;
+
+  /** Members that shared an upstream share a backlog; they let that upstream deliver it first. */
+  private static final long SHARED_BACKLOG_BYTES = 256 * 1024;
+
+  private static final long SHARED_BACKLOG_DELAY_MILLIS = 2_000;
+
+  private final Map<Session, Long> bridgeDeadlines = new HashMap<>();
+  private final long startMillis;
+  private final Comparator<MachineId> rankOrder =
+      Comparator.<MachineId>comparingInt(this::getRankClass)
+          .thenComparing(Comparator.naturalOrder());
+  private List<Endpoint> hosts = List.of();
+  private @Nullable Session upstream;
+  private boolean hadUpstream;
+  private List<MachineId> sample = List.of();
+  private long sampleMillis;
+
+  DeviceTopology(SyncContext context) {
+    super(context);
+    startMillis = context.getNowMillis();
+  }
+
+  @Override
+  void update() {
+    hosts = context.state.getMembership().getHosts();
+    Map<MachineId, Session> sessionsByPeer = indexSessions();
+    selectUpstream(sessionsByPeer);
+    boolean settled =
+        upstream != null
+            && upstream.isPeerHost()
+            && upstream.getPeerRoute().getUnreachableHostsCount() == 0;
+    List<Endpoint> candidates = settled ? List.of() : listCandidates();
+    updateDials(
+        candidates,
+        sessionsByPeer.keySet(),
+        peer -> peer.equals(candidates.get(0)) && outranks(peer.id(), getHub()));
+    Set<MachineId> candidateIds = new HashSet<>();
+    candidates.forEach(candidate -> candidateIds.add(candidate.id()));
+    bridgeDeadlines.keySet().removeIf(session -> session.getChannel().isClosed());
+    for (Session session : context.sessions) {
+      if (session == upstream || !session.isTrusted()) {
+        session.setRoute(createRoute(true, true));
+      } else if (session == sessionsByPeer.get(session.getPeer()) && !isInSameTree(session)) {
+        long deadlineMillis =
+            bridgeDeadlines.computeIfAbsent(
+                session, unused -> context.getNowMillis() + BRIDGE_DELAY_MILLIS);
+        session.setRoute(
+            createRoute(true, session.getRoute().getActive() || context.isDue(deadlineMillis)));
+      } else {
+        bridgeDeadlines.remove(session);
+        session.setRoute(createRoute(candidateIds.contains(session.getPeer()), false));
+      }
+    }
+  }
+
+  private void selectUpstream(Map<MachineId, Session> sessionsByPeer) {
+    Session previous = upstream;
+    MachineId best = context.self;
+    for (MachineId peer : sessionsByPeer.keySet()) {
+      best = outranks(peer, best) ? peer : best;
+    }
+    upstream = sessionsByPeer.get(best);
+    context.defaultRoute =
+        upstream == null
+            ? Route.getDefaultInstance()
+            : Route.newBuilder().setUpstream(best.bytes()).build();
+    hadUpstream |= upstream != null;
+    if (upstream != null
+        && previous != null
+        && previous != upstream
+        && !previous.getChannel().isClosed()
+        && upstream.getSender().estimateBacklogBytes() > SHARED_BACKLOG_BYTES) {
+      upstream.pauseSending(SHARED_BACKLOG_DELAY_MILLIS);
+    }
+  }
+
+  /** Returns the upstream, or this device if it is the root of a tree. */
+  private MachineId getHub() {
+    return upstream == null ? context.self : upstream.getPeer();
+  }
+
+  /** Returns whether active sessions other than {@code session} already connect its two ends. */
+  private boolean isInSameTree(Session session) {
+    ByteString peerUpstream = session.getPeerRoute().getUpstream();
+    ByteString peerHub = peerUpstream.isEmpty() ? session.getPeer().bytes() : peerUpstream;
+    if (peerHub.equals(getHub().bytes()) || peerHub.equals(context.self.bytes())) {
+      return true;
+    }
+    return upstream != null
+        && upstream.isPeerHost()
+        && hosts.stream().anyMatch(host -> host.id().bytes().equals(peerHub))
+        && !upstream.getPeerRoute().getUnreachableHostsList().contains(peerHub);
+  }
+
+  /** Returns the peers to connect to, best first. An app open normally dials only one host. */
+  private List<Endpoint> listCandidates() {
+    List<Endpoint> candidates = new ArrayList<>(hosts);
+    if (!hadUpstream && !hosts.isEmpty()) {
+      if (!hasDialFailed(hosts.get(0)) && !context.isDue(startMillis + OTHER_HOSTS_DELAY_MILLIS)) {
+        return hosts.subList(0, 1);
+      }
+      if (!hosts.stream().allMatch(this::hasDialFailed)
+          && !context.isDue(startMillis + MEMBERS_DELAY_MILLIS)) {
+        return candidates;
+      }
+    }
+    candidates.addAll(selectMembers());
+    return candidates;
+  }
+
+  private Collection<Endpoint> selectMembers() {
+    List<Endpoint> members = new ArrayList<>(context.state.getMembership().getDevices());
+    members.removeIf(member -> member.addresses().isEmpty() || member.id().equals(context.self));
+    members.sort(Comparator.comparing(Endpoint::id, rankOrder));
+    if (members.size() <= MAX_FULL_MESH_MEMBERS) {
+      return members;
+    }
+    int sampleCount = upstream == null ? SAMPLE_COUNT_WITHOUT_UPSTREAM : SAMPLE_COUNT;
+    long periodMillis =
+        upstream == null ? SAMPLE_PERIOD_WITHOUT_UPSTREAM_MILLIS : SAMPLE_PERIOD_MILLIS;
+    while (sample.size() != sampleCount || context.isDue(sampleMillis + periodMillis)) {
+      sample = new ArrayList<>();
+      for (int index = 0; index < sampleCount; index++) {
+        sample.add(
+            members.get(context.machine.environment().random().nextInt(members.size())).id());
+      }
+      sampleMillis = context.getNowMillis();
+    }
+    members
+        .subList(LARGE_GROUP_BEST_COUNT, members.size())
+        .removeIf(member -> !sample.contains(member.id()));
+    return members;
+  }
+
+  private boolean hasDialFailed(Endpoint peer) {
+    OutgoingHandshake dial = context.dials.get(peer.id());
+    return dial != null && dial.getChannel().hasDialFailed();
+  }
+
+  private boolean outranks(MachineId first, MachineId second) {
+    return rankOrder.compare(first, second) < 0;
+  }
+
+  private int getRankClass(MachineId machine) {
+    for (int index = 0; index < hosts.size(); index++) {
+      if (hosts.get(index).id().equals(machine)) {
+        return index;
+      }
+    }
+    return machine.equals(context.state.getMembership().getFounding().getFounder())
+        ? hosts.size()
+        : hosts.size() + 1;
+  }
+}

@@ -1,0 +1,158 @@
+package app.dunhollow.db.replication.sync;
+
+import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.membership.AdmissionDecision;
+import app.dunhollow.db.replication.proto.JoinAccepted;
+import app.dunhollow.db.replication.proto.JoinParked;
+import app.dunhollow.db.replication.proto.JoinRequest;
+import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.Refusal;
+import app.dunhollow.db.replication.proto.Route;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.snapshot.StoredSnapshot;
+import app.dunhollow.db.replication.state.GroupState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Admits joiners and starts their streams. */
+final class Donor {
+
+  /** A device is busy when this many joins have each been in transfer for the following time. */
+  private static final int BUSY_TRANSFER_COUNT = 2;
+
+  private static final long SLOW_TRANSFER_MILLIS = 3_000;
+  private static final int ALTERNATIVE_COUNT = 2;
+
+  private final SyncContext context;
+  private final GroupState state;
+
+  Donor(SyncContext context) {
+    this.context = context;
+    this.state = context.state;
+  }
+
+  /** Accepts or rejects {@code request} and returns null, or returns the reply that parks it. */
+  @Nullable JoinParked serveJoin(Channel channel, JoinRequest request) {
+    if (!canDonate()) {
+      return JoinParked.getDefaultInstance();
+    }
+    RefusedInputException.checkInput(
+        request.getAddressesCount() <= MemberDuties.MAX_ADDRESSES, "Joiner has too many addresses");
+    AdmissionDecision decision =
+        state
+            .getMembership()
+            .decideAdmission(
+                context.self,
+                channel.getPeer(),
+                request.getProof(),
+                parseAddresses(request.getAddressesList()),
+                context.machine.environment().clock().getWallMillis());
+    if (decision instanceof AdmissionDecision.Reject reject) {
+      channel.refuse(
+          Refusal.newBuilder()
+              .setCode(reject.code())
+              .setMessage(reject.message())
+              .setJoinRejected(true));
+      return null;
+    }
+    if (decision instanceof AdmissionDecision.Park) {
+      return JoinParked.getDefaultInstance();
+    }
+    JoinParked redirect = findAlternatives();
+    if (redirect != null) {
+      return redirect;
+    }
+    if (decision instanceof AdmissionDecision.Admit admit) {
+      state.appendControl(admit.controlRecord());
+    }
+    startStream(channel, request);
+    return null;
+  }
+
+  static List<Address> parseAddresses(List<String> uris) {
+    List<Address> addresses = new ArrayList<>();
+    uris.forEach(uri -> addresses.add(RefusedInputException.decodeInput(() -> new Address(uri))));
+    return addresses;
+  }
+
+  private boolean canDonate() {
+    return context.canSync()
+        && (context.hostPolicy == null
+            ? context.isWriter(context.self)
+            : context.hostPolicy.hasCaughtUp(state.getGroupId()));
+  }
+
+  private void startStream(Channel channel, JoinRequest request) {
+    Session session =
+        new Session(context, channel, Route.getDefaultInstance(), Session.ACTIVE_ROUTE);
+    session.markJoinTarget();
+    session.applyHoldings(request.getHoldings());
+    boolean startsEmpty = request.getHoldings().getTipsCount() == 0;
+    StoredSnapshot snapshot =
+        startsEmpty && !request.getWithoutSnapshot() ? state.getSnapshots().getCurrent() : null;
+    Set<EntryId> target = new LinkedHashSet<>(state.getAncestry().getTipsAfter(0));
+    JoinAccepted.Builder accepted =
+        JoinAccepted.newBuilder().setFounding(state.getMembership().getFounding().toByteString());
+    LogItem lastItem = state.getLog().getLastItem();
+    long byteCount = lastItem.getTotalControlBytes() + lastItem.getTotalCommitBytes();
+    if (snapshot == null) {
+      byteCount += state.getSnapshots().countLogItemBytes();
+    } else {
+      snapshot.getManifest().getFrontier().forEach(target::remove);
+      accepted.setSnapshotId(snapshot.getManifest().getId());
+      byteCount +=
+          snapshot.getManifest().getByteCount() - snapshot.getState().getCoveredCommitBytes();
+    }
+    channel.sendMessage(
+        SyncMessage.newBuilder()
+            .setJoinAccepted(
+                accepted.addAllTarget(EntryId.toMessages(target)).setEstimatedBytes(byteCount)));
+    if (snapshot != null) {
+      boolean resumes = snapshot.getManifest().getId().equals(request.getPartialSnapshotId());
+      session.getSender().startWithSnapshot(snapshot, resumes ? request.getPartialChunkCount() : 0);
+    }
+  }
+
+  /**
+   * Returns synced members that can relieve this device, or null unless its uplink is saturated.
+   */
+  private @Nullable JoinParked findAlternatives() {
+    if (context.isHost()) {
+      return null;
+    }
+    long slowStartMillis = context.getNowMillis() - SLOW_TRANSFER_MILLIS;
+    if (context.sessions.stream()
+            .filter(
+                session -> session.isServingJoin() && session.getStartMillis() < slowStartMillis)
+            .count()
+        < BUSY_TRANSFER_COUNT) {
+      return null;
+    }
+    List<Endpoint> candidates = new ArrayList<>();
+    for (Session session : context.sessions) {
+      Endpoint device = state.getMembership().getDevice(session.getPeer());
+      if (!session.isServingJoin()
+          && device != null
+          && !device.addresses().isEmpty()
+          && context.isWriter(device.id())) {
+        candidates.add(device);
+      }
+    }
+    Collections.shuffle(candidates, context.machine.environment().random());
+    JoinParked.Builder parked = JoinParked.newBuilder();
+    for (Endpoint device : candidates.subList(0, Math.min(candidates.size(), ALTERNATIVE_COUNT))) {
+      JoinParked.Donor.Builder alternative =
+          JoinParked.Donor.newBuilder().setId(device.id().bytes());
+      device.addresses().forEach(address -> alternative.addAddresses(address.uri()));
+      parked.addAlternatives(alternative);
+    }
+    return candidates.isEmpty() ? null : parked.build();
+  }
+}

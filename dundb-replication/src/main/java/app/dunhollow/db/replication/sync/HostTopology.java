@@ -1,0 +1,138 @@
+package app.dunhollow.db.replication.sync;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.HostPolicy;
+import app.dunhollow.db.replication.proto.Route;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Connects a host to the group's other hosts while devices use the group or a sync is requested,
+ * and decides when a restarted host has caught up.
+ */
+final class HostTopology extends Topology {
+  /** Covers a connection and a handshake at 900 ms of delay. */
+  private static final long UNREACHABLE_TIMEOUT_MILLIS = 4_000;
+
+  private static final long SYNC_TIMEOUT_MILLIS = 10_000;
+
+  /** When each host that has no session counts as unreachable. */
+  private final Map<MachineId, Long> unreachableMillis = new HashMap<>();
+
+  private final HostPolicy policy;
+  private boolean syncRequested;
+  private long syncDeadlineMillis;
+
+  HostTopology(SyncContext context, HostPolicy policy) {
+    super(context);
+    this.policy = policy;
+    if (!policy.hasCaughtUp(context.state.getGroupId())) {
+      requestSync();
+    }
+  }
+
+  /** Syncs with the other hosts once, even if no device is connected. */
+  void requestSync() {
+    syncRequested = true;
+    syncDeadlineMillis = Long.MAX_VALUE;
+  }
+
+  boolean isSyncPending() {
+    return syncRequested && context.canSync();
+  }
+
+  /** Returns the prefix of this log that a majority of the group's hosts has stored. */
+  long getMajorityPosition() {
+    List<Endpoint> hosts = context.state.getMembership().getHosts();
+    long[] positions = new long[hosts.size()];
+    for (int index = 0; index < positions.length; index++) {
+      MachineId host = hosts.get(index).id();
+      positions[index] = host.equals(context.self) ? context.state.getLog().getEnd() : 0;
+      for (Session session : context.sessions) {
+        if (session.isPeerHost() && session.getPeer().equals(host)) {
+          positions[index] =
+              Math.max(positions[index], session.getConfirmations().getPeerStoredPosition());
+        }
+      }
+    }
+    Arrays.sort(positions);
+    return positions.length == 0 ? 0 : positions[(positions.length - 1) / 2];
+  }
+
+  @Override
+  void update() {
+    Map<MachineId, Session> sessionsByPeer = indexSessions();
+    List<Endpoint> otherHosts = new ArrayList<>(context.state.getMembership().getHosts());
+    otherHosts.removeIf(host -> host.id().equals(context.self));
+    boolean inUse =
+        !context.parkedRequests.isEmpty()
+            || sessionsByPeer.values().stream().anyMatch(session -> !session.isPeerHost());
+    if (inUse) {
+      requestSync();
+    }
+    Route.Builder route = Route.newBuilder();
+    int caughtUpCount = 0;
+    for (Endpoint host : otherHosts) {
+      if (sessionsByPeer.containsKey(host.id())) {
+        unreachableMillis.put(host.id(), context.getNowMillis());
+        caughtUpCount +=
+            context.sessions.stream()
+                    .anyMatch(
+                        session -> session.isCaughtUp() && session.getPeer().equals(host.id()))
+                ? 1
+                : 0;
+      } else if (syncRequested && isUnreachable(host.id())) {
+        route.addUnreachableHosts(host.id().bytes());
+      }
+    }
+    context.defaultRoute = route.build();
+    boolean reachableHostsCaughtUp =
+        caughtUpCount + route.getUnreachableHostsCount() == otherHosts.size();
+    boolean anyReplicaCaughtUp =
+        otherHosts.isEmpty()
+            || context.sessions.stream()
+                .anyMatch(session -> session.isTrusted() && session.isCaughtUp());
+    if (reachableHostsCaughtUp && anyReplicaCaughtUp) {
+      policy.markCaughtUp(context.state.getGroupId());
+    }
+    if (syncRequested && !inUse) {
+      syncDeadlineMillis =
+          Math.min(syncDeadlineMillis, context.getNowMillis() + SYNC_TIMEOUT_MILLIS);
+      syncRequested = !reachableHostsCaughtUp && !context.isDue(syncDeadlineMillis);
+    }
+    if (!syncRequested) {
+      unreachableMillis.clear();
+    }
+    updateDials(syncRequested ? otherHosts : List.of(), sessionsByPeer.keySet(), host -> true);
+    context.sessions.forEach(session -> updateRoute(session, sessionsByPeer));
+  }
+
+  private void updateRoute(Session session, Map<MachineId, Session> sessionsByPeer) {
+    boolean active = !session.isTrusted();
+    if (session.isPeerHost() && session == sessionsByPeer.get(session.getPeer())) {
+      // When two hosts dialed each other, the one with the greater id chooses the session.
+      boolean peerChooses =
+          context.self.compareTo(session.getPeer()) < 0
+              && context.sessions.stream()
+                  .anyMatch(
+                      other ->
+                          other != session
+                              && other.getPeer().equals(session.getPeer())
+                              && other.getPeerRoute().getActive());
+      active = !peerChooses && (syncRequested || !session.isCaughtUp());
+    }
+    session.setRoute(createRoute(false, active));
+  }
+
+  private boolean isUnreachable(MachineId host) {
+    OutgoingHandshake dial = context.dials.get(host);
+    long deadlineMillis =
+        unreachableMillis.computeIfAbsent(
+            host, unused -> context.getNowMillis() + UNREACHABLE_TIMEOUT_MILLIS);
+    return (dial != null && dial.getChannel().hasDialFailed()) || context.isDue(deadlineMillis);
+  }
+}

@@ -1,0 +1,168 @@
+package app.dunhollow.db.replication.sync;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.membership.Founding;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.proto.GateRecord;
+import app.dunhollow.db.replication.proto.JoinParked;
+import app.dunhollow.db.replication.proto.JoinRequest;
+import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.MembershipProof;
+import app.dunhollow.db.replication.proto.ProofRequest;
+import app.dunhollow.db.replication.proto.Route;
+import app.dunhollow.db.replication.proto.SessionState;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.state.StagedControls;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The start of a stream that a peer opened. A stranger gets nothing until it presents an invitation
+ * or the control records that prove its membership.
+ */
+final class IncomingHandshake implements ChannelHandler {
+  private final SyncContext context;
+  private final GroupState state;
+  private final Channel channel;
+  private final Donor donor;
+  private @Nullable SessionState openingState;
+  private @Nullable JoinRequest joinRequest;
+  private @Nullable StagedControls proof;
+  private boolean parkingReported;
+
+  IncomingHandshake(SyncContext context, Channel channel, Donor donor) {
+    this.context = context;
+    this.state = context.state;
+    this.channel = channel;
+    this.donor = donor;
+  }
+
+  @Override
+  public void handleMessage(SyncMessage message) {
+    boolean firstRequest = openingState == null && joinRequest == null;
+    if (message.hasState() && firstRequest) {
+      openingState = message.getState();
+      serveRequest();
+    } else if (message.hasJoinRequest() && firstRequest) {
+      joinRequest = message.getJoinRequest();
+      serveRequest();
+    } else if (message.hasProof()
+        && openingState != null
+        && !context.parkedRequests.contains(this)) {
+      handleProof(message.getProof(), openingState);
+    }
+  }
+
+  @Override
+  public void handleClose() {
+    context.parkedRequests.remove(this);
+  }
+
+  void retryParkedRequest() {
+    channel.runGuarded(this::serveRequest);
+  }
+
+  private void serveRequest() {
+    boolean served =
+        joinRequest != null ? serveJoin(joinRequest) : serveSync(requireNonNull(openingState));
+    context.topologyChanged |=
+        served ? context.parkedRequests.remove(this) : context.parkedRequests.add(this);
+  }
+
+  private boolean serveJoin(JoinRequest request) {
+    JoinParked parked = donor.serveJoin(channel, request);
+    if (parked != null && !parkingReported) {
+      parkingReported = true;
+      channel.sendMessage(SyncMessage.newBuilder().setJoinParked(parked));
+    }
+    return parked == null;
+  }
+
+  private boolean serveSync(SessionState opening) {
+    if (state.getGate().getPhase() == GateRecord.Phase.JOINING) {
+      return false;
+    }
+    if (!context.isHost() && !context.canSync()) {
+      channel.close();
+      return true;
+    }
+    if (!state.hasFounding() && !opening.getFounding().isEmpty()) {
+      Membership founded = createMembership(opening.getFounding());
+      if (includesPeer(founded)) {
+        state.storeFounding(founded.getFounding());
+      }
+    }
+    if (context.isTrusted(channel.getPeer())) {
+      startSession(opening);
+    } else {
+      channel.sendMessage(
+          SyncMessage.newBuilder()
+              .setProofRequest(
+                  ProofRequest.newBuilder().addAllRemovalEntries(findRemovalEntries())));
+    }
+    return true;
+  }
+
+  private void handleProof(MembershipProof message, SessionState opening) {
+    if (proof == null) {
+      Membership base =
+          state.hasFounding()
+              ? state.getMembership().copy()
+              : createMembership(message.getFounding());
+      proof = new StagedControls(state, channel.getPeer(), base);
+    }
+    proof.addEntries(message.getEntriesList());
+    if (message.getMore()) {
+      return;
+    }
+    if (!includesPeer(proof.getMembership())) {
+      throw new RefusedInputException(
+          "PERMISSION_DENIED", "The caller is not a member of the group");
+    }
+    state.storeFounding(proof.getMembership().getFounding());
+    startSession(opening);
+  }
+
+  private void startSession(SessionState opening) {
+    // A peer that is known only by its proof has to push its admission, so its session is active.
+    Route route =
+        context.isTrusted(channel.getPeer()) ? context.defaultRoute : Session.ACTIVE_ROUTE;
+    new Session(context, channel, route, opening.getRoute()).answerOpeningState(opening);
+  }
+
+  private boolean includesPeer(Membership membership) {
+    return membership.getRole(channel.getPeer()) != null || membership.isHost(channel.getPeer());
+  }
+
+  private Membership createMembership(ByteString foundingBytes) {
+    Founding founding = state.verifyFounding(foundingBytes);
+    if (context.hostPolicy == null || !context.hostPolicy.acceptsGroup(founding)) {
+      throw new RefusedInputException(
+          "PERMISSION_DENIED", "The fleet has not authorized this host to store the group");
+    }
+    return new Membership(founding);
+  }
+
+  /** Returns the control records up to the peer's removal, and none that followed it. */
+  private List<ByteString> findRemovalEntries() {
+    List<ByteString> entries = new ArrayList<>();
+    if (!state.hasFounding() || !state.getMembership().isRemoved(channel.getPeer())) {
+      return entries;
+    }
+    Membership replayed = new Membership(state.getMembership().getFounding());
+    int removalIndex = 0;
+    for (LogItem item : state.getLog().readControlItems()) {
+      GroupState.addControlItem(replayed, item);
+      entries.add(item.getEntry());
+      if (!replayed.isRemoved(channel.getPeer())) {
+        removalIndex = entries.size();
+      }
+    }
+    return removalIndex < entries.size() ? entries.subList(0, removalIndex + 1) : List.of();
+  }
+}

@@ -1,0 +1,89 @@
+package app.dunhollow.db.replication.sync;
+
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.proto.JoinRequest;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import org.jspecify.annotations.Nullable;
+
+/** A joiner's stream to one candidate donor, until that donor accepts. */
+final class JoinAttempt implements ChannelHandler {
+  private final Joiner joiner;
+  private final Channel channel;
+  private final long startMillis;
+  private boolean requested;
+  private boolean parked;
+
+  /** When the request was on a connected stream; unknown until then. */
+  private long awaitedSinceMillis = Long.MAX_VALUE;
+
+  private long connectMillis = -1;
+
+  /** Dials {@code donor}, with the request in the first flight if there is one. */
+  JoinAttempt(SyncContext context, Joiner joiner, Endpoint donor, @Nullable JoinRequest request) {
+    this.joiner = joiner;
+    startMillis = context.getNowMillis();
+    requested = request != null;
+    SyncMessage opening =
+        request == null
+            ? SyncMessage.getDefaultInstance()
+            : SyncMessage.newBuilder().setJoinRequest(request).build();
+    channel = new Channel(context.executor);
+    channel.setHandler(this);
+    channel.dial(context, donor, () -> opening);
+  }
+
+  Channel getChannel() {
+    return channel;
+  }
+
+  /** Returns whether the donor is connected and has not been asked. */
+  boolean isStandingBy() {
+    return !requested && channel.isConnected();
+  }
+
+  /** Returns whether the donor has refused the connection or parked the request. */
+  boolean isUnavailable() {
+    return parked || channel.hasDialFailed();
+  }
+
+  /**
+   * Returns whether a connected donor has the request and its answer is not overdue. The time that
+   * the connection took, about two round trips, scales the timeout to the link.
+   */
+  boolean isAnswerExpected(SyncContext context) {
+    if (!channel.isConnected()) {
+      return false;
+    }
+    if (connectMillis < 0) {
+      connectMillis = context.getNowMillis() - startMillis;
+    }
+    if (!requested || parked) {
+      return false;
+    }
+    awaitedSinceMillis = Math.min(awaitedSinceMillis, context.getNowMillis());
+    return !context.isDue(
+        awaitedSinceMillis
+            + Joiner.HEDGE_DELAY_MILLIS
+            + Math.min(connectMillis, Joiner.STALL_TIMEOUT_MILLIS));
+  }
+
+  void sendRequest(JoinRequest request) {
+    requested = true;
+    channel.sendMessage(SyncMessage.newBuilder().setJoinRequest(request));
+  }
+
+  @Override
+  public void handleMessage(SyncMessage message) {
+    if (message.hasJoinAccepted()) {
+      joiner.handleAccepted(channel, message.getJoinAccepted());
+    } else if (message.hasJoinParked()) {
+      parked = true;
+      joiner.handleParked(message.getJoinParked());
+    }
+  }
+
+  @Override
+  public void handleClose() {
+    joiner.handleAttemptClosed(channel);
+  }
+}

@@ -1,0 +1,220 @@
+package app.dunhollow.db.replication.sync;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.log.ChainId;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.membership.Founding;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.proto.Holdings;
+import app.dunhollow.db.replication.proto.JoinAccepted;
+import app.dunhollow.db.replication.proto.JoinParked;
+import app.dunhollow.db.replication.proto.JoinRequest;
+import app.dunhollow.db.replication.proto.Refusal;
+import app.dunhollow.db.replication.proto.Route;
+import app.dunhollow.db.replication.snapshot.StoredSnapshot;
+import app.dunhollow.db.replication.state.GroupState;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a donor, and opens the gate once everything up to that donor's target is stored.
+ *
+ * <p>The best candidate gets the request in the first flight. If it is slow, the others are dialed
+ * without a request, and one is asked only when it proves faster. So hedging needs no estimate of
+ * the link's delay, and does not start several transfers that compete for the downlink.
+ */
+final class Joiner {
+  static final long HEDGE_DELAY_MILLIS = 300;
+
+  /** The first timeout for a transfer without progress. It doubles, so slow links finish. */
+  static final long STALL_TIMEOUT_MILLIS = 4_000;
+
+  private static final long REDIAL_MILLIS = 1_000;
+  private static final int MAX_CANDIDATES = 16;
+
+  private final SyncContext context;
+  private final GroupState state;
+  private final Invitation invitation;
+  private final ByteString proof;
+  private final List<Endpoint> candidates = new ArrayList<>();
+  private final Map<MachineId, JoinAttempt> attempts = new LinkedHashMap<>();
+  private long hedgeMillis;
+  private boolean withoutSnapshot;
+
+  private @Nullable Session transfer;
+  private List<EntryId> missingTips = List.of();
+  private ByteString snapshotId = ByteString.EMPTY;
+  private @Nullable Long estimatedBytes;
+  private long stallTimeoutMillis = STALL_TIMEOUT_MILLIS;
+  private long progressBytes;
+  private long progressMillis;
+
+  Joiner(SyncContext context) {
+    this.context = context;
+    this.state = context.state;
+    List<Invitation> invitations = state.getGate().getInvitations();
+    invitation = invitations.get(invitations.size() - 1);
+    proof = invitation.createJoinProof(context.self);
+    invitation.getDonors().forEach(this::addCandidate);
+  }
+
+  /** Returns the size of the group as the latest donor estimated it. */
+  @Nullable Long getEstimatedBytes() {
+    return estimatedBytes;
+  }
+
+  int countConnectedDonors() {
+    return (int)
+            attempts.values().stream().filter(attempt -> attempt.getChannel().isConnected()).count()
+        + (transfer == null ? 0 : 1);
+  }
+
+  /** Opens the gate if the join is complete. The caller commits it together with the data. */
+  void openGateIfComplete() {
+    if (estimatedBytes == null || state.getLog().getEnd() == 0) {
+      return;
+    }
+    missingTips.removeIf(state.getAncestry()::containsEntry);
+    StoredSnapshot snapshot = state.getSnapshots().findById(snapshotId);
+    Membership membership = state.getMembership();
+    ChainId founderCommits = new ChainId(membership.getFounding().getFounder(), false);
+    if (missingTips.isEmpty()
+        && (snapshotId.isEmpty() || (snapshot != null && snapshot.getState().getComplete()))
+        && state.getAncestry().getLastPosition(founderCommits) > 0
+        && invitation.isRecordedIn(membership)
+        && membership.getRole(context.self) != null
+        && !requireNonNull(state.getApplier()).isWaitingForKey(state.getKeyRing())) {
+      state.getGate().markSynced();
+    }
+  }
+
+  /** Dials and asks donors as far as needed. */
+  void updateAttempts() {
+    if (isTransferProgressing()) {
+      closeAttempts();
+      return;
+    }
+    boolean hedging =
+        !attempts.isEmpty()
+            && (attempts.values().stream().anyMatch(JoinAttempt::isUnavailable)
+                || context.isDue(hedgeMillis));
+    for (Endpoint candidate : candidates) {
+      boolean inUse =
+          attempts.containsKey(candidate.id())
+              || (transfer != null && transfer.getPeer().equals(candidate.id()));
+      if (!inUse && (hedging || attempts.isEmpty()) && context.isDialDue(candidate.id())) {
+        context.postponeDial(candidate.id(), REDIAL_MILLIS);
+        attempts.put(
+            candidate.id(),
+            new JoinAttempt(
+                context, this, candidate, hedging ? null : createRequest(candidate.id())));
+        if (!hedging) {
+          hedgeMillis = context.getNowMillis() + HEDGE_DELAY_MILLIS;
+          hedging = context.isDue(hedgeMillis);
+        }
+      }
+    }
+    boolean answerExpected = false;
+    for (JoinAttempt attempt : attempts.values()) {
+      answerExpected |= attempt.isAnswerExpected(context);
+    }
+    for (JoinAttempt attempt : attempts.values()) {
+      if (!answerExpected && attempt.isStandingBy()) {
+        attempt.sendRequest(createRequest(attempt.getChannel().getPeer()));
+        answerExpected = attempt.isAnswerExpected(context);
+      }
+    }
+  }
+
+  void closeAttempts() {
+    List.copyOf(attempts.values()).forEach(attempt -> attempt.getChannel().close());
+  }
+
+  void handleAccepted(Channel channel, JoinAccepted accepted) {
+    Founding founding = state.verifyFounding(accepted.getFounding());
+    missingTips = EntryId.fromMessages(accepted.getTargetList());
+    state.storeFounding(founding);
+    snapshotId = accepted.getSnapshotId();
+    estimatedBytes = accepted.getEstimatedBytes();
+    attempts.remove(channel.getPeer());
+    closeAttempts();
+    if (transfer != null) {
+      stallTimeoutMillis *= 2;
+      transfer.getChannel().close();
+    }
+    transfer = new Session(context, channel, Session.ACTIVE_ROUTE, Route.getDefaultInstance());
+    transfer.applyHoldings(
+        Holdings.newBuilder().setComplete(true).addAllTips(accepted.getTargetList()).build());
+    progressBytes = 0;
+  }
+
+  void handleParked(JoinParked parked) {
+    for (JoinParked.Donor donor : parked.getAlternativesList()) {
+      addCandidate(
+          new Endpoint(
+              RefusedInputException.decodeInput(() -> new MachineId(donor.getId())),
+              Donor.parseAddresses(donor.getAddressesList())));
+    }
+  }
+
+  void handleAttemptClosed(Channel channel) {
+    attempts.remove(channel.getPeer());
+    Refusal refusal = channel.getRefusal();
+    if (refusal != null && refusal.getJoinRejected()) {
+      state.getGate().markRejected(new ReplicaError(refusal.getCode(), refusal.getMessage()));
+    }
+  }
+
+  private boolean isTransferProgressing() {
+    if (transfer == null) {
+      return false;
+    }
+    Channel channel = transfer.getChannel();
+    if (channel.isClosed()) {
+      Refusal refusal = channel.getRefusal();
+      withoutSnapshot |= refusal != null && refusal.getCode().equals(ReplicaError.INVALID_SNAPSHOT);
+      transfer = null;
+      return false;
+    }
+    if (channel.getReceivedBytes() > progressBytes) {
+      progressBytes = channel.getReceivedBytes();
+      progressMillis = context.getNowMillis();
+    }
+    return !context.isDue(progressMillis + stallTimeoutMillis);
+  }
+
+  private void addCandidate(Endpoint donor) {
+    if (!donor.id().equals(context.self)
+        && !donor.addresses().isEmpty()
+        && candidates.size() < MAX_CANDIDATES
+        && candidates.stream().noneMatch(candidate -> candidate.id().equals(donor.id()))) {
+      candidates.add(donor);
+    }
+  }
+
+  private JoinRequest createRequest(MachineId donor) {
+    JoinRequest.Builder request =
+        JoinRequest.newBuilder()
+            .setProof(proof)
+            .setWithoutSnapshot(withoutSnapshot)
+            .setHoldings(context.progress.describeHoldings(donor, true));
+    MemberDuties.listOwnAddresses(context).forEach(address -> request.addAddresses(address.uri()));
+    StoredSnapshot partial = state.getSnapshots().getPartial();
+    if (partial != null) {
+      request
+          .setPartialSnapshotId(partial.getManifest().getId())
+          .setPartialChunkCount(partial.getStoredChunkCount());
+    }
+    return request.build();
+  }
+}

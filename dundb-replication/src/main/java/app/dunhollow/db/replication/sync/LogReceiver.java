@@ -1,0 +1,140 @@
+package app.dunhollow.db.replication.sync;
+
+import static app.dunhollow.db.replication.log.RefusedInputException.checkInput;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.proto.Batch;
+import app.dunhollow.db.replication.proto.Holdings;
+import app.dunhollow.db.replication.state.EntryValidator;
+import app.dunhollow.db.replication.state.GroupState;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Validates and appends the entries of one session, and verifies the sender's assumptions. */
+final class LogReceiver {
+  private static final int MAX_UNPROVED_TIPS = 8_192;
+
+  private final SyncContext context;
+  private final GroupState state;
+  private final MachineId peer;
+  private final EntryValidator validator;
+  private final LogSender sender;
+  private final SnapshotReceiver snapshots;
+
+  /** Tips of the peer that this machine would seem to hold by their sequence, but cannot prove. */
+  private final Set<EntryId> unprovedTips = new LinkedHashSet<>();
+
+  private boolean awaitingRestart;
+  private boolean caughtUp;
+
+  LogReceiver(SyncContext context, MachineId peer, LogSender sender, SnapshotReceiver snapshots) {
+    this.context = context;
+    this.state = context.state;
+    this.peer = peer;
+    this.validator = new EntryValidator(state, peer);
+    this.sender = sender;
+    this.snapshots = snapshots;
+  }
+
+  /** On a host, refuses commits or a snapshot of {@code addedBytes} past the group's quota. */
+  static void checkQuota(SyncContext context, long addedBytes) {
+    if (context.hostPolicy == null) {
+      return;
+    }
+    GroupState state = context.state;
+    long totalBytes = state.countLogBytes() + addedBytes;
+    long quotaBytes = context.hostPolicy.getQuotaBytes(state.getMembership().getFounding());
+    if (totalBytes > quotaBytes) {
+      throw new RefusedInputException(
+          "QUOTA_EXCEEDED",
+          "The group needs " + totalBytes + " bytes on the host, quota " + quotaBytes);
+    }
+  }
+
+  /** Returns whether this machine holds everything that the peer has announced. */
+  boolean isCaughtUp() {
+    return caughtUp;
+  }
+
+  /** Returns whether the peer's items must be discarded, because they follow a false assumption. */
+  boolean isAwaitingRestart() {
+    return awaitingRestart;
+  }
+
+  /** Notes the tips in {@code holdings} that the peer must not assume to be here. */
+  void inspectHoldings(Holdings holdings) {
+    for (EntryId tip : EntryId.fromMessages(holdings.getTipsList())) {
+      if (state.getAncestry().getTips(tip.chain()).stream()
+          .anyMatch(own -> own.sequence() > tip.sequence())) {
+        proveHeld(tip);
+      }
+    }
+  }
+
+  /** Adds the unproved tips to {@code holdings}, with ids from which the peer can locate forks. */
+  Holdings.Builder addUnprovedTips(Holdings.Builder holdings) {
+    unprovedTips.removeIf(state.getAncestry()::containsEntry);
+    unprovedTips.stream()
+        .map(EntryId::chain)
+        .distinct()
+        .forEach(
+            chain ->
+                holdings.addAllTips(EntryId.toMessages(state.getAncestry().sampleChain(chain))));
+    return holdings.addAllUnproved(EntryId.toMessages(unprovedTips));
+  }
+
+  /** Stores {@code batch}, unless {@link #isAwaitingRestart} holds afterward. */
+  void handleBatch(Batch batch) {
+    if (awaitingRestart && !batch.getRestarted()) {
+      return;
+    }
+    List<EntryId> falseAssumptions = EntryId.fromMessages(batch.getAssumedList());
+    falseAssumptions.removeIf(this::proveHeld);
+    awaitingRestart = !falseAssumptions.isEmpty();
+    caughtUp = !awaitingRestart && !batch.getMore();
+    if (awaitingRestart) {
+      snapshots.cancelDownloads();
+      return;
+    }
+    if (batch.getEntriesCount() > 0) {
+      checkInput(!snapshots.isReceivingLogItem(), "Entries follow an incomplete snapshot");
+      appendEntries(validator.authenticateEntries(batch.getEntriesList()));
+    }
+    if (batch.getStagedEntriesCount() > 0) {
+      snapshots.stageControls(batch.getStagedEntriesList());
+    }
+  }
+
+  private void appendEntries(List<Entry> entries) {
+    long previousEnd = state.getLog().getEnd();
+    for (Entry entry : entries) {
+      if (!state.getAncestry().containsEntry(entry.getId())) {
+        checkInput(state.getAncestry().holdsParents(entry), "Entry follows a gap in its chain");
+        validator.checkRole(entry, state.getMembership());
+        // Hosts accept what another host accepted, and membership changes, whatever the quota.
+        if (!entry.isControl() && !state.getMembership().isHost(peer)) {
+          checkQuota(context, entry.getPayload().size());
+        }
+        state.appendReceivedEntry(entry);
+        if (!context.isHost()) {
+          context.progress.recordReceivedItem(peer);
+        }
+      }
+      sender.markHeldByPeer(entry.getId());
+    }
+    sender.skipReceivedItems(previousEnd);
+  }
+
+  private boolean proveHeld(EntryId id) {
+    if (state.getAncestry().containsEntry(id)) {
+      return true;
+    }
+    unprovedTips.add(id);
+    checkInput(unprovedTips.size() <= MAX_UNPROVED_TIPS, "Peer named too many unknown tips");
+    return false;
+  }
+}

@@ -1,0 +1,238 @@
+package app.dunhollow.db.replication.sync;
+
+import app.dunhollow.db.replication.log.Coverage;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.proto.Batch;
+import app.dunhollow.db.replication.proto.Holdings;
+import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogPosition;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.snapshot.StoredSnapshot;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Sends the items that one peer lacks, in log order. It reads from the log at its own position, so
+ * a slow peer holds no queue in memory.
+ *
+ * <p>An item is skipped only on proof: the peer's cursor, an id that the peer named, or an
+ * assumption that the peer verifies before it accepts anything later.
+ */
+final class LogSender {
+  private static final int BATCH_BYTES = 32 * 1024;
+
+  /** How long positions may wait for a batch that is sent for another reason. */
+  private static final long POSITION_DELAY_MILLIS = 2_000;
+
+  private final SyncContext context;
+  private final EntryLog log;
+  private final Channel channel;
+  private final Confirmations confirmations;
+  private final SnapshotSender snapshots;
+  private final List<EntryId> unsentAssumptions = new ArrayList<>();
+  private Coverage peerCoverage;
+
+  /** Every item up to here has been sent or skipped. */
+  private long position;
+
+  private LogPosition announcedPosition = LogPosition.getDefaultInstance();
+  private long confirmationRequestedPosition;
+  private long positionDeadlineMillis = Long.MAX_VALUE;
+
+  /** Staged control records were sent, and their snapshot has not been offered. */
+  private boolean staging;
+
+  private boolean restarted;
+  private boolean endAnnounced;
+
+  LogSender(
+      SyncContext context, Channel channel, Confirmations confirmations, SnapshotSender snapshots) {
+    this.context = context;
+    this.log = context.state.getLog();
+    this.channel = channel;
+    this.confirmations = confirmations;
+    this.snapshots = snapshots;
+    this.peerCoverage = new Coverage(log.getAncestry());
+  }
+
+  /** Learns what the peer holds. Returns false if only complete holdings can tell. */
+  boolean applyHoldings(Holdings holdings) {
+    if (holdings.getRestart()) {
+      restart();
+    }
+    long cursorPosition = 0;
+    if (holdings.hasCursor() && log.hasPrefix(holdings.getCursor())) {
+      cursorPosition = holdings.getCursor().getPosition();
+      confirmations.recordPeerPositions(cursorPosition, 0);
+    } else if (!holdings.getComplete()) {
+      return false;
+    }
+    List<EntryId> unknownTips = EntryId.fromMessages(holdings.getTipsList());
+    unknownTips.removeIf(peerCoverage::addEntry);
+    if (!staging && !snapshots.isBlockingLog()) {
+      assumeAncestors(unknownTips, new HashSet<>(EntryId.fromMessages(holdings.getUnprovedList())));
+      position = peerCoverage.extendPrefix(Math.max(position, cursorPosition), log.getEnd());
+    }
+    return true;
+  }
+
+  /**
+   * Starts the stream to a joiner with {@code snapshot}, in place of the entries that it covers.
+   */
+  void startWithSnapshot(StoredSnapshot snapshot, int startChunkIndex) {
+    snapshot.getManifest().getFrontier().forEach(peerCoverage::addEntry);
+    List<LogItem> controls = log.readControlItems();
+    controls.removeIf(item -> !peerCoverage.containsItem(item));
+    for (List<ByteString> entries : splitEntries(controls)) {
+      channel.sendMessage(
+          SyncMessage.newBuilder()
+              .setBatch(Batch.newBuilder().addAllStagedEntries(entries).setMore(true)));
+    }
+    snapshots.pushSnapshot(snapshot, startChunkIndex);
+    position = peerCoverage.extendPrefix(0, log.getEnd());
+  }
+
+  /** Splits the entries of {@code items} into lists that each fit one message. */
+  static List<List<ByteString>> splitEntries(List<LogItem> items) {
+    List<List<ByteString>> parts = new ArrayList<>();
+    int byteCount = BATCH_BYTES;
+    for (LogItem item : items) {
+      if (byteCount >= BATCH_BYTES) {
+        parts.add(new ArrayList<>());
+        byteCount = 0;
+      }
+      parts.get(parts.size() - 1).add(item.getEntry());
+      byteCount += item.getEntry().size();
+    }
+    return parts;
+  }
+
+  void markHeldByPeer(EntryId id) {
+    peerCoverage.addEntry(id);
+  }
+
+  /** Skips the items after {@code previousEnd}, all from the peer, without reading them back. */
+  void skipReceivedItems(long previousEnd) {
+    if (position == previousEnd) {
+      position = log.getEnd();
+    }
+  }
+
+  boolean hasSentAll() {
+    return position == log.getEnd() && !snapshots.isBlockingLog();
+  }
+
+  /** Returns an upper bound of the commit bytes that are still to be sent. */
+  long estimateBacklogBytes() {
+    return log.getLastItem().getTotalCommitBytes() - log.getItem(position).getTotalCommitBytes();
+  }
+
+  /**
+   * Sends items while the channel is writable.
+   *
+   * @param awaitedPosition the peer is asked to confirm positions up to this one at once
+   */
+  void sendItems(long awaitedPosition) {
+    snapshots.sendOrderedChunks();
+    while (position < log.getEnd()
+        && !snapshots.isBlockingLog()
+        && channel.getStream().isWritable()) {
+      sendNextItems(awaitedPosition);
+    }
+    if (hasSentAll() && (!endAnnounced || confirmationRequestedPosition < awaitedPosition)) {
+      sendBatch(Batch.newBuilder(), awaitedPosition);
+    }
+  }
+
+  /** Sends a batch without entries if a confirmation or a position is due. */
+  void sendPositions() {
+    if (confirmations.isReplyOwed()) {
+      sendBatch(Batch.newBuilder(), 0);
+    } else if (confirmations.hasUnsentPosition()
+        || (endAnnounced && hasSentAll() && position != announcedPosition.getPosition())) {
+      if (positionDeadlineMillis == Long.MAX_VALUE) {
+        positionDeadlineMillis = context.getNowMillis() + POSITION_DELAY_MILLIS;
+      }
+      if (context.isDue(positionDeadlineMillis)) {
+        sendBatch(Batch.newBuilder(), 0);
+      }
+    }
+  }
+
+  /**
+   * A peer that is further along a chain holds this machine's tip of it, unless the chain forked.
+   */
+  private void assumeAncestors(List<EntryId> unknownPeerTips, Set<EntryId> unproved) {
+    for (EntryId peerTip : unknownPeerTips) {
+      for (EntryId tip : log.getAncestry().getTips(peerTip.chain())) {
+        if (tip.sequence() < peerTip.sequence()
+            && !unproved.contains(tip)
+            && !peerCoverage.containsEntry(tip)) {
+          peerCoverage.addEntry(tip);
+          unsentAssumptions.add(tip);
+        }
+      }
+    }
+  }
+
+  private void restart() {
+    peerCoverage = new Coverage(log.getAncestry());
+    position = 0;
+    announcedPosition = LogPosition.getDefaultInstance();
+    confirmationRequestedPosition = 0;
+    unsentAssumptions.clear();
+    snapshots.cancelOrderedOffer();
+    staging = false;
+    endAnnounced = false;
+    restarted = true;
+  }
+
+  private void sendNextItems(long awaitedPosition) {
+    Batch.Builder batch = Batch.newBuilder();
+    for (LogItem item : log.readItems(position + 1, BATCH_BYTES)) {
+      boolean heldByPeer = peerCoverage.containsItem(item);
+      if (item.getSnapshotSlot() != 0 && (staging || !heldByPeer)) {
+        sendBatch(batch, awaitedPosition);
+        snapshots.offerRequired(context.state.getSnapshots().getBySlot(item.getSnapshotSlot()));
+        staging = false;
+        position++;
+        return;
+      }
+      if (!heldByPeer && item.getStaged()) {
+        staging = true;
+        batch.addStagedEntries(item.getEntry());
+      } else if (!heldByPeer) {
+        batch.addEntries(item.getEntry());
+      }
+      position++;
+    }
+    if (batch.getEntriesCount() + batch.getStagedEntriesCount() > 0) {
+      sendBatch(batch, awaitedPosition);
+    }
+  }
+
+  private void sendBatch(Batch.Builder batch, long awaitedPosition) {
+    if (!staging && !snapshots.isBlockingLog() && position != announcedPosition.getPosition()) {
+      announcedPosition = log.getItem(position).getPosition();
+    }
+    if (confirmationRequestedPosition < awaitedPosition) {
+      confirmationRequestedPosition = announcedPosition.getPosition();
+      batch.setConfirmationRequested(true);
+    }
+    endAnnounced = hasSentAll();
+    batch
+        .setPosition(announcedPosition)
+        .setMore(!endAnnounced)
+        .setRestarted(restarted)
+        .addAllAssumed(EntryId.toMessages(unsentAssumptions));
+    confirmations.addToBatch(batch);
+    unsentAssumptions.clear();
+    restarted = false;
+    positionDeadlineMillis = Long.MAX_VALUE;
+    channel.sendMessage(SyncMessage.newBuilder().setBatch(batch));
+  }
+}

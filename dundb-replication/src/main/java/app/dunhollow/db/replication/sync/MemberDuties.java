@@ -1,0 +1,69 @@
+package app.dunhollow.db.replication.sync;
+
+import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.state.GroupState;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a synced device reachable, and passes content keys to the members that lack them. */
+final class MemberDuties {
+  static final int MAX_ADDRESSES = 8;
+
+  private final SyncContext context;
+  private final List<Cancellable> relayRegistrations = new ArrayList<>();
+  private boolean started;
+
+  MemberDuties(SyncContext context) {
+    this.context = context;
+  }
+
+  /** Returns the configured addresses, and the relays that the device's invitations named. */
+  static List<Address> listOwnAddresses(SyncContext context) {
+    Set<Address> addresses = new LinkedHashSet<>(context.machine.network().getLocalAddresses());
+    for (Invitation invitation : context.state.getGate().getInvitations()) {
+      invitation
+          .getDonors()
+          .forEach(
+              donor ->
+                  donor.addresses().stream().filter(Address::isRelayed).forEach(addresses::add));
+    }
+    return new ArrayList<>(addresses).subList(0, Math.min(addresses.size(), MAX_ADDRESSES));
+  }
+
+  /** Runs when the device has synced or loaded, and after each change of the membership. */
+  void update() {
+    GroupState state = context.state;
+    if (state.getMembership().getRole(context.self) == null) {
+      return;
+    }
+    // Once per start, because two clones of one disk would overwrite each other without end.
+    if (!started) {
+      started = true;
+      List<Address> addresses = listOwnAddresses(context);
+      appendIfPresent(state.getMembership().createAddressRecord(context.self, addresses));
+      addresses.stream()
+          .filter(Address::isRelayed)
+          .forEach(
+              relay -> relayRegistrations.add(context.machine.network().registerAtRelay(relay)));
+    }
+    appendIfPresent(state.getKeyRing().createGrantRecord(context.machine.environment().random()));
+  }
+
+  void stop() {
+    relayRegistrations.forEach(Cancellable::cancel);
+    relayRegistrations.clear();
+    started = false;
+  }
+
+  private void appendIfPresent(@Nullable ByteString record) {
+    if (record != null) {
+      context.state.appendControl(record);
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package app.dunhollow.db.replication.sync;
+
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.proto.MembershipProof;
+import app.dunhollow.db.replication.proto.ProofRequest;
+import app.dunhollow.db.replication.proto.Route;
+import app.dunhollow.db.replication.proto.SessionState;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.state.StagedControls;
+import com.google.protobuf.ByteString;
+import java.util.List;
+
+/** The start of a sync stream that this machine opened, until the peer answers with its state. */
+final class OutgoingHandshake implements ChannelHandler {
+  /** Stale holdings are safe, but make the peer resend what arrived by another path. */
+  private static final int MAX_STALE_ITEM_COUNT = 16;
+
+  private final SyncContext context;
+  private final GroupState state;
+  private final Endpoint peer;
+  private final Route route;
+  private final Channel channel;
+  private volatile SyncMessage openingMessage;
+  private long describedLogEnd;
+
+  OutgoingHandshake(SyncContext context, Endpoint peer, Route route) {
+    this.context = context;
+    this.state = context.state;
+    this.peer = peer;
+    this.route = route;
+    openingMessage = createOpeningMessage();
+    channel = new Channel(context.executor);
+    channel.setHandler(this);
+    channel.dial(context, peer, () -> openingMessage);
+  }
+
+  Endpoint getPeer() {
+    return peer;
+  }
+
+  Channel getChannel() {
+    return channel;
+  }
+
+  void refreshOpeningMessage() {
+    if (state.getLog().getEnd() - describedLogEnd > MAX_STALE_ITEM_COUNT) {
+      openingMessage = createOpeningMessage();
+    }
+  }
+
+  @Override
+  public void handleMessage(SyncMessage message) {
+    if (message.hasState()) {
+      handleClose();
+      new Session(context, channel, route, message.getState().getRoute()).handleMessage(message);
+    } else if (message.hasProofRequest()) {
+      handleProofRequest(message.getProofRequest());
+    }
+  }
+
+  @Override
+  public void handleClose() {
+    context.dials.remove(peer.id());
+  }
+
+  private void handleProofRequest(ProofRequest request) {
+    if (request.getRemovalEntriesCount() > 0 && !context.isHost()) {
+      StagedControls evidence = new StagedControls(state, peer.id(), state.getMembership().copy());
+      evidence.addEntries(request.getRemovalEntriesList());
+      if (evidence.getMembership().isRemoved(context.self)) {
+        state.getGate().markRemoved();
+        return;
+      }
+    }
+    MembershipProof last =
+        MembershipProof.newBuilder()
+            .setFounding(state.getMembership().getFounding().toByteString())
+            .build();
+    for (List<ByteString> entries : LogSender.splitEntries(state.getLog().readControlItems())) {
+      channel.sendMessage(
+          SyncMessage.newBuilder().setProof(last.toBuilder().addAllEntries(entries).setMore(true)));
+    }
+    channel.sendMessage(SyncMessage.newBuilder().setProof(last));
+  }
+
+  private SyncMessage createOpeningMessage() {
+    describedLogEnd = state.getLog().getEnd();
+    SessionState.Builder opening =
+        SessionState.newBuilder()
+            .setRoute(route)
+            .setHoldings(context.progress.describeHoldings(peer.id(), false));
+    if (!opening.getHoldings().hasCursor() && state.getMembership().isHost(peer.id())) {
+      opening.setFounding(state.getMembership().getFounding().toByteString());
+    }
+    return SyncMessage.newBuilder().setState(opening).build();
+  }
+}

@@ -1,0 +1,175 @@
+package app.dunhollow.db.replication.sync;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.log.ChainId;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.proto.Batch;
+import app.dunhollow.db.replication.proto.CursorRecord;
+import app.dunhollow.db.replication.proto.Holdings;
+import app.dunhollow.db.replication.proto.ProgressRecord;
+import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.store.CorruptRecordException;
+import app.dunhollow.db.replication.store.RecordType;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this machine has learned about the copies of its peers. Losing it costs only resends, so it
+ * is saved lazily and never adds an fsync to a commit.
+ */
+final class Progress {
+  private static final ByteString KEY = RecordType.PROGRESS.createKey();
+
+  private final MachineId self;
+  private final GroupState state;
+  private final Map<MachineId, CursorRecord> cursors = new HashMap<>();
+  private final Map<ByteString, MessageLite> unsavedRecords = new HashMap<>();
+  private ProgressRecord record;
+
+  /** On a host: the log position up to which devices wait for a majority of the hosts. */
+  private long awaitedPosition;
+
+  /** The own commits after the stored position; negative while they have to be counted. */
+  private long unreplicatedCommitCount = -1;
+
+  private long countedPosition;
+
+  Progress(MachineId self, GroupState state) {
+    this.self = self;
+    this.state = state;
+    record = loadRecord(KEY, ProgressRecord.parser(), ProgressRecord.getDefaultInstance());
+  }
+
+  CursorRecord getCursor(MachineId peer) {
+    return cursors.computeIfAbsent(
+        peer,
+        unused ->
+            loadRecord(
+                createCursorKey(peer), CursorRecord.parser(), CursorRecord.getDefaultInstance()));
+  }
+
+  /** Records the positions in a {@code batch} from {@code peer} whose entries are stored. */
+  void recordBatch(MachineId peer, Batch batch) {
+    CursorRecord.Builder builder = getCursor(peer).toBuilder().setReceived(batch.getPosition());
+    // Only the end of the peer's log is sure to follow what the peer received from this machine.
+    if (!batch.getMore()) {
+      builder.setConfirmedPosition(batch.getStoredPosition());
+    }
+    CursorRecord cursor = builder.build();
+    if (!cursor.equals(cursors.put(peer, cursor))) {
+      unsavedRecords.put(createCursorKey(peer), cursor);
+    }
+  }
+
+  /** Describes this machine's log to {@code peer}, in proportion to what changed if possible. */
+  Holdings.Builder describeHoldings(MachineId peer, boolean completeRequested) {
+    CursorRecord cursor = getCursor(peer);
+    boolean complete = completeRequested || !cursor.hasReceived();
+    Holdings.Builder holdings =
+        Holdings.newBuilder()
+            .setComplete(complete)
+            .setSnapshotWeight(state.getSnapshots().getCurrentWeight())
+            .addAllTips(
+                EntryId.toMessages(
+                    state
+                        .getAncestry()
+                        .getTipsAfter(complete ? 0 : cursor.getConfirmedPosition())));
+    return cursor.hasReceived() ? holdings.setCursor(cursor.getReceived()) : holdings;
+  }
+
+  /** On a device: records what a trusted {@code peer} confirmed about this machine's log. */
+  void recordConfirmation(MachineId peer, long storedPosition, long majorityPosition) {
+    Membership membership = state.getMembership();
+    long replicatedPosition =
+        membership.isHost(peer)
+            ? majorityPosition
+            : membership.getHosts().isEmpty() ? storedPosition : 0;
+    if (storedPosition > record.getStoredPosition()) {
+      unreplicatedCommitCount = -1;
+      updateRecord(record.toBuilder().setStoredPosition(storedPosition));
+    }
+    if (replicatedPosition > record.getReplicatedPosition()) {
+      updateRecord(record.toBuilder().setReplicatedPosition(replicatedPosition));
+    }
+  }
+
+  /** On a device: records that the last item of the log came from {@code peer}. */
+  void recordReceivedItem(MachineId peer) {
+    Membership membership = state.getMembership();
+    if (!membership.isHost(peer) && !membership.getHosts().isEmpty()) {
+      updateRecord(record.toBuilder().setForwardedPosition(state.getLog().getEnd()));
+    }
+  }
+
+  void recordSyncTime(long wallMillis) {
+    updateRecord(record.toBuilder().setLastSyncedAtMillis(wallMillis));
+  }
+
+  @Nullable Long getSyncTime() {
+    return record.hasLastSyncedAtMillis() ? record.getLastSyncedAtMillis() : null;
+  }
+
+  long getReplicatedPosition() {
+    return record.getReplicatedPosition();
+  }
+
+  /** On a device: returns the last item that it must send and that is not replicated, or 0. */
+  long getUnreplicatedEnd() {
+    long ownPosition =
+        Math.max(
+            state.getAncestry().getLastPosition(new ChainId(self, false)),
+            state.getAncestry().getLastPosition(new ChainId(self, true)));
+    long position = Math.max(ownPosition, record.getForwardedPosition());
+    return position > record.getReplicatedPosition() ? position : 0;
+  }
+
+  long countUnreplicatedCommits() {
+    ChainId commits = new ChainId(self, false);
+    if (unreplicatedCommitCount < 0) {
+      unreplicatedCommitCount = 0;
+      countedPosition = record.getStoredPosition();
+    }
+    unreplicatedCommitCount += state.getAncestry().countEntriesAfter(commits, countedPosition);
+    countedPosition = state.getLog().getEnd();
+    return unreplicatedCommitCount;
+  }
+
+  long getAwaitedPosition() {
+    return awaitedPosition;
+  }
+
+  void setAwaitedPosition(long position) {
+    awaitedPosition = position;
+  }
+
+  boolean hasUnsavedRecords() {
+    return !unsavedRecords.isEmpty();
+  }
+
+  void saveRecords() {
+    unsavedRecords.forEach(state.getStore()::putMessage);
+    unsavedRecords.clear();
+  }
+
+  private <T> T loadRecord(ByteString key, Parser<T> parser, T emptyRecord) {
+    try {
+      return state.getStore().getMessageOrEmpty(key, parser);
+    } catch (CorruptRecordException e) {
+      return emptyRecord;
+    }
+  }
+
+  private void updateRecord(ProgressRecord.Builder newRecord) {
+    record = newRecord.build();
+    unsavedRecords.put(KEY, record);
+  }
+
+  private static ByteString createCursorKey(MachineId peer) {
+    return RecordType.CURSOR.createKey().concat(peer.bytes());
+  }
+}

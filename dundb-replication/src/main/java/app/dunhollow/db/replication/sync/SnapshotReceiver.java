@@ -1,0 +1,202 @@
+package app.dunhollow.db.replication.sync;
+
+import static app.dunhollow.db.replication.log.RefusedInputException.checkInput;
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.crypto.SymmetricKey;
+import app.dunhollow.db.replication.proto.ChunkRequest;
+import app.dunhollow.db.replication.proto.SnapshotChunk;
+import app.dunhollow.db.replication.proto.SnapshotOffer;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.snapshot.Manifest;
+import app.dunhollow.db.replication.snapshot.StoredSnapshot;
+import app.dunhollow.db.replication.state.EntryValidator;
+import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.state.StagedControls;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Receives the snapshots of one session, and the control records that precede them. */
+final class SnapshotReceiver {
+  /** Small requests keep an optional transfer from delaying live entries on the same stream. */
+  private static final int OPTIONAL_CHUNKS_PER_REQUEST = 8;
+
+  private record OrderedDownload(
+      StoredSnapshot snapshot, StagedControls controls, @Nullable SymmetricKey earlyKey) {}
+
+  private final SyncContext context;
+  private final GroupState state;
+  private final Channel channel;
+  private final EntryValidator validator;
+  private final LogSender sender;
+  private @Nullable StagedControls stagedControls;
+  private @Nullable OrderedDownload orderedDownload;
+  private @Nullable StoredSnapshot optionalDownload;
+  private int optionalEndIndex;
+
+  SnapshotReceiver(SyncContext context, Channel channel, LogSender sender) {
+    this.context = context;
+    this.state = context.state;
+    this.channel = channel;
+    this.validator = new EntryValidator(state, channel.getPeer());
+    this.sender = sender;
+  }
+
+  /** Returns whether a snapshot that later entries depend on has begun and not ended. */
+  boolean isReceivingLogItem() {
+    return stagedControls != null || orderedDownload != null;
+  }
+
+  void stageControls(List<ByteString> serializedEntries) {
+    getStagedControls().addEntries(serializedEntries);
+  }
+
+  void handleOffer(SnapshotOffer offer) {
+    Manifest manifest = new Manifest(state.getGroupId(), offer.getManifest());
+    if (offer.getMode() == SnapshotOffer.Mode.OPTIONAL) {
+      handleOptionalOffer(manifest);
+      return;
+    }
+    checkInput(orderedDownload == null, "Snapshot was offered inside another snapshot");
+    StagedControls controls = getStagedControls();
+    stagedControls = null;
+    checkInput(
+        manifest.getFrontier().stream()
+            .allMatch(tip -> !tip.chain().control() || controls.containsEntry(tip)),
+        "Control records of the snapshot are missing");
+    int startIndex = manifest.getChunkCount();
+    if (state.findUnknownCommits(manifest).isEmpty()) {
+      state.appendControls(controls);
+      manifest.getFrontier().forEach(sender::markHeldByPeer);
+    } else {
+      validator.checkManifest(manifest, controls.getMembership());
+      LogReceiver.checkQuota(context, manifest.getByteCount());
+      SymmetricKey earlyKey =
+          !context.isHost() && state.getLog().getEnd() == 0
+              ? state.createKeyRing(controls.getMembership()).findKey(manifest.getKeyId())
+              : null;
+      orderedDownload = new OrderedDownload(beginDownload(manifest), controls, earlyKey);
+      startIndex = orderedDownload.snapshot().getStoredChunkCount();
+    }
+    if (offer.getMode() == SnapshotOffer.Mode.REQUIRED) {
+      requestChunks(manifest, startIndex, manifest.getChunkCount());
+    }
+    finishOrderedDownload();
+  }
+
+  void handleChunk(SnapshotChunk chunk) {
+    if (orderedDownload != null && belongsToSnapshot(chunk, orderedDownload.snapshot())) {
+      SymmetricKey earlyKey = orderedDownload.earlyKey();
+      if (storeChunk(orderedDownload.snapshot(), chunk) && earlyKey != null) {
+        requireNonNull(state.getApplier())
+            .installChunkEarly(orderedDownload.snapshot(), chunk.getCiphertext(), earlyKey);
+      }
+      finishOrderedDownload();
+    } else if (optionalDownload != null && belongsToSnapshot(chunk, optionalDownload)) {
+      storeChunk(optionalDownload, chunk);
+      if (chunk.getIndex() + 1 == optionalEndIndex) {
+        continueOptionalDownload(optionalDownload);
+      }
+    }
+  }
+
+  /** Ends both downloads. Their chunks stay on disk for a later session. */
+  void cancelDownloads() {
+    stagedControls = null;
+    endOrderedDownload();
+    endOptionalDownload();
+  }
+
+  private void handleOptionalOffer(Manifest manifest) {
+    endOptionalDownload();
+    StoredSnapshot existing = state.getSnapshots().findById(manifest.getId());
+    if (!context.isHost()
+        || manifest.getWeight() <= state.getSnapshots().getCurrentWeight()
+        || (existing != null && existing.isInTransfer())
+        || !state.getAncestry().containsAll(manifest.getFrontier())) {
+      requestChunks(manifest, manifest.getChunkCount(), manifest.getChunkCount());
+      return;
+    }
+    validator.checkManifest(manifest, state.getMembership());
+    LogReceiver.checkQuota(
+        context, manifest.getByteCount() - state.getLog().getLastItem().getTotalCommitBytes());
+    optionalDownload = beginDownload(manifest);
+    continueOptionalDownload(optionalDownload);
+  }
+
+  private void continueOptionalDownload(StoredSnapshot snapshot) {
+    if (snapshot.hasAllChunks()) {
+      state.getSnapshots().markComplete(snapshot, state.getLog());
+      endOptionalDownload();
+      return;
+    }
+    int startIndex = snapshot.getStoredChunkCount();
+    optionalEndIndex =
+        Math.min(startIndex + OPTIONAL_CHUNKS_PER_REQUEST, snapshot.getManifest().getChunkCount());
+    requestChunks(snapshot.getManifest(), startIndex, optionalEndIndex);
+  }
+
+  private void finishOrderedDownload() {
+    OrderedDownload download = orderedDownload;
+    if (download == null || !download.snapshot().hasAllChunks()) {
+      return;
+    }
+    endOrderedDownload();
+    state.appendSnapshot(download.snapshot(), download.controls(), download.earlyKey());
+    download.snapshot().getManifest().getFrontier().forEach(sender::markHeldByPeer);
+    if (!context.isHost()) {
+      context.progress.recordReceivedItem(channel.getPeer());
+    }
+  }
+
+  private StoredSnapshot beginDownload(Manifest manifest) {
+    StoredSnapshot snapshot = state.getSnapshots().openSnapshot(manifest);
+    snapshot.beginTransfer();
+    return snapshot;
+  }
+
+  private void endOrderedDownload() {
+    if (orderedDownload != null) {
+      orderedDownload.snapshot().endTransfer();
+      orderedDownload = null;
+    }
+  }
+
+  private void endOptionalDownload() {
+    if (optionalDownload != null) {
+      optionalDownload.endTransfer();
+      optionalDownload = null;
+    }
+  }
+
+  private void requestChunks(Manifest manifest, int startIndex, int endIndex) {
+    channel.sendMessage(
+        SyncMessage.newBuilder()
+            .setChunkRequest(
+                ChunkRequest.newBuilder()
+                    .setSnapshotId(manifest.getId())
+                    .setStartIndex(startIndex)
+                    .setEndIndex(endIndex)));
+  }
+
+  private StagedControls getStagedControls() {
+    if (stagedControls == null) {
+      stagedControls = new StagedControls(state, channel.getPeer(), state.getMembership().copy());
+    }
+    return stagedControls;
+  }
+
+  private static boolean belongsToSnapshot(SnapshotChunk chunk, StoredSnapshot snapshot) {
+    return chunk.getSnapshotId().equals(snapshot.getManifest().getId());
+  }
+
+  /** Returns false if another session has already stored {@code chunk}. */
+  private static boolean storeChunk(StoredSnapshot snapshot, SnapshotChunk chunk) {
+    if (chunk.getIndex() < snapshot.getStoredChunkCount()) {
+      return false;
+    }
+    snapshot.storeChunk(chunk.getIndex(), chunk.getCiphertext());
+    return true;
+  }
+}

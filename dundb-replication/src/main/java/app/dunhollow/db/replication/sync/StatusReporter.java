@@ -1,0 +1,101 @@
+package app.dunhollow.db.replication.sync;
+
+import app.dunhollow.db.replication.JoinState;
+import app.dunhollow.db.replication.ReplicaStatus;
+import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.snapshot.StoredSnapshot;
+import app.dunhollow.db.replication.state.GroupState;
+import org.jspecify.annotations.Nullable;
+
+/** Derives a replica's status from its durable state and its sessions. */
+final class StatusReporter {
+  private final SyncContext context;
+  private final GroupState state;
+  private boolean caughtUp;
+  private int connectedPeerCount;
+
+  /** The progress of the latest join, which stays fixed once the join has ended. */
+  private long joinBytes;
+
+  StatusReporter(SyncContext context) {
+    this.context = context;
+    this.state = context.state;
+  }
+
+  void setConnectedPeerCount(int count) {
+    connectedPeerCount = count;
+  }
+
+  /** Records how many bytes of the group a joiner has stored. */
+  void updateJoinBytes() {
+    StoredSnapshot partial = state.getSnapshots().getPartial();
+    joinBytes =
+        state.countLogBytes()
+            + (partial == null
+                ? 0
+                : partial.getManifest().countBytes(partial.getStoredChunkCount()));
+  }
+
+  ReplicaStatus createStatus(@Nullable Joiner joiner) {
+    updateCaughtUp();
+    JoinState joinState = getJoinState(joiner);
+    Long estimatedBytes = joiner == null ? Long.valueOf(0) : joiner.getEstimatedBytes();
+    Progress progress = context.progress;
+    return new ReplicaStatus(
+        joinState,
+        state.hasFounding() ? state.getMembership().getMemberId(context.self) : null,
+        joinBytes,
+        estimatedBytes == null ? null : Math.max(estimatedBytes, joinBytes),
+        joiner == null ? connectedPeerCount : joiner.countConnectedDonors(),
+        caughtUp,
+        progress.getSyncTime(),
+        progress.countUnreplicatedCommits(),
+        joiner == null
+            && joinState != JoinState.REJECTED
+            && state.hasFounding()
+            && progress.getUnreplicatedEnd() == 0,
+        progress.getReplicatedPosition(),
+        joinState == JoinState.REJECTED ? state.getGate().getRejection() : context.lastError);
+  }
+
+  private void updateCaughtUp() {
+    boolean anyActive = false;
+    boolean allCaughtUp = context.canSync();
+    for (Session session : context.sessions) {
+      if (session.isActive() && session.isTrusted() && !session.isServingJoin()) {
+        anyActive = true;
+        allCaughtUp &= session.isCaughtUp();
+      }
+    }
+    if (caughtUp != (anyActive && allCaughtUp) && !context.isHost()) {
+      context.progress.recordSyncTime(context.machine.environment().clock().getWallMillis());
+    }
+    caughtUp = anyActive && allCaughtUp;
+    if (caughtUp && context.lastError != null && context.progress.getUnreplicatedEnd() == 0) {
+      context.lastError = null;
+    }
+  }
+
+  private JoinState getJoinState(@Nullable Joiner joiner) {
+    return switch (state.getGate().getPhase()) {
+      case SYNCED -> getSyncedState(state.getMembership().getRole(context.self));
+      case REJECTED -> JoinState.REJECTED;
+      case REMOVED -> JoinState.REMOVED;
+      default -> {
+        if (state.hasFounding()) {
+          yield JoinState.FETCHING_HISTORIES;
+        }
+        yield joiner != null && joiner.countConnectedDonors() > 0
+            ? JoinState.AWAITING_FOUNDING_RECORD
+            : JoinState.CONNECTING;
+      }
+    };
+  }
+
+  private static JoinState getSyncedState(@Nullable Role role) {
+    if (role == null) {
+      return JoinState.REMOVED;
+    }
+    return role.canWrite() ? JoinState.WRITABLE : JoinState.READ_ONLY;
+  }
+}

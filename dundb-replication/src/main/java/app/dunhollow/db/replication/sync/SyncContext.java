@@ -1,0 +1,127 @@
+package app.dunhollow.db.replication.sync;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.replication.HostPolicy;
+import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.proto.Route;
+import app.dunhollow.db.replication.state.GroupState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** The state that the parts of one {@link SyncEngine} share. Confined to the group's executor. */
+final class SyncContext {
+  final Machine machine;
+  final MachineId self;
+  final GroupState state;
+
+  /** Null on a device. */
+  final @Nullable HostPolicy hostPolicy;
+
+  /** Every task on this executor is followed by a commit and a pass of the engine. */
+  final Executor executor;
+
+  final Progress progress;
+  final Set<Channel> channels = new LinkedHashSet<>();
+  final List<Channel> channelsWithHeldMessages = new ArrayList<>();
+
+  /** Oldest first. A session can end while a pass iterates over them. */
+  final List<Session> sessions = new CopyOnWriteArrayList<>();
+
+  /** Requests that this machine cannot serve yet, oldest first. */
+  final Set<IncomingHandshake> parkedRequests = new LinkedHashSet<>();
+
+  final Map<MachineId, OutgoingHandshake> dials = new LinkedHashMap<>();
+  final RecordRepair repair;
+
+  /** What this machine announces on a session that it does not need. */
+  Route defaultRoute = Route.getDefaultInstance();
+
+  boolean topologyChanged = true;
+  @Nullable ReplicaError lastError;
+
+  private final Map<MachineId, Long> earliestDialMillis = new HashMap<>();
+  private @Nullable Cancellable timer;
+  private long timerMillis = Long.MAX_VALUE;
+
+  SyncContext(
+      Machine machine, GroupState state, @Nullable HostPolicy hostPolicy, Executor executor) {
+    this.machine = machine;
+    this.self = machine.identity().getId();
+    this.state = state;
+    this.hostPolicy = hostPolicy;
+    this.executor = executor;
+    this.progress = new Progress(self, state);
+    this.repair = new RecordRepair(state);
+  }
+
+  boolean isHost() {
+    return hostPolicy != null;
+  }
+
+  /** Returns whether this machine may send its log to others. A joiner may not. */
+  boolean canSync() {
+    return isHost() ? state.hasFounding() : state.getGate().isSynced();
+  }
+
+  /** Returns whether {@code peer} is a present host or member, and so may read the log. */
+  boolean isTrusted(MachineId peer) {
+    return state.hasFounding()
+        && (state.getMembership().getRole(peer) != null || state.getMembership().isHost(peer));
+  }
+
+  boolean isWriter(MachineId device) {
+    Role role = state.getMembership().getRole(device);
+    return role != null && role.canWrite();
+  }
+
+  long getNowMillis() {
+    return machine.environment().clock().getMonotonicMillis();
+  }
+
+  /** Returns whether {@code deadlineMillis} has passed; if not, the engine runs again by then. */
+  boolean isDue(long deadlineMillis) {
+    long delayMillis = deadlineMillis - getNowMillis();
+    if (delayMillis > 0 && deadlineMillis < timerMillis) {
+      cancelTimer();
+      timerMillis = deadlineMillis;
+      timer =
+          machine
+              .environment()
+              .scheduler()
+              .schedule(delayMillis, () -> executor.execute(this::handleTimer));
+    }
+    return delayMillis <= 0;
+  }
+
+  void cancelTimer() {
+    if (timer != null) {
+      timer.cancel();
+    }
+    timerMillis = Long.MAX_VALUE;
+  }
+
+  void postponeDial(MachineId peer, long delayMillis) {
+    earliestDialMillis.merge(peer, getNowMillis() + delayMillis, Math::max);
+  }
+
+  boolean isDialDue(MachineId peer) {
+    Long earliestMillis = earliestDialMillis.get(peer);
+    return earliestMillis == null || isDue(earliestMillis);
+  }
+
+  private void handleTimer() {
+    cancelTimer();
+    topologyChanged = true;
+  }
+}

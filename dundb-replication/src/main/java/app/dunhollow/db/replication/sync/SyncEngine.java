@@ -1,0 +1,230 @@
+package app.dunhollow.db.replication.sync;
+
+import app.dunhollow.db.replication.HostPolicy;
+import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.ReplicaStatus;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.link.PeerStream;
+import app.dunhollow.db.replication.proto.GateRecord;
+import app.dunhollow.db.replication.proto.Refusal;
+import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.store.CorruptRecordException;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The network side of one replica.
+ *
+ * <p>Events only change state. After each batch of events, the replica calls {@link
+ * #prepareCommit}, commits the store once, and calls {@link #finishCommit}, which derives all
+ * dials, sends and timers from the durable state.
+ */
+public final class SyncEngine {
+  private static final long PROGRESS_SAVE_DELAY_MILLIS = 1_000;
+
+  private final SyncContext context;
+  private final GroupState state;
+  private final Donor donor;
+  private final MemberDuties duties;
+  private final SnapshotScheduler snapshotScheduler;
+  private final StatusReporter statusReporter;
+  private final @Nullable HostTopology hostTopology;
+  private @Nullable Topology topology;
+  private @Nullable Joiner joiner;
+  private GateRecord.Phase phase = GateRecord.Phase.NONE;
+  private long membershipVersion;
+  private long progressSaveMillis = Long.MAX_VALUE;
+
+  /**
+   * Creates the engine of a host, or of a device if {@code hostPolicy} is null.
+   *
+   * @param executor the group's executor, which runs the commit sequence after its tasks
+   */
+  public SyncEngine(
+      Machine machine, GroupState state, @Nullable HostPolicy hostPolicy, Executor executor) {
+    this.state = state;
+    context = new SyncContext(machine, state, hostPolicy, executor);
+    donor = new Donor(context);
+    duties = new MemberDuties(context);
+    snapshotScheduler = new SnapshotScheduler(context);
+    statusReporter = new StatusReporter(context);
+    hostTopology = hostPolicy == null ? null : new HostTopology(context, hostPolicy);
+    topology = hostTopology;
+  }
+
+  public GroupState getState() {
+    return state;
+  }
+
+  public void acceptStream(Channel channel, PeerStream stream, OpeningMessage opening) {
+    channel.attach(context, stream);
+    if (opening.version() != OpeningMessage.PROTOCOL_VERSION) {
+      channel.refuse(
+          Refusal.newBuilder()
+              .setCode("UNSUPPORTED_VERSION")
+              .setMessage(
+                  "Sync protocol version "
+                      + opening.version()
+                      + " is not supported, expected "
+                      + OpeningMessage.PROTOCOL_VERSION));
+      return;
+    }
+    channel.setHandler(new IncomingHandshake(context, channel, donor));
+    channel.dispatchMessage(opening.message());
+  }
+
+  /** Replaces any earlier join, and every session, by a join with {@code invitation}. */
+  public void beginJoin(Invitation invitation) {
+    state.beginJoin(invitation);
+    phase = GateRecord.Phase.NONE;
+  }
+
+  /** On a host, syncs the group with its other hosts once. */
+  public void requestHostSync() {
+    if (hostTopology != null) {
+      hostTopology.requestSync();
+      context.topologyChanged = true;
+    }
+  }
+
+  public void reportError(ReplicaError error) {
+    context.lastError = error;
+  }
+
+  /** Makes the changes that belong in the same commit as the latest events. */
+  public void prepareCommit() {
+    if (hasMembershipChanged()) {
+      handleMembershipChange();
+    }
+    if (joiner != null
+        && phase == GateRecord.Phase.JOINING
+        && state.getGate().getPhase() == phase) {
+      joiner.openGateIfComplete();
+      statusReporter.updateJoinBytes();
+    }
+    if (progressSaveMillis <= context.getNowMillis()) {
+      saveProgress();
+    }
+  }
+
+  /** Acts on the committed state, and returns the replica's status. */
+  public ReplicaStatus finishCommit() {
+    context.channelsWithHeldMessages.forEach(Channel::releaseHeldMessages);
+    context.channelsWithHeldMessages.clear();
+    if (phase != state.getGate().getPhase()) {
+      enterPhase(state.getGate().getPhase());
+    }
+    if (joiner != null) {
+      joiner.updateAttempts();
+    }
+    boolean topologyChanged = context.topologyChanged;
+    if (topology != null && context.canSync()) {
+      updateSessions(topology);
+      snapshotScheduler.update();
+    }
+    context.repair.sendRequests(context);
+    ReplicaStatus status = statusReporter.createStatus(joiner);
+    if (context.progress.hasUnsavedRecords()) {
+      progressSaveMillis =
+          Math.min(progressSaveMillis, context.getNowMillis() + PROGRESS_SAVE_DELAY_MILLIS);
+      if (context.channels.isEmpty() || context.isDue(progressSaveMillis)) {
+        saveProgress();
+      }
+    }
+    // Last, because an admission appends to the log, which the steps above require to be durable.
+    if (topologyChanged && context.canSync()) {
+      List.copyOf(context.parkedRequests).forEach(IncomingHandshake::retryParkedRequest);
+    }
+    return status;
+  }
+
+  /** Returns whether {@link #finishCommit} left work for another commit. */
+  public boolean needsAnotherPass() {
+    return state.getStore().hasChanges()
+        || hasMembershipChanged()
+        || (context.topologyChanged && context.canSync());
+  }
+
+  /** Returns whether nothing would be lost or delayed if the replica were unloaded. */
+  public boolean isIdle() {
+    return context.channels.isEmpty()
+        && !needsAnotherPass()
+        && (hostTopology == null || !hostTopology.isSyncPending());
+  }
+
+  /** Buffers the cursors and confirmations that are otherwise saved after a delay. */
+  public void saveProgress() {
+    context.progress.saveRecords();
+    progressSaveMillis = Long.MAX_VALUE;
+  }
+
+  /** Ends all streams and timers without touching the store. */
+  public void close() {
+    context.channels.forEach(Channel::abort);
+    context.cancelTimer();
+    duties.stop();
+    snapshotScheduler.close();
+  }
+
+  private boolean hasMembershipChanged() {
+    return state.hasFounding() && membershipVersion != state.getMembershipVersion();
+  }
+
+  private void handleMembershipChange() {
+    membershipVersion = state.getMembershipVersion();
+    context.topologyChanged = true;
+    state.retryUnapplied();
+    if (context.hostPolicy != null) {
+      ByteString record =
+          state.getMembership().createHostListRecord(context.hostPolicy.getHostList());
+      if (record != null) {
+        state.appendControl(record);
+      }
+    } else if (state.getGate().isSynced()) {
+      duties.update();
+    }
+  }
+
+  private void enterPhase(GateRecord.Phase newPhase) {
+    phase = newPhase;
+    if (joiner != null) {
+      joiner.closeAttempts();
+    }
+    if (newPhase != GateRecord.Phase.SYNCED) {
+      List.copyOf(context.channels).forEach(Channel::close);
+      duties.stop();
+      statusReporter.setConnectedPeerCount(0);
+    }
+    joiner = newPhase == GateRecord.Phase.JOINING ? new Joiner(context) : null;
+    topology = newPhase == GateRecord.Phase.SYNCED ? new DeviceTopology(context) : null;
+    membershipVersion = 0;
+    context.topologyChanged = true;
+  }
+
+  private void updateSessions(Topology currentTopology) {
+    if (context.topologyChanged) {
+      context.topologyChanged = false;
+      context.sessions.forEach(Session::updateTrust);
+      currentTopology.update();
+      statusReporter.setConnectedPeerCount(currentTopology.indexSessions().size());
+    }
+    context.dials.values().forEach(OutgoingHandshake::refreshOpeningMessage);
+    long majorityPosition = hostTopology == null ? 0 : hostTopology.getMajorityPosition();
+    long awaitedPosition =
+        hostTopology == null
+            ? context.progress.getUnreplicatedEnd()
+            : context.progress.getAwaitedPosition();
+    for (Session session : context.sessions) {
+      session.getConfirmations().recordMajorityPosition(majorityPosition);
+      try {
+        session.sendPending(hostTopology == null || session.isPeerHost() ? awaitedPosition : 0);
+      } catch (CorruptRecordException e) {
+        // The sender stays at the corrupt record, and continues when a peer has replaced it.
+        context.repair.scheduleRepair(e, context.getNowMillis());
+      }
+    }
+  }
+}

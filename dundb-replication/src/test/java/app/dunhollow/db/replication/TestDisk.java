@@ -1,0 +1,117 @@
+package app.dunhollow.db.replication;
+
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.state.ReplicatedState;
+import app.dunhollow.db.core.state.SnapshotInstaller;
+import app.dunhollow.db.core.state.SnapshotSource;
+import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.core.storage.MemoryGroupStore;
+import app.dunhollow.db.error.StorageException;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+
+/** A store with a set of rows in place of SQL tables. A commit's payload is one row. */
+public final class TestDisk implements GroupStore, ReplicatedState {
+  private MemoryGroupStore records = new MemoryGroupStore();
+  private Set<String> committedRows = new TreeSet<>();
+  private Set<String> rows = new TreeSet<>();
+  public boolean full;
+  public boolean buildsInvalidSnapshots;
+  public int commitCount;
+  public int installedSnapshotCount;
+
+  public TestDisk copy() {
+    TestDisk copy = new TestDisk();
+    copy.records = records.copy();
+    copy.committedRows.addAll(committedRows);
+    copy.rollback();
+    return copy;
+  }
+
+  public Set<String> getRows() {
+    return committedRows;
+  }
+
+  public void corruptRecord(ByteString key) {
+    byte[] value = records.get(key).toByteArray();
+    value[value.length / 2] ^= 1;
+    SortedMap<ByteString, ByteString> changes = new TreeMap<>(Bytes.ORDER);
+    changes.put(key, Bytes.wrap(value));
+    records.commit(changes);
+  }
+
+  @Override
+  public ByteString get(ByteString key) {
+    return records.get(key);
+  }
+
+  @Override
+  public void scan(
+      ByteString startKey, ByteString endKey, BiPredicate<ByteString, ByteString> visitor) {
+    records.scan(startKey, endKey, visitor);
+  }
+
+  @Override
+  public void commit(SortedMap<ByteString, ByteString> changes) {
+    if (full) {
+      throw StorageException.forFullDisk("The test disk is full", null);
+    }
+    commitCount++;
+    records.commit(changes);
+    committedRows = new TreeSet<>(rows);
+  }
+
+  @Override
+  public void rollback() {
+    rows = new TreeSet<>(committedRows);
+  }
+
+  @Override
+  public void applyCommit(MachineId author, ByteString payload, boolean byAdmin) {
+    rows.add(payload.toStringUtf8());
+  }
+
+  @Override
+  public SnapshotInstaller beginSnapshot(ByteString headerChunk) {
+    return new SnapshotInstaller() {
+      @Override
+      public void installChunk(int chunkIndex, ByteString chunk) {
+        rows.add(chunk.toStringUtf8());
+      }
+
+      @Override
+      public boolean finish() {
+        installedSnapshotCount++;
+        return headerChunk.toStringUtf8().equals("valid");
+      }
+    };
+  }
+
+  @Override
+  public void clear() {
+    rows.clear();
+  }
+
+  @Override
+  public SnapshotSource openSnapshot() {
+    List<String> pinnedRows =
+        buildsInvalidSnapshots ? List.of("row of an invalid snapshot") : List.copyOf(committedRows);
+    return new SnapshotSource() {
+      @Override
+      public ByteString writeChunks(Consumer<ByteString> sink) {
+        pinnedRows.forEach(row -> sink.accept(ByteString.copyFromUtf8(row)));
+        return ByteString.copyFromUtf8(buildsInvalidSnapshots ? "invalid" : "valid");
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+}

@@ -1,0 +1,136 @@
+package app.dunhollow.db.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.net.VirtualLink;
+import app.dunhollow.db.core.net.VirtualNetwork;
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.core.runtime.VirtualScheduler;
+import app.dunhollow.db.replication.fleet.FleetCredential;
+import app.dunhollow.db.replication.fleet.FleetHost;
+import app.dunhollow.db.replication.fleet.HostList;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.membership.Founding;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+
+/** One group on a virtual network, in virtual time. */
+public final class TestGroup {
+  public final VirtualScheduler scheduler = new VirtualScheduler();
+  public final Random random = new Random(1);
+  public final Environment environment = new Environment(scheduler, random, scheduler);
+  public final VirtualNetwork network = new VirtualNetwork(scheduler, random);
+
+  /** Best rank first. */
+  public final List<TestMachine> hosts = new ArrayList<>();
+
+  public final TestMachine founder;
+  public final GroupId groupId;
+  public HostList hostList;
+  public long quotaBytes = FleetCredential.DEFAULT_QUOTA_BYTES;
+
+  private int machineCount;
+
+  public TestGroup(int hostCount, long delayMillis) {
+    network.setDefaultDelayMillis(delayMillis);
+    List<FleetHost> fleetHosts = new ArrayList<>();
+    for (int index = 0; index < hostCount; index++) {
+      hosts.add(createMachine(Identity.generate(random), true));
+      fleetHosts.add(new FleetHost("host-" + index, hosts.get(index).transport.getEndpoint()));
+    }
+    FleetCredential credential = null;
+    if (hostCount > 0) {
+      Identity operator = Identity.generate(random);
+      hostList = HostList.create(operator, 1, fleetHosts, List.of());
+      credential = FleetCredential.create(operator, hostList, quotaBytes, random);
+    }
+    founder = createMachine(Identity.generate(random), false);
+    Founding founding =
+        Founding.create(
+            founder.identity, founder.transport.getLocalAddresses(), credential, random);
+    groupId = founding.getGroupId();
+    hosts.sort(
+        Comparator.comparingInt(
+            host -> hostList.selectHosts(groupId).indexOf(host.transport.getEndpoint())));
+    hosts.forEach(TestMachine::start);
+    founder.start();
+    founder.disk.applyCommit(founding.getFounder(), ByteString.copyFromUtf8("catalog"), true);
+    founder.replica.found(founding, ByteString.copyFromUtf8("catalog"));
+  }
+
+  /** Starts a new device that has redeemed {@code invitation}. */
+  public TestMachine startJoin(Invitation invitation) {
+    TestMachine joiner = createMachine(Identity.generate(random), false);
+    joiner.start();
+    joiner.replica.join(invitation);
+    return joiner;
+  }
+
+  /** Adds synced writers that the founder invited. */
+  public List<TestMachine> addMembers(int memberCount) {
+    Invitation invitation = founder.createInvitation();
+    List<TestMachine> members = new ArrayList<>();
+    for (int index = 0; index < memberCount; index++) {
+      members.add(startJoin(invitation));
+    }
+    assertWithin(30_000, () -> members.stream().allMatch(TestMachine::isWritable));
+    waitUntilQuiet();
+    return members;
+  }
+
+  public TestMachine addMember() {
+    return addMembers(1).get(0);
+  }
+
+  /** Starts a second machine from the key and a disk image of {@code original}. */
+  public TestMachine startClone(TestMachine original) {
+    TestMachine clone = createMachine(original.identity, false);
+    clone.disk = original.disk.copy();
+    clone.start();
+    return clone;
+  }
+
+  public VirtualLink getLink(TestMachine sender, TestMachine receiver) {
+    return network.getLink(sender.transport, receiver.transport);
+  }
+
+  public void partition(List<TestMachine> firstSide, List<TestMachine> secondSide) {
+    firstSide.forEach(
+        first -> secondSide.forEach(second -> network.cutLinks(first.transport, second.transport)));
+  }
+
+  public void waitUntilQuiet() {
+    scheduler.advanceTime(30_000);
+  }
+
+  public void assertWithin(long timeoutMillis, BooleanSupplier condition) {
+    assertThat(scheduler.runUntil(condition, timeoutMillis))
+        .as("condition holds within %d ms", timeoutMillis)
+        .isTrue();
+  }
+
+  /** Asserts that each of {@code devices} gets every row that one of them holds now. */
+  public void assertConvergence(long timeoutMillis, List<TestMachine> devices) {
+    Set<String> expectedRows = new TreeSet<>();
+    devices.forEach(device -> expectedRows.addAll(device.disk.getRows()));
+    assertWithin(
+        timeoutMillis,
+        () ->
+            devices.stream()
+                .allMatch(device -> device.disk.getRows().size() == expectedRows.size()));
+    devices.forEach(device -> assertThat(device.disk.getRows()).isEqualTo(expectedRows));
+  }
+
+  private TestMachine createMachine(Identity identity, boolean host) {
+    return new TestMachine(this, identity, Address.parse("machine-" + machineCount++ + ":1"), host);
+  }
+}

@@ -1,0 +1,133 @@
+package app.dunhollow.db.replication;
+
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.net.VirtualTransport;
+import app.dunhollow.db.replication.fleet.HostList;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.invitation.InvitationOptions;
+import app.dunhollow.db.replication.invitation.IssuedInvitation;
+import app.dunhollow.db.replication.link.MultiplexedNetwork;
+import app.dunhollow.db.replication.membership.Founding;
+import com.google.protobuf.ByteString;
+import java.util.List;
+
+/** A device or host of a {@link TestGroup}. */
+public final class TestMachine {
+  public final Identity identity;
+  public final VirtualTransport transport;
+  public TestDisk disk = new TestDisk();
+  public Replica replica;
+
+  private final TestGroup group;
+  private final boolean host;
+  private MultiplexedNetwork network;
+
+  TestMachine(TestGroup group, Identity identity, Address address, boolean host) {
+    this.group = group;
+    this.identity = identity;
+    this.host = host;
+    transport = group.network.attach(identity.getId(), List.of(address));
+  }
+
+  public void start() {
+    network = new MultiplexedNetwork(transport, group.environment);
+    Machine machine = new Machine(identity, group.environment, network);
+    ReplicaListener listener = new ReplicaListener() {};
+    replica =
+        host
+            ? Replica.forHost(machine, group.groupId, disk, createHostPolicy(), listener)
+            : Replica.forDevice(machine, group.groupId, disk, disk, listener);
+    Replica started = replica;
+    network.acceptStreams(new ReplicaRouter(groupId -> started));
+    if (!host) {
+      replica.open();
+    }
+  }
+
+  /** Stops the machine without any message to its peers. Unflushed changes are lost. */
+  public void powerOff() {
+    transport.powerOff();
+    network.close();
+    disk = disk.copy();
+    replica.close();
+  }
+
+  public void restartWith(TestDisk newDisk) {
+    powerOff();
+    disk = newDisk;
+    start();
+  }
+
+  public void writeRow(String row) {
+    replica.checkWritable();
+    disk.applyCommit(identity.getId(), ByteString.copyFromUtf8(row), false);
+    replica.appendCommit(ByteString.copyFromUtf8(row), false);
+    replica.flush();
+  }
+
+  /** Writes {@code rowCount} rows of about {@code rowBytes} bytes. */
+  public void writeRows(String prefix, int rowCount, int rowBytes) {
+    for (int index = 0; index < rowCount; index++) {
+      writeRow(prefix + index + ".".repeat(rowBytes));
+    }
+  }
+
+  public Invitation createInvitation() {
+    return createInvitation(InvitationOptions.DEFAULT);
+  }
+
+  public Invitation createInvitation(InvitationOptions options) {
+    IssuedInvitation issued =
+        IssuedInvitation.create(
+            replica.getMembership(),
+            identity.getId(),
+            transport.getLocalAddresses(),
+            replica.getKeyRing().getHeadKeys(),
+            options,
+            group.environment);
+    replica.appendControl(issued.controlRecord());
+    replica.flush();
+    return issued.invitation();
+  }
+
+  public ReplicaStatus getStatus() {
+    return replica.getStatus();
+  }
+
+  public boolean isWritable() {
+    return getStatus().state() == JoinState.WRITABLE;
+  }
+
+  private HostPolicy createHostPolicy() {
+    return new HostPolicy() {
+      private boolean caughtUp;
+
+      @Override
+      public boolean acceptsGroup(Founding founding) {
+        return true;
+      }
+
+      @Override
+      public HostList getHostList() {
+        return group.hostList;
+      }
+
+      @Override
+      public long getQuotaBytes(Founding founding) {
+        return group.quotaBytes;
+      }
+
+      @Override
+      public boolean hasCaughtUp(GroupId groupId) {
+        return caughtUp;
+      }
+
+      @Override
+      public void markCaughtUp(GroupId groupId) {
+        caughtUp = true;
+      }
+    };
+  }
+}

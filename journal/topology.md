@@ -1,0 +1,29 @@
+# Topology: a forest of upstreams with passive sessions
+
+## Problem
+
+Any machines that working links connect must converge, within 10 s of a heal at 900 ms, although
+reachability is not transitive. A group has up to 40 active members, or 300 in a classroom.
+
+## Options
+
+Message counts are computed for 40 members and one commit.
+
+| Option | Messages | Why not |
+| --- | --- | --- |
+| Push on a full mesh | 1,521 | After a long partition, each member also receives the backlog 20 times. |
+| One upstream, and periodic digest comparison with the others | 39 | Polls in an idle group. Digests of equal contents differ when one side has a tip that a snapshot hides. A difference costs a dial and a sync, past the budget. |
+| A spanning tree by root and distance | 39 | Counts to infinity when the root goes offline, which is routine for a phone. |
+| **One upstream, and passive sessions that announce upstreams** | 39 | Chosen. |
+
+## Decision
+
+A device's upstream is its best-ranked connected peer. If that is a host that reaches the other hosts,
+the device has no other session. Otherwise it keeps passive sessions with the other hosts and members (a
+rotating sample above 48), on which each end only announces its upstream. Two ends with the same
+upstream are already connected through it. Two ends whose upstreams stay different for 2.2 s activate
+their session, which joins their trees. The delay keeps a heal, in which everyone is about to pick the
+same upstream, from activating the whole mesh.
+
+Ranks use ids rather than seniority, so that two machines with different views of the membership still
+agree on the order.
