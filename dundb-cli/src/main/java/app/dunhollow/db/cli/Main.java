@@ -3,6 +3,7 @@ package app.dunhollow.db.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import app.dunhollow.db.cli.server.FleetCommand;
+import app.dunhollow.db.cli.server.NodeCommand;
 import app.dunhollow.db.rig.RigCommand;
 import app.dunhollow.db.rig.cluster.ParentWatchdog;
 import java.io.PrintWriter;
@@ -24,6 +25,8 @@ import picocli.CommandLine.ScopeType;
     usageHelpWidth = 100,
     subcommands = {
       FleetCommand.class,
+      RigCommand.class,
+      NodeCommand.class,
       RigCommand.class,
       AutoComplete.GenerateCompletion.class,
     })

@@ -2,6 +2,7 @@ package app.dunhollow.db.rig;
 
 import app.dunhollow.db.rig.bench.BenchCommand;
 import app.dunhollow.db.rig.checker.CheckHistoryCommand;
+import app.dunhollow.db.rig.devices.DevicesCommand;
 import app.dunhollow.db.rig.faulttest.FaultTestCommand;
 import picocli.CommandLine.Command;
 
@@ -11,6 +12,7 @@ import picocli.CommandLine.Command;
     mixinStandardHelpOptions = true,
     description = "Test rig: emulated networks, benchmarks, simulation and fault injection.",
     subcommands = {
+      DevicesCommand.class,
       BenchCommand.class,
       FaultTestCommand.class,
       CheckHistoryCommand.class,

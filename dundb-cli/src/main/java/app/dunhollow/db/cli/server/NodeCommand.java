@@ -1,0 +1,36 @@
+package app.dunhollow.db.cli.server;
+
+import app.dunhollow.db.Device;
+import app.dunhollow.db.cli.ApiUrlFile;
+import app.dunhollow.db.cli.DataDirectoryOption;
+import app.dunhollow.db.rig.command.HttpOption;
+import app.dunhollow.db.rig.command.NetworkOptions;
+import app.dunhollow.db.rig.command.ServerCommand;
+import app.dunhollow.db.server.node.ApiServer;
+import app.dunhollow.db.server.node.ApiToken;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code dundb node}: one device as a daemon. */
+@Command(name = "node", description = "Run one device with the HTTP API and the inspector page.")
+public final class NodeCommand extends ServerCommand {
+  @Mixin private final DataDirectoryOption dataDirectory = new DataDirectoryOption();
+  @Mixin private final HttpOption http = new HttpOption();
+  @Mixin private final NetworkOptions network = new NetworkOptions();
+
+  @Override
+  protected String start() throws IOException {
+    InetSocketAddress address = http.parseAddress();
+    Path directory = dataDirectory.getPath();
+    Device device = closeOnStop(network.createBuilder(directory, 0).open());
+    ApiServer server =
+        closeOnStop(new ApiServer(address, ApiToken.loadOrCreate(directory), Map.of("", device)));
+    closeOnStop(new ApiUrlFile(directory, server.getLocalUrl()));
+    return "http=%s device=%s addresses=%s"
+        .formatted(server.getAddress(), device.getId(), String.join(",", device.getAddresses()));
+  }
+}

@@ -1,0 +1,69 @@
+package app.dunhollow.db.rig.command;
+
+import app.dunhollow.db.Device;
+import app.dunhollow.db.DeviceBuilder;
+import app.dunhollow.db.server.fleet.FleetFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options with which a command connects its devices to other machines. */
+public final class NetworkOptions {
+  @Option(
+      names = "--fleet",
+      paramLabel = "FILE",
+      description = "A fleet's client.json. Groups founded here are hosted on that fleet.")
+  private @Nullable Path fleetFile;
+
+  @Option(
+      names = "--relay",
+      paramLabel = "ADDR",
+      description = "A relay through which members reach this device. Repeatable.")
+  private List<String> relays = new ArrayList<>();
+
+  @Option(
+      names = "--listen",
+      paramLabel = "ADDR",
+      description = "Accept direct connections here. Port 0 selects a free port.")
+  private @Nullable String listenAddress;
+
+  @Option(
+      names = "--proxy",
+      paramLabel = "URI",
+      description =
+          "Send every outgoing connection through socks5://[USER:PASSWORD@]ADDR or http://[USER:PASSWORD@]ADDR.")
+  private @Nullable String proxyUri;
+
+  @Option(
+      names = "--lan-discovery",
+      description = "Find members on the local network by mDNS. Needs --listen.")
+  private boolean lanDiscovery;
+
+  /** Returns whether the user gave none of these options. */
+  public boolean isEmpty() {
+    return fleetFile == null
+        && relays.isEmpty()
+        && listenAddress == null
+        && proxyUri == null
+        && !lanDiscovery;
+  }
+
+  /** Configures a device; {@code deviceIndex} replaces <code>{index}</code> in the proxy's URI. */
+  public DeviceBuilder createBuilder(Path dataDirectory, int deviceIndex) throws IOException {
+    DeviceBuilder builder = Device.builder(dataDirectory).lanDiscovery(lanDiscovery);
+    relays.forEach(builder::relay);
+    if (fleetFile != null) {
+      builder.fleetCredential(FleetFiles.readCredential(fleetFile).encode());
+    }
+    if (listenAddress != null) {
+      builder.listen(listenAddress);
+    }
+    if (proxyUri != null) {
+      builder.proxy(proxyUri.replace("{index}", Integer.toString(deviceIndex)));
+    }
+    return builder;
+  }
+}

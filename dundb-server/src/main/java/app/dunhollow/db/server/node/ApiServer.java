@@ -1,0 +1,46 @@
+package app.dunhollow.db.server.node;
+
+import app.dunhollow.db.Device;
+import app.dunhollow.db.server.node.http.HttpServer;
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Map;
+
+/** The HTTP API of one or more devices: a thin layer over {@link Device} and {@link Group}. */
+public final class ApiServer implements AutoCloseable {
+  private final WorkerPools pools = new WorkerPools();
+  private final HttpServer server;
+
+  /**
+   * Starts to serve at {@code address}, whose port may be 0.
+   *
+   * @param devicesByPrefix the devices by the path that precedes {@code /v1}, such as "" or
+   *     "/devices/0"; the caller closes them after this server
+   * @throws app.dunhollow.db.error.InvalidRequestException if the address cannot be bound
+   */
+  public ApiServer(InetSocketAddress address, ApiToken token, Map<String, Device> devicesByPrefix) {
+    server = new HttpServer(address, new ApiDispatcher(devicesByPrefix, token, pools));
+  }
+
+  /** Returns the bound {@code host:port}. */
+  public String getAddress() {
+    return NetUtil.toSocketAddressString(server.getAddress());
+  }
+
+  /** Returns the URL at which a client on this machine reaches the server. */
+  public String getLocalUrl() {
+    InetSocketAddress bound = server.getAddress();
+    InetAddress host =
+        bound.getAddress().isAnyLocalAddress()
+            ? InetAddress.getLoopbackAddress()
+            : bound.getAddress();
+    return "http://" + NetUtil.toSocketAddressString(new InetSocketAddress(host, bound.getPort()));
+  }
+
+  @Override
+  public void close() {
+    server.close();
+    pools.close();
+  }
+}

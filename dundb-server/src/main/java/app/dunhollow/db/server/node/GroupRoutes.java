@@ -1,0 +1,99 @@
+package app.dunhollow.db.server.node;
+
+import static app.dunhollow.db.server.node.ApiRequest.GROUP_PATH;
+import static app.dunhollow.db.server.node.WorkerPools.Kind.STATUS;
+import static app.dunhollow.db.server.node.WorkerPools.Kind.WRITE;
+
+import app.dunhollow.db.Group;
+import app.dunhollow.db.GroupStatus;
+import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.server.node.http.Response;
+import app.dunhollow.db.server.node.json.JsonObject;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Routes that create, join, observe and erase groups. */
+final class GroupRoutes {
+  private static final long DEFAULT_WAIT_TIMEOUT_MILLIS = 30_000;
+
+  private GroupRoutes() {}
+
+  static void addRoutes(Router router) {
+    router.addAsyncRoute("GET", GROUP_PATH + "/status", STATUS, GroupRoutes::awaitStatus);
+    router.addRoute("POST", "/v1/joins", WRITE, GroupRoutes::joinGroup);
+    router.addRoute("POST", "/v1/groups", WRITE, GroupRoutes::createGroup);
+    router.addRoute("GET", "/v1/groups", STATUS, GroupRoutes::listGroups);
+    router.addRoute("DELETE", GROUP_PATH, WRITE, GroupRoutes::forgetGroup);
+    router.addRoute("POST", GROUP_PATH + "/deletion", WRITE, GroupRoutes::deleteGroup);
+    router.addRoute("PUT", GROUP_PATH + "/fleet", WRITE, GroupRoutes::changeFleet);
+  }
+
+  private static Response createGroup(ApiRequest request) {
+    JsonObject body = request.parseBody("name", "schema");
+    List<String> schema = body.hasField("schema") ? body.getStrings("schema") : List.of();
+    Group group = request.device().createGroup(body.getString("name"), schema);
+    return Responses.createJson(HttpResponseStatus.CREATED, NamedStatus.of(group));
+  }
+
+  private static Response joinGroup(ApiRequest request) {
+    Group group =
+        request.device().joinGroup(request.parseBody("invitation").getString("invitation"));
+    return Responses.createJson(HttpResponseStatus.ACCEPTED, NamedStatus.of(group));
+  }
+
+  private static Response listGroups(ApiRequest request) {
+    return Responses.createOk(
+        Map.of("groups", request.device().getGroups().stream().map(NamedStatus::of).toList()));
+  }
+
+  private static CompletableFuture<Response> awaitStatus(ApiRequest request) {
+    Group group = request.getGroup();
+    String condition = request.getQueryParameter("wait");
+    String timeout = request.getQueryParameter("timeout_ms");
+    long timeoutMillis =
+        timeout == null
+            ? DEFAULT_WAIT_TIMEOUT_MILLIS
+            : ApiRequest.parseUnsigned("timeout_ms", timeout);
+    if (condition == null) {
+      return CompletableFuture.completedFuture(Responses.createOk(NamedStatus.of(group)));
+    }
+    CompletableFuture<GroupStatus> outcome =
+        switch (condition) {
+          case "writable" -> group.whenWritable();
+          case "replicated" -> group.whenReplicated();
+          case "caught_up" -> group.whenCaughtUp();
+          default ->
+              throw new InvalidRequestException(
+                  "Parameter wait is invalid, expected writable, replicated or caught_up");
+        };
+    // Unlike cancel, complete also removes the timer on every JDK.
+    request.runWhenFinished(() -> outcome.complete(null));
+    return outcome
+        .completeOnTimeout(null, timeoutMillis, TimeUnit.MILLISECONDS)
+        .thenApplyAsync(
+            status ->
+                Responses.createOk(
+                    status == null
+                        ? NamedStatus.of(group)
+                        : new NamedStatus(group.getName(), status)),
+            request.executor());
+  }
+
+  private static Response forgetGroup(ApiRequest request) {
+    request.getGroup().forget("true".equals(request.getQueryParameter("discard_unreplicated")));
+    return Response.ofNoContent();
+  }
+
+  private static Response deleteGroup(ApiRequest request) {
+    request.getGroup().delete();
+    return Response.ofNoContent();
+  }
+
+  private static Response changeFleet(ApiRequest request) {
+    request.getGroup().changeFleet(request.parseBody("credential").getString("credential"));
+    return Response.ofNoContent();
+  }
+}

@@ -1,0 +1,89 @@
+package app.dunhollow.db.server.node;
+
+import static app.dunhollow.db.server.node.ApiRequest.GROUP_PATH;
+import static app.dunhollow.db.server.node.WorkerPools.Kind.QUERY;
+import static app.dunhollow.db.server.node.WorkerPools.Kind.WRITE;
+
+import app.dunhollow.db.Commit;
+import app.dunhollow.db.Group;
+import app.dunhollow.db.QueryResult;
+import app.dunhollow.db.RowChange;
+import app.dunhollow.db.SqlStatement;
+import app.dunhollow.db.server.node.http.Response;
+import app.dunhollow.db.server.node.json.JsonObject;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Routes that read and write tables. */
+final class SqlRoutes {
+  record CommitBody(@Nullable String commitId, List<QueryResult> results, boolean duplicate) {}
+
+  private SqlRoutes() {}
+
+  static void addRoutes(Router router) {
+    router.addRoute("POST", GROUP_PATH + "/execute", WRITE, SqlRoutes::executeStatements);
+    router.addRoute("POST", GROUP_PATH + "/query", QUERY, SqlRoutes::runQuery);
+    router.addRoute("PUT", GROUP_PATH + "/schema", WRITE, SqlRoutes::ensureSchema);
+    router.addRoute("POST", GROUP_PATH + "/seed", WRITE, SqlRoutes::seedRows);
+    router.addRoute("POST", GROUP_PATH + "/last-change", QUERY, SqlRoutes::getLastChange);
+    router.addRoute("GET", GROUP_PATH + "/conflicts", QUERY, SqlRoutes::listConflicts);
+    router.addRoute(
+        "DELETE", GROUP_PATH + "/conflicts/{conflict_id}", WRITE, SqlRoutes::dismissConflict);
+  }
+
+  private static Response executeStatements(ApiRequest request) {
+    Group group = request.getGroup();
+    JsonObject body = request.parseBody("statements", "idempotency_key");
+    String idempotencyKey =
+        body.hasField("idempotency_key") ? body.getString("idempotency_key") : null;
+    return acknowledgeCommit(group.executeBatch(idempotencyKey, body.getStatements("statements")));
+  }
+
+  private static Response runQuery(ApiRequest request) throws IOException {
+    Group group = request.getGroup();
+    SqlStatement query = request.parseBody("sql", "params").toStatement();
+    return new RowStream(
+            group.openCursor(query.sql(), query.parameters().toArray()), request.executor())
+        .startResponse();
+  }
+
+  private static Response ensureSchema(ApiRequest request) {
+    return acknowledgeCommit(
+        request.getGroup().ensureSchema(request.parseBody("schema").getStrings("schema")));
+  }
+
+  private static Response seedRows(ApiRequest request) {
+    return acknowledgeCommit(
+        request.getGroup().seed(request.parseBody("statements").getStatements("statements")));
+  }
+
+  private static Response acknowledgeCommit(Commit commit) {
+    return Responses.createOk(
+        new CommitBody(commit.getId(), commit.getResults(), commit.isDuplicate()));
+  }
+
+  private static Response getLastChange(ApiRequest request) {
+    JsonObject body = request.parseBody("table", "primary_key");
+    Optional<RowChange> change =
+        request
+            .getGroup()
+            .getLastChange(body.getString("table"), body.getValues("primary_key").toArray());
+    return Responses.createOk(Collections.singletonMap("last_change", change.orElse(null)));
+  }
+
+  private static Response listConflicts(ApiRequest request) {
+    return Responses.createOk(Map.of("conflicts", request.getGroup().getConflicts()));
+  }
+
+  private static Response dismissConflict(ApiRequest request) {
+    request
+        .getGroup()
+        .dismissConflict(
+            ApiRequest.parseUnsigned("conflict_id", request.getPathParameter("conflict_id")));
+    return Response.ofNoContent();
+  }
+}

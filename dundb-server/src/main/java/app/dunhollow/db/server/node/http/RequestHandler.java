@@ -1,0 +1,23 @@
+package app.dunhollow.db.server.node.http;
+
+import io.netty.handler.codec.http.HttpRequest;
+import java.io.InputStream;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The application behind an {@link HttpServer}. Called on network threads, so it never blocks. */
+public interface RequestHandler {
+  /** Returns the response that refuses a request before its body is buffered, or null. */
+  @Nullable Response authenticateRequest(HttpRequest head);
+
+  /**
+   * Starts to serve a complete request.
+   *
+   * @param finished completes when the response has been sent or the client has disconnected
+   */
+  CompletableFuture<Response> handleRequest(
+      HttpRequest head, InputStream body, CompletableFuture<Void> finished);
+
+  /** Returns the response to a request that the server or the application failed to serve. */
+  Response createErrorResponse(Throwable failure);
+}

@@ -1,0 +1,48 @@
+// The client of the HTTP API. The token stays in this tab's session storage.
+
+const TOKEN_KEY = "dundb-api-token";
+
+/** A number whose digits a JavaScript number would not reproduce, such as a 64-bit integer. */
+export class ExactNumber {
+  constructor(source) {
+    this.source = source;
+  }
+
+  toString() {
+    return this.source;
+  }
+}
+
+export function hasToken() {
+  return sessionStorage.getItem(TOKEN_KEY) !== null;
+}
+
+export function setToken(token) {
+  if (!/^[!-~]+$/.test(token)) {
+    throw new Error("The token is invalid, expected ASCII characters without spaces.");
+  }
+  sessionStorage.setItem(TOKEN_KEY, token);
+}
+
+/** Returns the parsed response, or throws an Error that has the API's error code. */
+export async function sendRequest(method, path, body) {
+  const response = await fetch(`v1/${path}`, {
+    method,
+    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
+    body: JSON.stringify(body),
+  });
+  const result = JSON.parse(await response.text(), preserveDigits);
+  if (response.status === 401) {
+    sessionStorage.removeItem(TOKEN_KEY);
+    throw new Error("The node refused this token.");
+  }
+  if (!response.ok) {
+    throw Object.assign(new Error(result.message), { code: result.code });
+  }
+  return result;
+}
+
+function preserveDigits(key, value, context) {
+  const isInexact = typeof value === "number" && context && String(value) !== context.source;
+  return isInexact ? new ExactNumber(context.source) : value;
+}

@@ -1,0 +1,55 @@
+// DOM construction. Strings always become text nodes; nothing here parses HTML.
+
+export function getElement(id) {
+  return document.getElementById(id);
+}
+
+export function createElement(tag, properties, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children);
+  return element;
+}
+
+export function createNote(text) {
+  return createElement("span", { className: "muted" }, text);
+}
+
+export function createShortId(id) {
+  return createElement("code", { title: id }, id.slice(0, 10));
+}
+
+export function createTable(columns, rows) {
+  const createRow = (tag, cells) =>
+    createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
+  return createElement(
+    "table",
+    {},
+    createElement("thead", {}, createRow("th", columns)),
+    createElement("tbody", {}, ...rows.map((row) => createRow("td", row))),
+  );
+}
+
+const renderedData = new Map();
+
+/** Replaces the children only if `data` has changed, which preserves focus and selection. */
+export function renderIfChanged(id, data, createChildren) {
+  const json = JSON.stringify(data);
+  if (renderedData.get(id) !== json) {
+    renderedData.set(id, json);
+    getElement(id).replaceChildren(...createChildren());
+  }
+}
+
+/** Runs `action` for each submission, and shows its failure in the element `errorId`. */
+export function handleSubmit(formId, errorId, action) {
+  getElement(formId).addEventListener("submit", async (event) => {
+    event.preventDefault();
+    getElement(errorId).textContent = "";
+    try {
+      await action(event);
+    } catch (error) {
+      getElement(errorId).textContent = error.message;
+      getElement(errorId).scrollIntoView({ block: "nearest" });
+    }
+  });
+}

@@ -1,0 +1,86 @@
+// The entry point: the token form, the list of groups, and the periodic refresh.
+
+import { hasToken, sendRequest, setToken } from "./api.js";
+import { createElement, createShortId, getElement, handleSubmit, renderIfChanged } from "./dom.js";
+import { showGroup } from "./group-view.js";
+
+// Polling, because an event stream per tab would use up the browser's six connections per host.
+const REFRESH_INTERVAL_MILLIS = 500;
+
+let selectedGroupId = null;
+
+async function refreshGroups() {
+  const [device, { groups }] = await Promise.all([
+    sendRequest("GET", "device"),
+    sendRequest("GET", "groups"),
+  ]);
+  const selected = groups.find((group) => group.group_id === selectedGroupId) ?? groups[0];
+  selectedGroupId ??= selected?.group_id;
+  const entries = groups.map((group) => [group.group_id, group.name, group === selected]);
+  renderIfChanged("device-id", device.device_id, () => [createShortId(device.device_id)]);
+  renderIfChanged("groups", entries, () =>
+    entries.map(([id, name, ariaCurrent]) =>
+      createElement("button", { ariaCurrent, onclick: () => selectGroup(id) }, name || id),
+    ),
+  );
+  getElement("device").hidden = false;
+  getElement("no-groups").hidden = Boolean(selected);
+  getElement("group").hidden = !selected;
+  if (selected) {
+    await showGroup(selected);
+  }
+}
+
+async function refreshPage() {
+  try {
+    if (hasToken()) {
+      await refreshGroups();
+      getElement("refresh-error").textContent = "";
+    }
+  } catch (error) {
+    getElement("refresh-error").textContent = `Cannot load from the node: ${error.message}`;
+  }
+  getElement("token-form").hidden = hasToken();
+  if (!hasToken()) {
+    ["device", "no-groups", "group"].forEach((id) => (getElement(id).hidden = true));
+  }
+}
+
+function selectGroup(groupId) {
+  selectedGroupId = groupId;
+  getElement("error").textContent = "";
+  return refreshPage();
+}
+
+async function addGroup(form, path, body) {
+  const status = await sendRequest("POST", path, body);
+  form.reset();
+  await selectGroup(status.group_id);
+}
+
+async function refreshPeriodically() {
+  if (!document.hidden) {
+    await refreshPage();
+  }
+  setTimeout(refreshPeriodically, REFRESH_INTERVAL_MILLIS);
+}
+
+handleSubmit("token-form", "error", (event) => {
+  setToken(getElement("token").value.trim());
+  event.target.reset();
+  return refreshPage();
+});
+handleSubmit("join-form", "error", (event) =>
+  addGroup(event.target, "joins", { invitation: getElement("join-invitation").value }),
+);
+handleSubmit("create-form", "error", (event) =>
+  addGroup(event.target, "groups", { name: getElement("group-name").value }),
+);
+
+// A link can carry the token in its fragment, which the browser never sends.
+const TOKEN_FRAGMENT = "#token=";
+if (location.hash.startsWith(TOKEN_FRAGMENT) && location.hash !== TOKEN_FRAGMENT) {
+  setToken(location.hash.slice(TOKEN_FRAGMENT.length));
+  history.replaceState(null, "", location.pathname);
+}
+refreshPeriodically();
