@@ -31,3 +31,10 @@ dials the others *without* a request. If one of those completes its handshake wh
 started earlier, has not, the first is slower or dead, and the other gets the request. A paused donor
 costs 300 ms and one round trip at any delay. The price is up to three idle handshakes for each join on
 a link slower than 75 ms.
+
+## Relieving a founder on a slow uplink
+
+The first rule redirected joiners once two transfers were older than 3 s. It failed its test (30 joiners
+in 6 s, 400 KB each, a 100 KB/s uplink, limit 30 s): 15 transfers had started before the first one looked
+slow. `TransferWindow` now limits the bytes in transfer like a congestion window, starting at 2 MB. Past
+it, the donor parks the joiner and names two synced members.

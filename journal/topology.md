@@ -27,3 +27,18 @@ same upstream, from activating the whole mesh.
 
 Ranks use ids rather than seniority, so that two machines with different views of the membership still
 agree on the order.
+
+## Duplicate backlog after a heal
+
+`TopologyTest.backlogOfAPartitionIsNotSentByEveryMember` heals 24 members and 3 hosts at 900 ms in
+virtual time, with 1.2 MB written on each side. One copy for each machine is 32 MB.
+
+| Step | Bytes on all links |
+| --- | --- |
+| First version, in which members wait 2 s for their old upstream to deliver a shared backlog | 84 MB |
+| The sender remembers the peer's unknown tips, so a host does not send one side's backlog back to it | 74 MB |
+| A device with a stable upstream waits one dial interval before it switches | 81 MB: worse, because the other side now saw different upstreams for too long and activated its sessions |
+| Only the end in the worse tree activates a session between trees | 62 MB (31 MB for the same group without hosts) |
+
+A matrix of bytes per link led to the third step: dials succeeded in random order, and each device
+pulled the backlog from every peer that was briefly its best.

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class DeviceTopology extends Topology {
   private static final long OTHER_HOSTS_DELAY_MILLIS = 500;
   private static final long MEMBERS_DELAY_MILLIS = 2_000;
+  private static final long STABLE_UPSTREAM_MILLIS = 10_000;
+  private static final long SWITCH_DELAY_MILLIS = 1_000;
 
   /** After a heal, both ends find their common upstream and announce it within this time. */
   private static final long BRIDGE_DELAY_MILLIS = 2_200;
@@ -50,12 +52,15 @@ final class DeviceTopology extends Topology {
   private List<Endpoint> hosts = List.of();
   private @Nullable Session upstream;
   private boolean hadUpstream;
+  private long upstreamSinceMillis;
+  private long switchMillis = Long.MAX_VALUE;
   private List<MachineId> sample = List.of();
   private long sampleMillis;
 
   DeviceTopology(SyncContext context) {
     super(context);
     startMillis = context.getNowMillis();
+    upstreamSinceMillis = startMillis;
   }
 
   @Override
@@ -83,7 +88,10 @@ final class DeviceTopology extends Topology {
             bridgeDeadlines.computeIfAbsent(
                 session, unused -> context.getNowMillis() + BRIDGE_DELAY_MILLIS);
         session.setRoute(
-            createRoute(true, session.getRoute().getActive() || context.isDue(deadlineMillis)));
+            createRoute(
+                true,
+                session.getRoute().getActive()
+                    || (opensBridge(session) && context.isDue(deadlineMillis))));
       } else {
         bridgeDeadlines.remove(session);
         session.setRoute(createRoute(candidateIds.contains(session.getPeer()), false));
@@ -97,7 +105,14 @@ final class DeviceTopology extends Topology {
     for (MachineId peer : sessionsByPeer.keySet()) {
       best = outranks(peer, best) ? peer : best;
     }
+    if (sessionsByPeer.get(best) != previous && isWaitingForBetterPeer(best)) {
+      return;
+    }
+    switchMillis = Long.MAX_VALUE;
     upstream = sessionsByPeer.get(best);
+    if (upstream != previous) {
+      upstreamSinceMillis = context.getNowMillis();
+    }
     context.defaultRoute =
         upstream == null
             ? Route.getDefaultInstance()
@@ -112,6 +127,21 @@ final class DeviceTopology extends Topology {
     }
   }
 
+  /**
+   * When a long partition heals, the dials succeed in random order within one dial interval. A
+   * switch to each better peer in turn would transfer the backlog each time.
+   */
+  private boolean isWaitingForBetterPeer(MachineId best) {
+    boolean stable =
+        (upstream == null || !upstream.getChannel().isClosed())
+            && context.getNowMillis() - upstreamSinceMillis > STABLE_UPSTREAM_MILLIS;
+    if (!stable || context.dials.keySet().stream().noneMatch(peer -> outranks(peer, best))) {
+      return false;
+    }
+    switchMillis = Math.min(switchMillis, context.getNowMillis() + SWITCH_DELAY_MILLIS);
+    return !context.isDue(switchMillis);
+  }
+
   /** Returns the upstream, or this device if it is the root of a tree. */
   private MachineId getHub() {
     return upstream == null ? context.self : upstream.getPeer();
@@ -119,15 +149,26 @@ final class DeviceTopology extends Topology {
 
   /** Returns whether active sessions other than {@code session} already connect its two ends. */
   private boolean isInSameTree(Session session) {
-    ByteString peerUpstream = session.getPeerRoute().getUpstream();
-    ByteString peerHub = peerUpstream.isEmpty() ? session.getPeer().bytes() : peerUpstream;
-    if (peerHub.equals(getHub().bytes()) || peerHub.equals(context.self.bytes())) {
+    MachineId peerHub = getPeerHub(session);
+    if (peerHub.equals(getHub()) || peerHub.equals(context.self)) {
       return true;
     }
     return upstream != null
         && upstream.isPeerHost()
-        && hosts.stream().anyMatch(host -> host.id().bytes().equals(peerHub))
-        && !upstream.getPeerRoute().getUnreachableHostsList().contains(peerHub);
+        && context.state.getMembership().isHost(peerHub)
+        && !upstream.getPeerRoute().getUnreachableHostsList().contains(peerHub.bytes());
+  }
+
+  /** The end in the worse tree decides, because only it knows whether it is about to switch. */
+  private boolean opensBridge(Session session) {
+    return session.isPeerHost() || outranks(getPeerHub(session), getHub());
+  }
+
+  private static MachineId getPeerHub(Session session) {
+    ByteString peerUpstream = session.getPeerRoute().getUpstream();
+    return peerUpstream.size() == MachineId.LENGTH
+        ? new MachineId(peerUpstream)
+        : session.getPeer();
   }
 
   /** Returns the peers to connect to, best first. An app open normally dials only one host. */

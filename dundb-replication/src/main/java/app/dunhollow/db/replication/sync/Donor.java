@@ -24,18 +24,21 @@ import org.jspecify.annotations.Nullable;
 /** Admits joiners and starts their streams. */
 final class Donor {
 
-  /** A device is busy when this many joins have each been in transfer for the following time. */
-  private static final int BUSY_TRANSFER_COUNT = 2;
-
-  private static final long SLOW_TRANSFER_MILLIS = 3_000;
   private static final int ALTERNATIVE_COUNT = 2;
 
   private final SyncContext context;
   private final GroupState state;
+  private final TransferWindow window;
 
   Donor(SyncContext context) {
     this.context = context;
     this.state = context.state;
+    this.window = new TransferWindow(context);
+  }
+
+  /** Returns whether a transfer has ended since the last call, so that a parked join may start. */
+  boolean removeEndedTransfers() {
+    return window.removeEndedTransfers();
   }
 
   /** Accepts or rejects {@code request} and returns null, or returns the reply that parks it. */
@@ -65,9 +68,8 @@ final class Donor {
     if (decision instanceof AdmissionDecision.Park) {
       return JoinParked.getDefaultInstance();
     }
-    JoinParked redirect = findAlternatives();
-    if (redirect != null) {
-      return redirect;
+    if (window.isFull()) {
+      return listAlternatives();
     }
     if (decision instanceof AdmissionDecision.Admit admit) {
       state.appendControl(admit.controlRecord());
@@ -114,27 +116,17 @@ final class Donor {
         SyncMessage.newBuilder()
             .setJoinAccepted(
                 accepted.addAllTarget(EntryId.toMessages(target)).setEstimatedBytes(byteCount)));
+    if (!context.isHost()) {
+      window.addTransfer(session, byteCount);
+    }
     if (snapshot != null) {
       boolean resumes = snapshot.getManifest().getId().equals(request.getPartialSnapshotId());
       session.getSender().startWithSnapshot(snapshot, resumes ? request.getPartialChunkCount() : 0);
     }
   }
 
-  /**
-   * Returns synced members that can relieve this device, or null unless its uplink is saturated.
-   */
-  private @Nullable JoinParked findAlternatives() {
-    if (context.isHost()) {
-      return null;
-    }
-    long slowStartMillis = context.getNowMillis() - SLOW_TRANSFER_MILLIS;
-    if (context.sessions.stream()
-            .filter(
-                session -> session.isServingJoin() && session.getStartMillis() < slowStartMillis)
-            .count()
-        < BUSY_TRANSFER_COUNT) {
-      return null;
-    }
+  /** Names synced members that can relieve this device. */
+  private JoinParked listAlternatives() {
     List<Endpoint> candidates = new ArrayList<>();
     for (Session session : context.sessions) {
       Endpoint device = state.getMembership().getDevice(session.getPeer());
@@ -153,6 +145,6 @@ final class Donor {
       device.addresses().forEach(address -> alternative.addAddresses(address.uri()));
       parked.addAlternatives(alternative);
     }
-    return candidates.isEmpty() ? null : parked.build();
+    return parked.build();
   }
 }

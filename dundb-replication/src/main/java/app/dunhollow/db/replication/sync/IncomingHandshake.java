@@ -33,7 +33,7 @@ final class IncomingHandshake implements ChannelHandler {
   private @Nullable SessionState openingState;
   private @Nullable JoinRequest joinRequest;
   private @Nullable StagedControls proof;
-  private boolean parkingReported;
+  private @Nullable JoinParked sentParking;
 
   IncomingHandshake(SyncContext context, Channel channel, Donor donor) {
     this.context = context;
@@ -76,8 +76,10 @@ final class IncomingHandshake implements ChannelHandler {
 
   private boolean serveJoin(JoinRequest request) {
     JoinParked parked = donor.serveJoin(channel, request);
-    if (parked != null && !parkingReported) {
-      parkingReported = true;
+    if (parked != null
+        && (sentParking == null
+            || parked.getAlternativesCount() > sentParking.getAlternativesCount())) {
+      sentParking = parked;
       channel.sendMessage(SyncMessage.newBuilder().setJoinParked(parked));
     }
     return parked == null;

@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.sync;
 
+import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Coverage;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryLog;
@@ -34,7 +35,11 @@ final class LogSender {
   private final Confirmations confirmations;
   private final SnapshotSender snapshots;
   private final List<EntryId> unsentAssumptions = new ArrayList<>();
+  private final Set<ChainId> unprovedChains = new HashSet<>();
   private Coverage peerCoverage;
+
+  /** Kept, so that entries which arrive here by another path are not sent to the peer. */
+  private List<EntryId> unknownPeerTips = new ArrayList<>();
 
   /** Every item up to here has been sent or skipped. */
   private long position;
@@ -71,11 +76,18 @@ final class LogSender {
     } else if (!holdings.getComplete()) {
       return false;
     }
-    List<EntryId> unknownTips = EntryId.fromMessages(holdings.getTipsList());
-    unknownTips.removeIf(peerCoverage::addEntry);
+    unknownPeerTips = EntryId.fromMessages(holdings.getTipsList());
+    unknownPeerTips.removeIf(peerCoverage::addEntry);
+    unprovedChains.clear();
+    EntryId.fromMessages(holdings.getUnprovedList())
+        .forEach(tip -> unprovedChains.add(tip.chain()));
     if (!staging && !snapshots.isBlockingLog()) {
-      assumeAncestors(unknownTips, new HashSet<>(EntryId.fromMessages(holdings.getUnprovedList())));
+      assumeAncestors();
       position = peerCoverage.extendPrefix(Math.max(position, cursorPosition), log.getEnd());
+    }
+    if (holdings.getRestart()) {
+      // Each later false assumption would cost another round trip.
+      unknownPeerTips.forEach(tip -> unprovedChains.add(tip.chain()));
     }
     return true;
   }
@@ -166,11 +178,12 @@ final class LogSender {
   /**
    * A peer that is further along a chain holds this machine's tip of it, unless the chain forked.
    */
-  private void assumeAncestors(List<EntryId> unknownPeerTips, Set<EntryId> unproved) {
+  private void assumeAncestors() {
+    unknownPeerTips.removeIf(peerCoverage::addEntry);
     for (EntryId peerTip : unknownPeerTips) {
       for (EntryId tip : log.getAncestry().getTips(peerTip.chain())) {
         if (tip.sequence() < peerTip.sequence()
-            && !unproved.contains(tip)
+            && !unprovedChains.contains(tip.chain())
             && !peerCoverage.containsEntry(tip)) {
           peerCoverage.addEntry(tip);
           unsentAssumptions.add(tip);
@@ -192,6 +205,7 @@ final class LogSender {
   }
 
   private void sendNextItems(long awaitedPosition) {
+    assumeAncestors();
     Batch.Builder batch = Batch.newBuilder();
     for (LogItem item : log.readItems(position + 1, BATCH_BYTES)) {
       boolean heldByPeer = peerCoverage.containsItem(item);

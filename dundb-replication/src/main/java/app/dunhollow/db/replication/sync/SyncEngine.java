@@ -120,7 +120,7 @@ public final class SyncEngine {
     if (joiner != null) {
       joiner.updateAttempts();
     }
-    boolean topologyChanged = context.topologyChanged;
+    boolean retryParked = donor.removeEndedTransfers() || context.topologyChanged;
     if (topology != null && context.canSync()) {
       updateSessions(topology);
       snapshotScheduler.update();
@@ -135,7 +135,7 @@ public final class SyncEngine {
       }
     }
     // Last, because an admission appends to the log, which the steps above require to be durable.
-    if (topologyChanged && context.canSync()) {
+    if (retryParked && context.canSync()) {
       List.copyOf(context.parkedRequests).forEach(IncomingHandshake::retryParkedRequest);
     }
     return status;

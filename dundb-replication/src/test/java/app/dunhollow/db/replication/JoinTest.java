@@ -1,0 +1,200 @@
+package app.dunhollow.db.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import app.dunhollow.db.core.net.VirtualLink;
+import app.dunhollow.db.error.NotYetSyncedException;
+import app.dunhollow.db.replication.invitation.Invitation;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class JoinTest {
+  @ParameterizedTest
+  @CsvSource({"0, 50", "0, 900", "3, 50", "3, 900"})
+  void joinTakesTwoRoundTripsAndOneCopyOfTheData(int hostCount, long delayMillis) {
+    TestGroup group = new TestGroup(hostCount, delayMillis);
+    Invitation invitation = loadGroup(group);
+    long initialBytes = group.network.getByteCount();
+
+    TestMachine joiner = group.startJoin(invitation);
+
+    group.assertWithin(4 * delayMillis + 10, joiner::isWritable);
+    assertThat(joiner.disk.getRows()).isEqualTo(group.founder.disk.getRows());
+    assertThat(joiner.disk.installedSnapshotCount).isOne();
+    joiner.writeRow("first write");
+    group.assertConvergence(2 * delayMillis + 10, List.of(group.founder, joiner));
+    group.waitUntilQuiet();
+    assertThat(joiner.getStatus().replicated()).isTrue();
+    assertThat(joiner.getStatus().unreplicatedCommitCount()).isZero();
+    assertThat(joiner.getStatus().connectedPeerCount()).isOne();
+    assertThat(group.network.getByteCount() - initialBytes).isBetween(400_000L, 480_000L);
+  }
+
+  @Test
+  void transferStalledAtAnyOffsetKeepsTheGateClosedAcrossACrashAndResumes() {
+    TestGroup group = new TestGroup(0, 50);
+    Invitation invitation = loadGroup(group);
+    group.founder.writeRows("tail", 4, 2_000);
+    for (long offset = 0; offset < 408_000; offset += offset < 4_000 ? 331 : 19_997) {
+      TestMachine joiner = group.startJoin(invitation);
+      VirtualLink link = group.getLink(group.founder, joiner);
+      link.stallAfterBytes(offset);
+      group.scheduler.advanceTime(2_000);
+      assertRefusesWrites(joiner);
+      long storedBytes = joiner.getStatus().bytesReceived();
+      assertThat(storedBytes).isGreaterThan(offset - 100_000);
+
+      joiner.restartWith(joiner.disk.copy());
+      group.scheduler.advanceTime(5_000);
+      assertRefusesWrites(joiner);
+      assertThat(joiner.getStatus().bytesReceived()).isEqualTo(storedBytes);
+
+      link.heal();
+      group.assertWithin(5_000, joiner::isWritable);
+      assertThat(joiner.disk.getRows()).isEqualTo(group.founder.disk.getRows());
+      joiner.powerOff();
+    }
+  }
+
+  @Test
+  void transferResumesFromAnotherHost() {
+    TestGroup group = new TestGroup(3, 50);
+    TestMachine joiner = group.startJoin(loadGroup(group));
+    group.founder.powerOff();
+    group.getLink(group.hosts.get(0), joiner).stallAfterBytes(330_000);
+
+    group.assertWithin(5_000, joiner::isWritable);
+
+    assertThat(joiner.disk.getRows()).isEqualTo(group.founder.disk.getRows());
+    assertThat(
+            group.getLink(group.hosts.get(1), joiner).getByteCount()
+                + group.getLink(group.hosts.get(2), joiner).getByteCount())
+        .isLessThan(150_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {50, 900})
+  void silentFirstHostCostsOneRoundTripAndTheHedgeDelay(long delayMillis) {
+    TestGroup group = new TestGroup(3, 1);
+    Invitation invitation = loadGroup(group);
+    group.founder.powerOff();
+    group.hosts.get(0).powerOff();
+    group.network.setDefaultDelayMillis(delayMillis);
+
+    group.assertWithin(6 * delayMillis + 320, group.startJoin(invitation)::isWritable);
+  }
+
+  @Test
+  void emptyHostsAndOtherJoinersNeverOpenTheGate() {
+    TestGroup group = new TestGroup(3, 50);
+    Invitation invitation = loadGroup(group);
+    group.founder.powerOff();
+    group.hosts.forEach(host -> host.restartWith(new TestDisk()));
+    List<TestMachine> joiners = List.of(group.startJoin(invitation), group.startJoin(invitation));
+
+    group.waitUntilQuiet();
+    joiners.forEach(JoinTest::assertRefusesWrites);
+    assertThat(joiners.get(0).getStatus().state()).isEqualTo(JoinState.AWAITING_FOUNDING_RECORD);
+
+    group.founder.start();
+    group.assertWithin(5_000, () -> joiners.stream().allMatch(TestMachine::isWritable));
+  }
+
+  @Test
+  void hostParksAJoinUntilTheInvitationsRecordArrives() {
+    TestGroup group = new TestGroup(3, 50);
+    group.waitUntilQuiet();
+    group.partition(List.of(group.founder), group.hosts);
+    group.founder.writeRow("written before the invitation");
+    TestMachine joiner = group.startJoin(group.founder.createInvitation());
+    group.partition(List.of(group.founder), List.of(joiner));
+    group.waitUntilQuiet();
+    assertRefusesWrites(joiner);
+
+    group.network.healLinks(group.founder.transport, group.hosts.get(2).transport);
+
+    group.assertWithin(2_000, joiner::isWritable);
+    assertThat(joiner.disk.getRows()).contains("written before the invitation");
+  }
+
+  @Test
+  void hostWithAnOldDiskCatchesUpBeforeItAdmits() {
+    TestGroup group = new TestGroup(3, 50);
+    Invitation invitation = loadGroup(group);
+    TestDisk backup = group.hosts.get(0).disk.copy();
+    group.founder.writeRow("written after the backup");
+    group.waitUntilQuiet();
+    group.founder.powerOff();
+    group.waitUntilQuiet();
+    group.hosts.get(0).restartWith(backup);
+
+    TestMachine joiner = group.startJoin(invitation);
+    group.partition(List.of(joiner), group.hosts.subList(1, 3));
+
+    group.assertWithin(2_000, joiner::isWritable);
+    assertThat(joiner.disk.getRows()).contains("written after the backup");
+  }
+
+  @Test
+  void redeemingAgainNeitherOpensNorClosesTheGate() {
+    TestGroup group = new TestGroup(0, 900);
+    Invitation invitation = loadGroup(group);
+    TestMachine joiner = group.startJoin(invitation);
+    group.scheduler.advanceTime(3_000);
+
+    joiner.replica.join(invitation);
+    assertRefusesWrites(joiner);
+    group.assertWithin(610, joiner::isWritable);
+    joiner.replica.join(invitation);
+
+    joiner.writeRow("row");
+    assertThat(joiner.disk.getRows()).contains("row");
+  }
+
+  @Test
+  void invalidSnapshotIsDiscardedAndTheLogIsFetchedInstead() {
+    TestGroup group = new TestGroup(0, 50);
+    group.founder.disk.buildsInvalidSnapshots = true;
+    TestMachine joiner = group.startJoin(loadGroup(group));
+
+    group.assertWithin(10_000, joiner::isWritable);
+
+    assertThat(joiner.disk.installedSnapshotCount).isOne();
+    assertThat(joiner.disk.getRows()).isEqualTo(group.founder.disk.getRows());
+  }
+
+  @Test
+  void syncedMembersRelieveAFounderOnASlowUplink() {
+    TestGroup group = new TestGroup(0, 50);
+    Invitation invitation = loadGroup(group);
+    // The founder alone would need 120 s for 30 joiners.
+    group.founder.transport.setUplinkBytesPerSecond(100_000);
+    List<TestMachine> joiners = new ArrayList<>();
+    for (int index = 0; index < 30; index++) {
+      joiners.add(group.startJoin(invitation));
+      group.scheduler.advanceTime(200);
+    }
+
+    group.assertWithin(30_000, () -> joiners.stream().allMatch(TestMachine::isWritable));
+  }
+
+  /** Writes 400 KB, and waits for the snapshot and the invitation to spread. */
+  private static Invitation loadGroup(TestGroup group) {
+    group.founder.writeRows("row", 40, 10_000);
+    Invitation invitation = group.founder.createInvitation();
+    group.waitUntilQuiet();
+    group.waitUntilQuiet();
+    return invitation;
+  }
+
+  private static void assertRefusesWrites(TestMachine joiner) {
+    assertThatThrownBy(() -> joiner.writeRow("early"))
+        .isInstanceOf(NotYetSyncedException.class)
+        .hasMessageContaining("not yet synced");
+  }
+}

@@ -1,0 +1,152 @@
+package app.dunhollow.db.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TopologyTest {
+  @ParameterizedTest
+  @CsvSource({
+    "3, false, 1000",
+    "3, false, 3600000",
+    "3, true, 2000",
+    "3, true, 60000",
+    "0, true, 1000",
+    "0, true, 60000"
+  })
+  void silentPartitionHealsWithinTenSeconds(
+      int hostCount, boolean bestMachineIsDown, long partitionMillis) {
+    TestGroup group = new TestGroup(hostCount, 900);
+    List<TestMachine> members = group.addMembers(8);
+    if (bestMachineIsDown) {
+      (hostCount == 0 ? group.founder : group.hosts.get(0)).powerOff();
+      group.waitUntilQuiet();
+    }
+    List<TestMachine> firstSide = new ArrayList<>(members.subList(0, 4));
+    firstSide.addAll(group.hosts);
+    firstSide.add(group.founder);
+    group.partition(firstSide, members.subList(4, 8));
+    writeOnEach(members, 1, 0);
+    group.scheduler.advanceTime(partitionMillis);
+
+    group.network.healAllLinks();
+
+    group.assertConvergence(10_000, members);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void backlogOfAPartitionIsNotSentByEveryMember(int hostCount) {
+    TestGroup group = new TestGroup(hostCount, 900);
+    List<TestMachine> members = group.addMembers(24);
+    group.founder.powerOff();
+    List<TestMachine> firstSide = new ArrayList<>(members.subList(0, 12));
+    firstSide.addAll(group.hosts);
+    group.partition(firstSide, members.subList(12, 24));
+    group.waitUntilQuiet();
+    writeOnEach(members, 10, 10_000);
+    group.waitUntilQuiet();
+    long initialBytes = group.network.getByteCount();
+
+    group.network.healAllLinks();
+
+    group.assertConvergence(10_000, members);
+    long minimumBytes = (24L + hostCount) * 12 * 10 * 10_000;
+    assertThat(group.network.getByteCount() - initialBytes).isLessThan(2 * minimumBytes);
+  }
+
+  @Test
+  void chainOfMembersConverges() {
+    TestGroup group = new TestGroup(0, 50);
+    List<TestMachine> members = group.addMembers(9);
+    group.founder.powerOff();
+    for (int index = 2; index < members.size(); index++) {
+      group.partition(List.of(members.get(index)), members.subList(0, index - 1));
+    }
+    writeOnEach(members, 1, 0);
+
+    group.assertConvergence(10_000, members);
+  }
+
+  @Test
+  void deviceConnectsHostsThatAreSplitFromEachOther() {
+    TestGroup group = new TestGroup(3, 50);
+    List<TestMachine> members = group.addMembers(2);
+    group.partition(
+        List.of(group.hosts.get(0), members.get(0)),
+        List.of(group.hosts.get(1), group.hosts.get(2), members.get(1)));
+    group.partition(List.of(group.founder), members);
+    writeOnEach(members, 1, 0);
+
+    group.assertConvergence(10_000, members);
+  }
+
+  @Test
+  void largeGroupConvergesWithoutItsBestRankedMembers() {
+    TestGroup group = new TestGroup(0, 50);
+    List<TestMachine> members = group.addMembers(60);
+    members.sort(Comparator.comparing(member -> member.identity.getId()));
+    group.founder.powerOff();
+    members.subList(0, 40).forEach(TestMachine::powerOff);
+    writeOnEach(members.subList(40, 60), 1, 0);
+
+    group.assertConvergence(10_000, members.subList(40, 60));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneWayCutEndsCaughtUp(boolean towardMember) {
+    TestGroup group = new TestGroup(0, 900);
+    TestMachine member = group.addMember();
+    assertThat(member.getStatus().caughtUp()).isTrue();
+
+    (towardMember ? group.getLink(group.founder, member) : group.getLink(member, group.founder))
+        .cut();
+
+    group.assertWithin(
+        5_000, () -> !member.getStatus().caughtUp() && !group.founder.getStatus().caughtUp());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void idleGroupWritesNothingAndSendsOnlyHeartbeats(int hostCount) {
+    TestGroup group = new TestGroup(hostCount, 50);
+    List<TestMachine> machines = group.addMembers(3);
+    writeOnEach(machines, 20, 1_000);
+    machines.add(group.founder);
+    machines.addAll(group.hosts);
+    group.waitUntilQuiet();
+    machines.forEach(machine -> machine.disk.commitCount = 0);
+    long initialBytes = group.network.getByteCount();
+    long initialFrames = group.network.getFrameCount();
+
+    group.scheduler.advanceTime(600_000);
+
+    assertThat(machines).allMatch(machine -> machine.disk.commitCount == 0);
+    assertThat(group.network.getByteCount() - initialBytes)
+        .isLessThan(8 * (group.network.getFrameCount() - initialFrames));
+  }
+
+  @Test
+  void hostsBecomeIdleAfterTheLastDeviceLeaves() {
+    TestGroup group = new TestGroup(3, 50);
+    group.waitUntilQuiet();
+    assertThat(group.hosts).noneMatch(host -> host.replica.closeIfIdle());
+
+    group.founder.powerOff();
+    group.waitUntilQuiet();
+
+    assertThat(group.hosts).allMatch(host -> host.replica.closeIfIdle());
+  }
+
+  private static void writeOnEach(List<TestMachine> devices, int rowCount, int rowBytes) {
+    devices.forEach(
+        device -> device.writeRows("row of " + device.identity.getId(), rowCount, rowBytes));
+  }
+}
