@@ -169,6 +169,9 @@ class LogRecoveryTest {
     TestDisk corruptDisk = host.disk.copy();
     corruptDisk.corruptRecord(RecordType.CHUNK.createKey(1, 7));
     corruptDisk.corruptRecord(RecordType.LOG.createKey(34));
+    // The last item, and the second copy of the invitation's record.
+    corruptDisk.corruptRecord(RecordType.LOG.createKey(35));
+    corruptDisk.corruptRecord(RecordType.CONTROL.createKey(2));
     host.restartWith(corruptDisk);
 
     TestMachine joiner = group.startJoin(invitation);

@@ -3,6 +3,7 @@ package app.dunhollow.db.replication.log;
 import app.dunhollow.db.replication.proto.BranchPoint;
 import app.dunhollow.db.replication.proto.BranchRecord;
 import app.dunhollow.db.replication.proto.IndexRecord;
+import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import java.util.ArrayList;
@@ -175,9 +176,12 @@ public final class Ancestry {
     startBranch(BranchRecord.newBuilder().setFromSnapshot(true), tip, position);
   }
 
-  void saveBranches() {
+  void saveBranches(LogItem logHead) {
     changedBranches.forEach(
-        branch -> store.putMessage(RecordType.BRANCH.createKey(branch), branches.get(branch)));
+        branch ->
+            store.putMessage(
+                RecordType.BRANCH.createKey(branch),
+                branches.get(branch).toBuilder().setLogHead(logHead).build()));
     changedBranches.clear();
   }
 

@@ -36,9 +36,12 @@ public final class EntryLog {
     this.store = store;
     ancestry = new Ancestry(store);
     for (int branch = 0; branch < ancestry.getBranchCount(); branch++) {
-      durableEnd = Math.max(durableEnd, ancestry.getBranch(branch).getLastPosition());
+      LogItem head = ancestry.getBranch(branch).getLogHead();
+      if (head.getPosition().getPosition() > getEnd()) {
+        lastItem = head;
+      }
     }
-    lastItem = getItem(durableEnd);
+    durableEnd = getEnd();
   }
 
   public Ancestry getAncestry() {
@@ -50,6 +53,7 @@ public final class EntryLog {
     return lastItem.getPosition().getPosition();
   }
 
+  /** Returns the last item without its entry. */
   public LogItem getLastItem() {
     return lastItem;
   }
@@ -64,18 +68,28 @@ public final class EntryLog {
     if (position == 0) {
       return LogItem.getDefaultInstance();
     }
-    LogItem item = position == getEnd() ? lastItem : recentItems.get(position);
+    LogItem item = recentItems.get(position);
     return item != null
         ? item
         : store.getMessage(RecordType.LOG.createKey(position), LogItem.parser());
   }
 
+  /** Returns the position and the sums of the item at {@code position}; its entry may be absent. */
+  public LogItem getSummary(long position) {
+    return position == getEnd() ? lastItem : getItem(position);
+  }
+
   /** Returns whether {@code prefix} is a prefix of this log, and not of an earlier disk's. */
   public boolean hasPrefix(LogPosition prefix) {
     long position = prefix.getPosition();
-    return position >= 0
-        && position <= getEnd()
-        && getItem(position).getPosition().getRunningHash() == prefix.getRunningHash();
+    try {
+      return position >= 0
+          && position <= getEnd()
+          && getSummary(position).getPosition().getRunningHash() == prefix.getRunningHash();
+    } catch (CorruptRecordException e) {
+      // The session falls back to frontiers, and can then repair the item.
+      return false;
+    }
   }
 
   /** Returns consecutive durable items from {@code start} on: one, and about {@code maxBytes}. */
@@ -94,7 +108,10 @@ public final class EntryLog {
 
   /** Returns the durable control records, in log order. */
   public List<LogItem> readControlItems() {
-    return store.readMessages(RecordType.CONTROL, 0, Long.MAX_VALUE, LogItem.parser());
+    return store.readAllMessages(
+        RecordType.CONTROL,
+        LogItem.parser(),
+        corruptKey -> getItem(RecordType.readNumber(corruptKey)));
   }
 
   /** Appends an {@code entry} that the log does not contain. */
@@ -144,7 +161,7 @@ public final class EntryLog {
 
   /** Commits the store, and with it every appended item. */
   public void commit() {
-    ancestry.saveBranches();
+    ancestry.saveBranches(lastItem);
     store.commit();
     durableEnd = getEnd();
   }
@@ -158,9 +175,10 @@ public final class EntryLog {
   }
 
   private void appendItem(LogItem.Builder builder, boolean control) {
-    lastItem = storeItem(lastItem, builder, control);
-    recentItems.put(getEnd(), lastItem);
-    cachedBytes += lastItem.getSerializedSize();
+    LogItem item = storeItem(lastItem, builder, control);
+    lastItem = item.toBuilder().clearEntry().clearHash().build();
+    recentItems.put(getEnd(), item);
+    cachedBytes += item.getSerializedSize();
     while (cachedBytes > MAX_CACHED_BYTES) {
       cachedBytes -= recentItems.pollFirstEntry().getValue().getSerializedSize();
     }

@@ -92,7 +92,7 @@ public final class SnapshotStore {
   public void markComplete(StoredSnapshot snapshot, EntryLog log) {
     Coverage coverage = new Coverage(log.getAncestry());
     snapshot.getManifest().getFrontier().forEach(coverage::addEntry);
-    LogItem lastCoveredItem = log.getItem(coverage.extendPrefix(0, log.getEnd()));
+    LogItem lastCoveredItem = log.getSummary(coverage.extendPrefix(0, log.getEnd()));
     snapshot.saveState(
         snapshot.getState().toBuilder()
             .setComplete(true)

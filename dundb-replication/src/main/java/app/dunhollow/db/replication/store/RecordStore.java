@@ -9,10 +9,12 @@ import com.google.protobuf.Parser;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +77,27 @@ public final class RecordStore {
           messages.add(parseMessage(key, value, parser));
           return byteCount.addAndGet(value.size()) < maxBytes;
         });
+    return messages;
+  }
+
+  /** Returns all committed messages of {@code type}; {@code readCopy} replaces a corrupt one. */
+  public <T> List<T> readAllMessages(
+      RecordType type, Parser<T> parser, Function<ByteString, T> readCopy) {
+    List<Map.Entry<ByteString, ByteString>> records = new ArrayList<>();
+    store.scan(
+        type.createKey(),
+        type.createEndKey(),
+        (key, stored) -> records.add(Map.entry(key, stored)));
+    List<T> messages = new ArrayList<>(records.size());
+    for (Map.Entry<ByteString, ByteString> record : records) {
+      try {
+        messages.add(
+            parseMessage(
+                record.getKey(), verifyChecksum(record.getKey(), record.getValue()), parser));
+      } catch (CorruptRecordException e) {
+        messages.add(readCopy.apply(record.getKey()));
+      }
+    }
     return messages;
   }
 

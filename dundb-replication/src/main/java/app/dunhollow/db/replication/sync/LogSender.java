@@ -140,7 +140,7 @@ final class LogSender {
 
   /** Returns an upper bound of the commit bytes that are still to be sent. */
   long estimateBacklogBytes() {
-    return log.getLastItem().getTotalCommitBytes() - log.getItem(position).getTotalCommitBytes();
+    return log.getLastItem().getTotalCommitBytes() - log.getSummary(position).getTotalCommitBytes();
   }
 
   /**
@@ -231,7 +231,7 @@ final class LogSender {
 
   private void sendBatch(Batch.Builder batch, long awaitedPosition) {
     if (!staging && !snapshots.isBlockingLog() && position != announcedPosition.getPosition()) {
-      announcedPosition = log.getItem(position).getPosition();
+      announcedPosition = log.getSummary(position).getPosition();
     }
     if (confirmationRequestedPosition < awaitedPosition) {
       confirmationRequestedPosition = announcedPosition.getPosition();
