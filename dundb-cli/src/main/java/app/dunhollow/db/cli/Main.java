@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import app.dunhollow.db.cli.server.FleetCommand;
 import app.dunhollow.db.cli.server.NodeCommand;
+import app.dunhollow.db.cli.server.RelayCommand;
 import app.dunhollow.db.rig.RigCommand;
 import app.dunhollow.db.rig.cluster.ParentWatchdog;
 import java.io.PrintWriter;
@@ -25,6 +26,7 @@ import picocli.CommandLine.ScopeType;
     usageHelpWidth = 100,
     subcommands = {
       FleetCommand.class,
+      RelayCommand.class,
       RigCommand.class,
       NodeCommand.class,
       RigCommand.class,

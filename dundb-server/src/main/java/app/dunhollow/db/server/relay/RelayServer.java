@@ -1,0 +1,96 @@
+package app.dunhollow.db.server.relay;
+
+import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.transport.TransportThreads;
+import app.dunhollow.db.transport.socket.SocketServer;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.channel.Channel;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/**
+ * Forwards encrypted connections to machines that cannot accept them directly. It stores nothing,
+ * opens no socket of its own, and forwards only to a registration whose owner has proved its key.
+ */
+public final class RelayServer implements AutoCloseable {
+  private final TransportThreads threads;
+  private final SocketServer server;
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  private RelayServer(Builder builder, TransportThreads threads) {
+    this.threads = threads;
+    RelayState state = RelayState.create(builder.bufferLimitBytes, builder.meterRegistry);
+    server =
+        new SocketServer(
+            builder.listenAddress,
+            threads.getEventLoops(),
+            builder.socketCustomizer,
+            socket -> socket.setListener(new RequestHandler(socket, state)));
+    Gauge.builder("dundb.relay.sockets", server::getSocketCount)
+        .description("Open sockets of any kind")
+        .register(builder.meterRegistry);
+  }
+
+  /** {@code listenAddress} serves both TCP and WebSocket. Its port may be 0. */
+  public static Builder builder(Address listenAddress) {
+    return new Builder(listenAddress);
+  }
+
+  /** Returns the listen address, with the port that was bound. */
+  public Address getAddress() {
+    return server.getAddress();
+  }
+
+  @Override
+  public void close() {
+    if (!closed.getAndSet(true)) {
+      server.close();
+      threads.release();
+    }
+  }
+
+  /** Collects the options of a relay. */
+  public static final class Builder {
+    private final Address listenAddress;
+    private MeterRegistry meterRegistry = new SimpleMeterRegistry();
+    private Consumer<Channel> socketCustomizer = channel -> {};
+    private long bufferLimitBytes = Runtime.getRuntime().maxMemory() / 4;
+
+    private Builder(Address listenAddress) {
+      this.listenAddress = listenAddress;
+    }
+
+    public Builder meterRegistry(MeterRegistry registry) {
+      meterRegistry = registry;
+      return this;
+    }
+
+    /**
+     * Runs {@code customizer} on each accepted channel before any I/O. A handler that it adds with
+     * {@code addFirst} sees the raw bytes, and can inject delay and faults.
+     */
+    public Builder socketCustomizer(Consumer<Channel> customizer) {
+      socketCustomizer = customizer;
+      return this;
+    }
+
+    /** Limits the bytes that all streams buffer together. The default is a quarter of the heap. */
+    public Builder bufferLimitBytes(long limitBytes) {
+      bufferLimitBytes = limitBytes;
+      return this;
+    }
+
+    /** Throws {@link app.dunhollow.db.error.InvalidRequestException} if binding fails. */
+    public RelayServer start() {
+      TransportThreads threads = TransportThreads.acquire();
+      try {
+        return new RelayServer(this, threads);
+      } catch (RuntimeException e) {
+        threads.release();
+        throw e;
+      }
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package app.dunhollow.db.transport.noise;
+
+import com.southernstorm.noise.protocol.DHState;
+import java.util.Arrays;
+import java.util.Random;
+import org.bouncycastle.math.ec.rfc7748.X25519;
+
+/** Adapts BouncyCastle's X25519 to noise-java. */
+final class X25519KeyPair implements DHState {
+  private final byte[] privateKey = new byte[X25519.SCALAR_SIZE];
+  private final byte[] publicKey = new byte[X25519.POINT_SIZE];
+  private final Random random;
+  private boolean hasPrivateKey;
+  private boolean hasPublicKey;
+
+  X25519KeyPair(Random random) {
+    this.random = random;
+  }
+
+  /** Throws {@link IllegalArgumentException} for a key of small order, which anyone could use. */
+  @Override
+  public void calculate(byte[] sharedKey, int offset, DHState remote) {
+    byte[] remoteKey = new byte[X25519.POINT_SIZE];
+    remote.getPublicKey(remoteKey, 0);
+    if (!X25519.calculateAgreement(privateKey, 0, remoteKey, 0, sharedKey, offset)) {
+      throw new IllegalArgumentException("The peer's X25519 key has small order");
+    }
+  }
+
+  @Override
+  public void generateKeyPair() {
+    random.nextBytes(privateKey);
+    setPrivateKey(privateKey, 0);
+  }
+
+  @Override
+  public void setPrivateKey(byte[] key, int offset) {
+    System.arraycopy(key, offset, privateKey, 0, privateKey.length);
+    X25519.generatePublicKey(privateKey, 0, publicKey, 0);
+    hasPrivateKey = true;
+    hasPublicKey = true;
+  }
+
+  @Override
+  public void setPublicKey(byte[] key, int offset) {
+    setToNullPublicKey();
+    System.arraycopy(key, offset, publicKey, 0, publicKey.length);
+  }
+
+  @Override
+  public void setToNullPublicKey() {
+    clearKey();
+    hasPublicKey = true;
+  }
+
+  @Override
+  public void copyFrom(DHState other) {
+    other.getPrivateKey(privateKey, 0);
+    other.getPublicKey(publicKey, 0);
+    hasPrivateKey = other.hasPrivateKey();
+    hasPublicKey = other.hasPublicKey();
+  }
+
+  @Override
+  public void clearKey() {
+    Arrays.fill(privateKey, (byte) 0);
+    Arrays.fill(publicKey, (byte) 0);
+    hasPrivateKey = false;
+    hasPublicKey = false;
+  }
+
+  @Override
+  public void destroy() {
+    clearKey();
+  }
+
+  @Override
+  public void getPrivateKey(byte[] key, int offset) {
+    System.arraycopy(privateKey, 0, key, offset, privateKey.length);
+  }
+
+  @Override
+  public void getPublicKey(byte[] key, int offset) {
+    System.arraycopy(publicKey, 0, key, offset, publicKey.length);
+  }
+
+  @Override
+  public boolean hasPrivateKey() {
+    return hasPrivateKey;
+  }
+
+  @Override
+  public boolean hasPublicKey() {
+    return hasPublicKey;
+  }
+
+  @Override
+  public boolean isNullPublicKey() {
+    return hasPublicKey && Arrays.equals(publicKey, new byte[X25519.POINT_SIZE]);
+  }
+
+  @Override
+  public String getDHName() {
+    return "25519";
+  }
+
+  @Override
+  public int getPrivateKeyLength() {
+    return X25519.SCALAR_SIZE;
+  }
+
+  @Override
+  public int getPublicKeyLength() {
+    return X25519.POINT_SIZE;
+  }
+
+  @Override
+  public int getSharedKeyLength() {
+    return X25519.POINT_SIZE;
+  }
+}

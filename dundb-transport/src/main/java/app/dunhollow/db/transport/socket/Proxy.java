@@ -1,0 +1,63 @@
+package app.dunhollow.db.transport.socket;
+
+import app.dunhollow.db.error.InvalidRequestException;
+import io.netty.channel.ChannelHandler;
+import io.netty.handler.proxy.HttpProxyHandler;
+import io.netty.handler.proxy.Socks5ProxyHandler;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
+import org.jspecify.annotations.Nullable;
+
+/** A SOCKS5 or HTTP CONNECT proxy for outgoing sockets. The proxy resolves the names of targets. */
+public final class Proxy {
+  private static final int SOCKS_PORT = 1080;
+  private static final int HTTP_PORT = 80;
+  private static final int MAX_PORT = 65_535;
+
+  private final boolean socks;
+  private final ServerLocation location;
+  private final @Nullable String username;
+  private final String password;
+
+  private Proxy(URI uri) {
+    socks = uri.getScheme().equals("socks5");
+    location = ServerLocation.create(uri, socks ? SOCKS_PORT : HTTP_PORT);
+    String[] credentials =
+        uri.getUserInfo() == null ? new String[0] : uri.getUserInfo().split(":", 2);
+    username = credentials.length > 0 ? credentials[0] : null;
+    password = credentials.length > 1 ? credentials[1] : "";
+  }
+
+  /** Parses {@code text}. The error omits it, because it may contain a password. */
+  public static Proxy parse(String text) {
+    try {
+      URI uri = new URI(text).parseServerAuthority();
+      if (!"socks5".equals(uri.getScheme()) && !"http".equals(uri.getScheme())) {
+        throw new URISyntaxException(text, "Unsupported scheme");
+      }
+      if (uri.getHost() == null || uri.getPort() > MAX_PORT) {
+        throw new URISyntaxException(text, "Invalid host or port");
+      }
+      return new Proxy(uri);
+    } catch (URISyntaxException e) {
+      throw new InvalidRequestException(
+          "Invalid proxy ("
+              + e.getReason()
+              + "), expected socks5://[USER:PASSWORD@]HOST:PORT or the same with http://");
+    }
+  }
+
+  ServerLocation getLocation() {
+    return location;
+  }
+
+  ChannelHandler createHandler(InetSocketAddress proxyAddress) {
+    if (socks) {
+      return new Socks5ProxyHandler(proxyAddress, username, password);
+    }
+    return username == null
+        ? new HttpProxyHandler(proxyAddress)
+        : new HttpProxyHandler(proxyAddress, username, password);
+  }
+}

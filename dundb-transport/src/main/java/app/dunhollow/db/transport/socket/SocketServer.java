@@ -1,0 +1,148 @@
+package app.dunhollow.db.transport.socket;
+
+import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.transport.packet.Failures;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** A listening port that accepts packet sockets, over raw TCP and over WebSocket. */
+public final class SocketServer implements AutoCloseable {
+  private static final long UNAUTHENTICATED_BUDGET_BYTES = 64L << 20;
+  private static final int MAX_SOCKET_COUNT = 250_000;
+  private static final int BACKLOG = 8_192;
+
+  private final ChannelGroup sockets;
+  private final Channel serverChannel;
+  private final Address address;
+
+  /**
+   * Binds {@code listenAddress}, whose port may be 0.
+   *
+   * @param customizer may add handlers that see the raw bytes of each accepted channel
+   * @param acceptor sets the listener of each accepted socket, on its event loop
+   * @throws InvalidRequestException if the address cannot be bound
+   */
+  public SocketServer(
+      Address listenAddress,
+      EventLoopGroup loops,
+      Consumer<Channel> customizer,
+      Consumer<PacketSocket> acceptor) {
+    ServerLocation location = ServerLocation.parse(listenAddress);
+    if (listenAddress.isRelayed() || location.usesTls()) {
+      throw new InvalidRequestException(
+          "Cannot listen on "
+              + listenAddress
+              + ": expected tcp:// or ws://; for wss://, terminate TLS in a reverse proxy");
+    }
+    InetSocketAddress socketAddress = new InetSocketAddress(location.host(), location.port());
+    if (socketAddress.isUnresolved()) {
+      throw new InvalidRequestException("Cannot listen on " + listenAddress + ": unknown host");
+    }
+    sockets = new DefaultChannelGroup(loops.next(), true);
+    BufferBudget budget = new BufferBudget(UNAUTHENTICATED_BUDGET_BYTES);
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loops)
+            .channelFactory((ChannelFactory<NioServerSocketChannel>) NioServerSocketChannel::new)
+            .option(ChannelOption.SO_BACKLOG, BACKLOG)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childHandler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    PacketSocket socket = createAcceptedSocket(channel, budget);
+                    acceptor.accept(socket);
+                    customizer.accept(channel);
+                    sockets.add(channel);
+                    if (sockets.size() > MAX_SOCKET_COUNT) {
+                      socket.abort("More than " + MAX_SOCKET_COUNT + " connections");
+                    }
+                  }
+                })
+            .bind(socketAddress)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new InvalidRequestException(
+          "Cannot listen on " + listenAddress + ": " + Failures.describeFailure(bound.cause()),
+          bound.cause());
+    }
+    serverChannel = bound.channel();
+    address = location.formatAddress(location.host(), getSocketAddress().getPort());
+  }
+
+  /**
+   * Builds the pipeline of an accepted channel, and charges it to {@code unauthenticatedBudget}.
+   */
+  public static PacketSocket createAcceptedSocket(
+      Channel channel, BufferBudget unauthenticatedBudget) {
+    PacketSocket socket = new PacketSocket(channel, channel.eventLoop());
+    channel
+        .pipeline()
+        .addLast(new AdmissionGuard(socket, unauthenticatedBudget), new ProtocolSelector());
+    socket.installHandlers();
+    return socket;
+  }
+
+  /** Returns the listen address, with the port that was bound. */
+  public Address getAddress() {
+    return address;
+  }
+
+  public InetSocketAddress getSocketAddress() {
+    return (InetSocketAddress) serverChannel.localAddress();
+  }
+
+  /** Returns the listen address, or for a wildcard one address per local interface. */
+  public List<Address> listReachableAddresses() {
+    InetAddress boundAddress = getSocketAddress().getAddress();
+    if (!boundAddress.isAnyLocalAddress()) {
+      return List.of(address);
+    }
+    ServerLocation location = ServerLocation.parse(address);
+    return LocalInterfaces.expandWildcard(boundAddress).stream()
+        .map(local -> location.formatAddress(local.getHostAddress(), location.port()))
+        .collect(Collectors.toList());
+  }
+
+  public int getSocketCount() {
+    return sockets.size();
+  }
+
+  /** Closes the port and every accepted socket. Must not be called on an event loop. */
+  @Override
+  public void close() {
+    serverChannel.close().awaitUninterruptibly();
+    sockets.close().awaitUninterruptibly();
+    // NIO releases the port only in the selector's next poll, which precedes a scheduled task.
+    serverChannel.eventLoop().schedule(() -> {}, 1, TimeUnit.MILLISECONDS).awaitUninterruptibly();
+  }
+
+  /** The first byte of a packet's length is 0, and that of a WebSocket upgrade is the G of GET. */
+  private static final class ProtocolSelector extends ByteToMessageDecoder {
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+      if (input.getByte(input.readerIndex()) == 'G') {
+        WebSocketCodec.addServerHandlers(context.pipeline(), context.name());
+      }
+      context.pipeline().remove(this);
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package app.dunhollow.db.transport.socket;
+
+import app.dunhollow.db.transport.packet.PacketChannel;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.MessageToMessageCodec;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler.ClientHandshakeStateEvent;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
+import java.net.URI;
+import java.util.List;
+
+/** Carries a byte stream in binary WebSocket messages, whose boundaries have no meaning. */
+final class WebSocketCodec extends MessageToMessageCodec<WebSocketFrame, ByteBuf> {
+  private static final int MAX_FRAME_BYTES = 2 * PacketChannel.MAX_PACKET_BYTES;
+
+  /** Only an error page has a body. */
+  private static final int MAX_HTTP_BODY_BYTES = 16 * 1024;
+
+  private final Runnable onUpgraded;
+
+  private WebSocketCodec(Runnable onUpgraded) {
+    super(WebSocketFrame.class, ByteBuf.class);
+    this.onUpgraded = onUpgraded;
+  }
+
+  /** Appends the handlers of a client. Bytes may be written once {@code onUpgraded} runs. */
+  static void addClientHandlers(ChannelPipeline pipeline, URI uri, Runnable onUpgraded) {
+    WebSocketClientProtocolConfig config =
+        WebSocketClientProtocolConfig.newBuilder()
+            .webSocketUri(uri)
+            .maxFramePayloadLength(MAX_FRAME_BYTES)
+            .forceCloseTimeoutMillis(0)
+            .build();
+    pipeline.addLast(
+        new HttpClientCodec(),
+        new HttpObjectAggregator(MAX_HTTP_BODY_BYTES),
+        new WebSocketClientProtocolHandler(config),
+        new WebSocketCodec(onUpgraded));
+  }
+
+  /** Inserts the handlers of a server, which accepts any path, after {@code precedingName}. */
+  static void addServerHandlers(ChannelPipeline pipeline, String precedingName) {
+    WebSocketServerProtocolConfig config =
+        WebSocketServerProtocolConfig.newBuilder()
+            .websocketPath("/")
+            .checkStartsWith(true)
+            .maxFramePayloadLength(MAX_FRAME_BYTES)
+            .build();
+    pipeline
+        .addAfter(precedingName, "http", new HttpServerCodec())
+        .addAfter("http", "aggregator", new HttpObjectAggregator(MAX_HTTP_BODY_BYTES))
+        .addAfter("aggregator", "upgrade", new WebSocketServerProtocolHandler(config))
+        .addAfter("upgrade", "bytes", new WebSocketCodec(() -> {}));
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event == ClientHandshakeStateEvent.HANDSHAKE_COMPLETE) {
+      onUpgraded.run();
+    }
+    context.fireUserEventTriggered(event);
+  }
+
+  /** Netty reports a bad upgrade with several unchecked types; all of them mean bad input. */
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    context.fireExceptionCaught(new DecoderException(failure));
+  }
+
+  @Override
+  protected void encode(ChannelHandlerContext context, ByteBuf bytes, List<Object> output) {
+    output.add(new BinaryWebSocketFrame(bytes.retain()));
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, WebSocketFrame frame, List<Object> output) {
+    if (frame instanceof TextWebSocketFrame) {
+      throw new DecoderException("Received a WebSocket text message, expected binary");
+    }
+    output.add(frame.content().retain());
+  }
+}
