@@ -4,15 +4,16 @@ import app.dunhollow.db.rig.bench.BenchCommand;
 import app.dunhollow.db.rig.checker.CheckHistoryCommand;
 import app.dunhollow.db.rig.devices.DevicesCommand;
 import app.dunhollow.db.rig.faulttest.FaultTestCommand;
+import app.dunhollow.db.rig.network.RigRelayCommand;
 import picocli.CommandLine.Command;
 
 /** {@code dundb rig}: the parent of the test and benchmark commands. */
 @Command(
     name = "rig",
-    mixinStandardHelpOptions = true,
     description = "Test rig: emulated networks, benchmarks, simulation and fault injection.",
     subcommands = {
       DevicesCommand.class,
+      RigRelayCommand.class,
       BenchCommand.class,
       FaultTestCommand.class,
       CheckHistoryCommand.class,

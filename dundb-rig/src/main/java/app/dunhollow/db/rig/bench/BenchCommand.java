@@ -6,7 +6,6 @@ import picocli.CommandLine.Command;
 /** {@code dundb rig bench}: the parent of the benchmarks. */
 @Command(
     name = "bench",
-    mixinStandardHelpOptions = true,
     description = "Runs a benchmark and checks its results.",
     subcommands = {
       JoinBenchCommand.class,

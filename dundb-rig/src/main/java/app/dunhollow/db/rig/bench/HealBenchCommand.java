@@ -32,7 +32,6 @@ import picocli.CommandLine.Option;
 /** {@code dundb rig bench heal}: the time from the end of a silent partition to equal rows. */
 @Command(
     name = "heal",
-    mixinStandardHelpOptions = true,
     showDefaultValues = true,
     sortOptions = false,
     description = "Times convergence after silent partitions during which every member writes.")

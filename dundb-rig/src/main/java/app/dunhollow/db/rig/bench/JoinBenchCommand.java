@@ -20,7 +20,6 @@ import picocli.CommandLine.Option;
 /** {@code dundb rig bench join}: the options of {@link JoinBenchmark}. */
 @Command(
     name = "join",
-    mixinStandardHelpOptions = true,
     showDefaultValues = true,
     sortOptions = false,
     description = "Times joins, from redeeming the invitation to the first acknowledged write.")

@@ -29,7 +29,6 @@ import picocli.CommandLine.Option;
 /** {@code dundb rig bench reconnect}: catch-up time, reconnect bytes and write propagation. */
 @Command(
     name = "reconnect",
-    mixinStandardHelpOptions = true,
     showDefaultValues = true,
     sortOptions = false,
     description =

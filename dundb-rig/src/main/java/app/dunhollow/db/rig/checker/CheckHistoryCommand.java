@@ -12,7 +12,6 @@ import picocli.CommandLine.Parameters;
 /** {@code dundb rig check-history}: checks the record of an earlier fault test. */
 @Command(
     name = "check-history",
-    mixinStandardHelpOptions = true,
     description = "Checks and plots the history that a fault test recorded.")
 public final class CheckHistoryCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", description = "The history.jsonl.zst of a fault test.")

@@ -3,6 +3,7 @@ package app.dunhollow.db.rig.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -100,7 +101,8 @@ public final class DeviceClient {
    */
   public JsonNode awaitStatus(String groupId, String condition, Duration timeout) {
     String resource = "status?wait=" + condition + "&timeout_ms=" + timeout.toMillis();
-    return send("GET", getGroupPath(groupId, resource), null, timeout.plus(REQUEST_TIMEOUT))
+    return sendWithTimeout(
+            "GET", getGroupPath(groupId, resource), null, timeout.plus(REQUEST_TIMEOUT))
         .requireSuccess();
   }
 
@@ -124,33 +126,54 @@ public final class DeviceClient {
 
   /** Sends any request; {@code path} starts with {@code /v1}, and {@code body} becomes JSON. */
   public Response send(String method, String path, @Nullable Object body) {
-    return send(method, path, body, REQUEST_TIMEOUT);
+    return sendWithTimeout(method, path, body, REQUEST_TIMEOUT);
   }
 
-  private Response send(String method, String path, @Nullable Object body, Duration timeout) {
-    try {
-      HttpRequest.BodyPublisher publisher =
-          body == null
-              ? HttpRequest.BodyPublishers.noBody()
-              : HttpRequest.BodyPublishers.ofByteArray(JSON.writeValueAsBytes(body));
-      HttpRequest request = createRequest(path).method(method, publisher).timeout(timeout).build();
-      HttpResponse<byte[]> response = HTTP.send(request, HttpResponse.BodyHandlers.ofByteArray());
-      return new Response(response.statusCode(), JSON.readTree(response.body()));
-    } catch (IOException e) {
-      throw new UncheckedIOException("No response to " + method + " " + baseUrl + path, e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new IllegalStateException("Interrupted during " + method + " " + baseUrl + path, e);
-    }
+  /** Like {@link #send}, but returns at the response's headers. The caller closes the body. */
+  public HttpResponse<InputStream> openStream(String method, String path, @Nullable Object body) {
+    return exchangeRequest(
+        method, path, body, REQUEST_TIMEOUT, HttpResponse.BodyHandlers.ofInputStream());
   }
 
   public static String getGroupPath(String groupId, String resource) {
     return "/v1/groups/" + groupId + "/" + resource;
   }
 
-  private HttpRequest.Builder createRequest(String path) {
-    return HttpRequest.newBuilder(URI.create(baseUrl + path))
-        .header("Authorization", "Bearer " + apiToken)
-        .header("Content-Type", "application/json");
+  private Response sendWithTimeout(
+      String method, String path, @Nullable Object body, Duration timeout) {
+    HttpResponse<byte[]> response =
+        exchangeRequest(method, path, body, timeout, HttpResponse.BodyHandlers.ofByteArray());
+    try {
+      return new Response(response.statusCode(), JSON.readTree(response.body()));
+    } catch (IOException e) {
+      throw new UncheckedIOException("Response to " + method + " " + path + " is not JSON", e);
+    }
+  }
+
+  private <T> HttpResponse<T> exchangeRequest(
+      String method,
+      String path,
+      @Nullable Object body,
+      Duration timeout,
+      HttpResponse.BodyHandler<T> bodyHandler) {
+    try {
+      HttpRequest.BodyPublisher publisher =
+          body == null
+              ? HttpRequest.BodyPublishers.noBody()
+              : HttpRequest.BodyPublishers.ofByteArray(JSON.writeValueAsBytes(body));
+      HttpRequest request =
+          HttpRequest.newBuilder(URI.create(baseUrl + path))
+              .header("Authorization", "Bearer " + apiToken)
+              .header("Content-Type", "application/json")
+              .method(method, publisher)
+              .timeout(timeout)
+              .build();
+      return HTTP.send(request, bodyHandler);
+    } catch (IOException e) {
+      throw new UncheckedIOException("No response to " + method + " " + baseUrl + path, e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("Interrupted during " + method + " " + baseUrl + path, e);
+    }
   }
 }

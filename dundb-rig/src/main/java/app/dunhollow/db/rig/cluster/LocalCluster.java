@@ -2,6 +2,7 @@ package app.dunhollow.db.rig.cluster;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntFunction;
@@ -47,7 +49,8 @@ public final class LocalCluster implements AutoCloseable {
 
   private final Path directory;
   private final boolean temporary;
-  private final String apiToken = UUID.randomUUID().toString();
+  private final String apiToken =
+      Objects.requireNonNullElse(System.getenv("DUNDB_API_TOKEN"), UUID.randomUUID().toString());
   private final List<ChildProcess> processes = new ArrayList<>();
   private final Set<Integer> allocatedPorts = new HashSet<>();
   private final List<String> jvmOptions = new ArrayList<>();
@@ -59,6 +62,10 @@ public final class LocalCluster implements AutoCloseable {
     this.directory = directory.toAbsolutePath();
     this.temporary = temporary;
     logDirectory = Files.createDirectories(this.directory.resolve("logs"));
+    // Children start from the launcher's class archive, as if bin/dundb had started them.
+    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(option -> option.startsWith("-XX:SharedArchiveFile=") || option.startsWith("-Xlog"))
+        .forEach(jvmOptions::add);
     // A killed JVM leaves its extracted native libraries behind.
     jvmOptions.add("-Djava.io.tmpdir=" + Files.createDirectories(this.directory.resolve("tmp")));
     Runtime.getRuntime().addShutdownHook(shutdownHook);

@@ -91,6 +91,10 @@ public final class EmulatedMachine {
     return name;
   }
 
+  boolean isRelay() {
+    return relay;
+  }
+
   long getDelayNanosTo(EmulatedMachine peer) {
     return relay || peer.relay
         ? relayDelay.plus(peer.relayDelay).toNanos()

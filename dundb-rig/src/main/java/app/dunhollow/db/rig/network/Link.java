@@ -119,7 +119,7 @@ final class Link {
     }
   }
 
-  private static void logFailure(Future<?> result) {
+  static void logFailure(Future<?> result) {
     if (!result.isSuccess() && !result.isCancelled()) {
       LOGGER.warn("Network emulator task failed", result.cause());
     }

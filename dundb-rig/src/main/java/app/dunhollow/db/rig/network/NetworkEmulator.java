@@ -100,14 +100,7 @@ public final class NetworkEmulator implements AutoCloseable {
 
   /** Resets every connection from or to a machine that matches {@code filter}. */
   public void resetLinks(Predicate<EmulatedMachine> filter) {
-    eventLoop
-        .submit(
-            () ->
-                links.stream()
-                    .filter(link -> link.hasEndpoint(filter))
-                    .toList()
-                    .forEach(Link::reset))
-        .syncUninterruptibly();
+    eventLoop.submit(() -> resetLinksNow(filter)).syncUninterruptibly();
   }
 
   @Override
@@ -128,6 +121,18 @@ public final class NetworkEmulator implements AutoCloseable {
           configurer.accept(client);
           openLink(client, channel, targetAddress, opened -> {});
         });
+  }
+
+  /** Runs {@code task} on the event loop. */
+  void scheduleTask(double delaySeconds, Runnable task) {
+    eventLoop
+        .schedule(task, (long) (delaySeconds * 1e9), TimeUnit.NANOSECONDS)
+        .addListener(Link::logFailure);
+  }
+
+  /** Must run on the event loop. */
+  void resetLinksNow(Predicate<EmulatedMachine> filter) {
+    links.stream().filter(link -> link.hasEndpoint(filter)).toList().forEach(Link::reset);
   }
 
   @Nullable EmulatedMachine findMachine(String name) {
