@@ -271,7 +271,7 @@ public final class Replica {
           "Write rejected, not yet synced: groupId=" + groupId + ", state=" + status.state());
     }
     Role role =
-        phase == GateRecord.Phase.SYNCED
+        phase == GateRecord.Phase.SYNCED && !getMembership().isDeleted()
             ? getMembership().getRole(machine.identity().getId())
             : null;
     if (role == null) {
@@ -308,6 +308,13 @@ public final class Replica {
   }
 
   private void publishChanges(SyncEngine currentEngine) {
+    if (currentEngine.getState().isErasureDue()) {
+      currentEngine.close();
+      currentEngine.getState().eraseCommits();
+      engine = null;
+      open();
+      return;
+    }
     long membershipVersion = currentEngine.getState().getMembershipVersion();
     publishStatus(currentEngine.finishCommit());
     if (membershipVersion != publishedMembershipVersion && currentEngine.getState().hasFounding()) {

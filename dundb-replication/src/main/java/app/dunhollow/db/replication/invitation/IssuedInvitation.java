@@ -46,6 +46,7 @@ public record IssuedInvitation(
       terms.setRole(options.role().toCode());
     }
     if (options.maxUses() > 0) {
+      terms.setCreatedAtMillis(nowMillis);
       membership.getHosts().forEach(host -> terms.addAdmitters(host.id().bytes()));
     }
     for (ContentKey key : keys) {

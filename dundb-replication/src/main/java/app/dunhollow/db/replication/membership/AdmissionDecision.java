@@ -14,5 +14,13 @@ public sealed interface AdmissionDecision {
   record Park() implements AdmissionDecision {}
 
   /** Tell the joiner {@code code} and {@code message}. */
-  record Reject(String code, String message) implements AdmissionDecision {}
+  record Reject(String code, String message) implements AdmissionDecision {
+    public static final Reject GROUP_DELETED =
+        new Reject("GROUP_DELETED", "An admin has deleted the group");
+
+    public static Reject forExhaustion(int maxUses) {
+      return new Reject(
+          "INVITATION_EXHAUSTED", "The invitation has no use left: maxUses=" + maxUses);
+    }
+  }
 }

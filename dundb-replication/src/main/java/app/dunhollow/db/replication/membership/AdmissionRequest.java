@@ -10,7 +10,6 @@ import app.dunhollow.db.replication.membership.wire.JoinProof;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Instant;
-import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 
 /** One join request at one donor. Each call evaluates it against the present membership. */
@@ -36,51 +35,43 @@ public final class AdmissionRequest {
     this.wallMillis = wallMillis;
   }
 
-  /** Parks a request for which {@link #findUseClaim} returns a claim. */
+  /** Parks a request for which {@link #findUseLimit} returns a limit. */
   public AdmissionDecision decide() {
-    AdmissionDecision obstacle = findObstacle();
-    if (obstacle != null) {
-      return obstacle;
+    AdmissionDecision outcome = checkPreconditions();
+    if (outcome != null) {
+      return outcome;
     }
-    InvitationGrant invitation = requireNonNull(findInvitation());
-    if (needsAgreement(invitation)) {
-      return new AdmissionDecision.Park();
-    }
-    return new AdmissionDecision.Admit(
-        createRecord(invitation.isLimited() ? invitation.useNumbers.size() + 1 : 0));
+    return requireNonNull(findInvitation()).findUseLimit() == null
+        ? createAdmission()
+        : new AdmissionDecision.Park();
   }
 
-  /** Returns a claim if only the agreement of the invitation's admitters is missing. */
-  public @Nullable UseClaim findUseClaim() {
+  /** Returns the limit if only the agreement of the invitation's admitters is missing. */
+  public @Nullable UseLimit findUseLimit() {
     InvitationGrant invitation = findInvitation();
-    if (invitation == null || !needsAgreement(invitation) || findObstacle() != null) {
-      return null;
-    }
-    return new UseClaim(
-        invitation.source.id,
-        invitation.getAdmitters(),
-        invitation.terms.getMaxUses(),
-        Collections.unmodifiableSet(invitation.useNumbers));
+    UseLimit limit = invitation == null ? null : invitation.findUseLimit();
+    return limit != null && checkPreconditions() == null ? limit : null;
   }
 
-  /** Returns the admission record for the use that the admitters have assigned to the joiner. */
-  public ByteString createRecord(int useNumber) {
-    return membership
-        .createRecordBuilder(membership.isHost(donor) ? null : findDonorAuthority())
-        .setAdmission(
-            AdmissionRecord.newBuilder()
-                .setInvitationRecord(requireNonNull(findInvitation()).source.id)
-                .setDevice(joiner.id().bytes())
-                .setProof(proof.getSignature())
-                .addAllAddresses(AddressBook.encodeAddresses(joiner.addresses()))
-                .setUseNumber(useNumber))
-        .build()
-        .toByteString();
+  /** Admits a joiner to whom the admitters have assigned a use. */
+  public AdmissionDecision createAdmission() {
+    return new AdmissionDecision.Admit(
+        membership
+            .createRecordBuilder(membership.isHost(donor) ? null : findDonorAuthority())
+            .setAdmission(
+                AdmissionRecord.newBuilder()
+                    .setInvitationRecord(requireNonNull(findInvitation()).source.id)
+                    .setDevice(joiner.id().bytes())
+                    .setProof(proof.getSignature())
+                    .addAllAddresses(AddressBook.encodeAddresses(joiner.addresses())))
+            .build()
+            .toByteString());
   }
 
-  private @Nullable AdmissionDecision findObstacle() {
+  /** Returns null if this donor may admit the joiner, and else the decision. */
+  private @Nullable AdmissionDecision checkPreconditions() {
     if (membership.isDeleted()) {
-      return new AdmissionDecision.Reject("GROUP_DELETED", "An admin has deleted the group");
+      return AdmissionDecision.Reject.GROUP_DELETED;
     }
     if (membership.getRole(joiner.id()) != null) {
       return new AdmissionDecision.AlreadyAdmitted();
@@ -105,9 +96,7 @@ public final class AdmissionRequest {
           "This device was removed after it used the invitation; it needs a new one");
     }
     if (invitation.isExhausted()) {
-      return new AdmissionDecision.Reject(
-          "INVITATION_EXHAUSTED",
-          "The invitation has no use left: maxUses=" + invitation.terms.getMaxUses());
+      return AdmissionDecision.Reject.forExhaustion(invitation.terms.getMaxUses());
     }
     if (!canAdmit(invitation)) {
       return new AdmissionDecision.Park();
@@ -147,10 +136,6 @@ public final class AdmissionRequest {
 
   private @Nullable Authority findDonorAuthority() {
     return membership.getResolution().findAuthority(donor);
-  }
-
-  private static boolean needsAgreement(InvitationGrant invitation) {
-    return invitation.isLimited() && invitation.terms.getAdmittersCount() > 1;
   }
 
   private static JoinProof parseProof(ByteString bytes) {

@@ -40,9 +40,12 @@ final class AuthorityGraph {
   final Map<ByteString, FleetChoice> fleets = new HashMap<>();
   final List<Revocation> revocations = new ArrayList<>();
   final List<RecordNode> confirmations = new ArrayList<>();
-  final List<RecordNode> deletions = new ArrayList<>();
+
   final List<KeyNode> keys = new ArrayList<>();
   final AddressBook addresses = new AddressBook();
+
+  /** No revocation reverses a deletion, because machines have erased their data by then. */
+  boolean deleted;
 
   AuthorityGraph(Founding founding) {
     groupId = founding.getGroupId();

@@ -6,9 +6,8 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** An invitation as the control records describe it, and the devices that it has admitted. */
 final class InvitationGrant {
@@ -16,7 +15,6 @@ final class InvitationGrant {
   final InvitationRecord terms;
   final MachineId publicKey;
   final List<DeviceGrant> admitted = new ArrayList<>();
-  final Set<Integer> useNumbers = new HashSet<>();
 
   InvitationGrant(RecordNode source, InvitationRecord terms) {
     this.source = source;
@@ -38,7 +36,20 @@ final class InvitationGrant {
   }
 
   boolean isExhausted() {
-    return isLimited() && useNumbers.size() >= terms.getMaxUses();
+    return isLimited() && admitted.size() >= terms.getMaxUses();
+  }
+
+  /** Returns null unless several admitters must agree on each use. */
+  @Nullable UseLimit findUseLimit() {
+    if (!isLimited() || terms.getAdmittersCount() < 2) {
+      return null;
+    }
+    return new UseLimit(
+        source.id,
+        getAdmitters(),
+        terms.getMaxUses(),
+        terms.getCreatedAtMillis(),
+        admitted.stream().map(grant -> grant.device).collect(toList()));
   }
 
   /** Returns the machines that decide the uses of a limited invitation. */

@@ -15,7 +15,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * Resolution} as out of date, and the next query recomputes it.
  */
 public final class Membership {
-  /** Admits a key rotation for about 35,000 devices. */
-  public static final int MAX_RECORD_BYTES = 4 * 1024 * 1024;
 
   private final Founding founding;
   private final AuthorityGraph graph;
@@ -79,21 +76,24 @@ public final class Membership {
   }
 
   /**
-   * Returns whether a commit or snapshot of {@code author} may be stored. If the author has lost
-   * the required role, {@code forwarder} must be a host or another member's writer, which vouches
-   * that it accepted the entry before it learned of the loss.
+   * Returns whether a commit or snapshot of {@code author} may be stored. If the author is no
+   * longer a writer, {@code forwarder} must be a host or a writer, which vouches that it accepted
+   * the entry before it learned of that.
    */
   public boolean acceptsCommit(MachineId author, boolean needsAdmin, MachineId forwarder) {
-    Role requiredRole = needsAdmin ? Role.ADMIN : Role.WRITER;
-    Role role = getRole(author);
-    if (role != null && role.compareTo(requiredRole) <= 0) {
-      return true;
+    return couldCommit(author, needsAdmin) && (canVouch(author) || canVouch(forwarder));
+  }
+
+  /** Returns whether {@code author} has ever been granted the role that a commit needs. */
+  public boolean couldCommit(MachineId author, boolean needsAdmin) {
+    for (DeviceGrant device : graph.getGrants(author)) {
+      for (RoleGrant grant : device.member.roles) {
+        if (needsAdmin ? grant.role == Role.ADMIN : grant.role.canWrite()) {
+          return true;
+        }
+      }
     }
-    return canVouch(forwarder)
-        && (role == null || !Objects.equals(getMemberId(author), getMemberId(forwarder)))
-        && graph.getGrants(author).stream()
-            .flatMap(grant -> grant.member.roles.stream())
-            .anyMatch(grant -> grant.role.compareTo(requiredRole) <= 0);
+    return false;
   }
 
   /** Returns whether {@code machine} is a host or a present writer or admin. */
@@ -132,8 +132,7 @@ public final class Membership {
   }
 
   public boolean isDeleted() {
-    return !graph.deletions.isEmpty()
-        && graph.deletions.stream().anyMatch(getResolution()::isValid);
+    return graph.deleted;
   }
 
   /** Returns the present hosts, best rank first. */
@@ -173,6 +172,17 @@ public final class Membership {
   /** Returns every invitation, oldest first. */
   public List<InvitationView> getInvitations() {
     return MembershipViews.listInvitations(graph, getResolution());
+  }
+
+  public static boolean isInvitationRecord(ByteString payload) {
+    ControlRecord content = parseRecord(payload);
+    return content != null && content.hasInvitation();
+  }
+
+  /** Returns null unless the record is an invitation whose admitters must agree on each use. */
+  public @Nullable UseLimit findUseLimit(ByteString invitationRecordId) {
+    InvitationGrant invitation = graph.invitationsByRecord.get(invitationRecordId);
+    return invitation == null ? null : invitation.findUseLimit();
   }
 
   public boolean hasInvitation(ByteString invitationId) {
@@ -263,12 +273,20 @@ public final class Membership {
     if (resolution != null && !resolution.tryInclude(record)) {
       resolution = null;
     }
-    // Without revocations, every open invitation receives the keys that its joiners need.
-    if (!record.content.hasAdmission()
-        || !graph.revocations.isEmpty()
-        || record.content.getAdmission().getUseNumber() > 0) {
+    if (resolution == null || !isOrdinaryAdmission(record, resolution)) {
       keyVersion++;
     }
+  }
+
+  /** Returns whether {@code record} admits a device that gets every key through its invitation. */
+  private boolean isOrdinaryAdmission(RecordNode record, Resolution current) {
+    InvitationGrant invitation =
+        graph.invitationsByRecord.get(record.content.getAdmission().getInvitationRecord());
+    return invitation != null
+        && !invitation.isRecovery()
+        && !invitation.isExhausted()
+        && (graph.revocations.isEmpty()
+            || invitation.admitted.stream().allMatch(current::isActive));
   }
 
   private @Nullable FleetChoice findFleet() {
@@ -284,7 +302,7 @@ public final class Membership {
 
   private static @Nullable ControlRecord parseRecord(ByteString payload) {
     try {
-      return payload.size() > MAX_RECORD_BYTES ? null : ControlRecord.parseFrom(payload);
+      return ControlRecord.parseFrom(payload);
     } catch (InvalidProtocolBufferException e) {
       return null;
     }

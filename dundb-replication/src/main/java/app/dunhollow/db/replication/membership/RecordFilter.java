@@ -60,20 +60,20 @@ final class RecordFilter {
   }
 
   /**
-   * A late record under a revoked grant has no effect, so any member may forward it. The exception
-   * is a second resignation, with which a former admin could disown its earlier grants.
+   * A late record under a revoked grant has no effect, so any member may forward it. The exceptions
+   * are a deletion, and a second resignation, with which a former admin could disown its grants.
    */
   private boolean acceptsForwarder(MachineId author, ControlRecord content, MachineId forwarder) {
-    if (content.getAdmission().getInvitationRecord().equals(graph.root.id)) {
-      return true;
-    }
-    if (membership.isRemoved(author) && membership.isRemoved(forwarder)) {
-      return false;
-    }
+
     DeviceGrant device = graph.deviceGrants.get(content.getDeviceGrant());
     RoleGrant role = graph.roleGrants.get(RecordLinker.getRoleGrantId(content));
     if (device == null || role == null) {
-      return true;
+      return !content.hasDeletion();
+    }
+    if (content.hasDeletion()) {
+      return membership.getRole(author) == Role.ADMIN
+          || membership.getRole(forwarder) == Role.ADMIN
+          || membership.isHost(forwarder);
     }
     RevocationRecord revocation = content.getRevocation();
     boolean resigns =

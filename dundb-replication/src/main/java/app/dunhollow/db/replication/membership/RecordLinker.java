@@ -98,7 +98,7 @@ final class RecordLinker {
       case HOST_LIST -> linkHostList(record, content.getHostList());
       case DELETION -> {
         attachRecord(record, findAuthority(record, Role.ADMIN));
-        graph.deletions.add(record);
+        graph.deleted = true;
       }
       case ACTION_NOT_SET -> throw new IllegalArgumentException("unknown action");
     }
@@ -136,11 +136,7 @@ final class RecordLinker {
     boolean donorIsHost = record.content.getDeviceGrant().isEmpty();
     checkRule(invitation.allowsDonor(record.author, donorIsHost), "author may not admit");
     checkRule(generation == 0 || (generation > 0 && invitation.isRecovery()), "invalid generation");
-    checkRule(
-        !invitation.isLimited()
-            || (admission.getUseNumber() >= 1
-                && admission.getUseNumber() <= invitation.terms.getMaxUses()),
-        "use number out of range");
+
     // An admission by the recovery key does not depend on its donor, whom a thief could remove.
     if (!invitation.isRecovery()) {
       if (donorIsHost) {
@@ -160,9 +156,6 @@ final class RecordLinker {
       resumeWaiting(grantId);
     }
     graph.addIssuer(grant, record, admission.getAddressesList());
-    if (invitation.isLimited()) {
-      invitation.useNumbers.add(admission.getUseNumber());
-    }
   }
 
   private DeviceGrant createGrant(

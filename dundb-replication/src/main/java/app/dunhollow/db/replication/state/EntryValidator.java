@@ -7,7 +7,7 @@ import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.Membership;
-import app.dunhollow.db.replication.snapshot.Manifest;
+import app.dunhollow.db.replication.proto.GateRecord;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -50,24 +50,17 @@ public final class EntryValidator {
     return entries;
   }
 
-  /** Checks that {@code membership} lets the author of an authenticated {@code entry} write it. */
-  public void checkRole(Entry entry, Membership membership) {
-    boolean accepted =
-        entry.isControl()
-            ? membership.acceptsRecord(entry.getAuthor(), entry.getPayload(), forwarder)
-            : membership.acceptsCommit(
-                entry.getAuthor(), entry.getKind() == Entry.KIND_ADMIN_COMMIT, forwarder);
-    checkAccepted(accepted, entry.getAuthor());
-  }
-
-  /** Checks the signature of {@code manifest} and the role of its author. */
-  public void checkManifest(Manifest manifest, Membership membership) {
-    checkInput(manifest.hasValidSignature(), "Snapshot has an invalid signature");
+  /** Checks that {@code membership} accepts the authenticated control record {@code entry}. */
+  public void checkControlRecord(Entry entry, Membership membership) {
     checkAccepted(
-        membership.acceptsCommit(manifest.getAuthor(), false, forwarder), manifest.getAuthor());
+        state.getGate().getPhase() == GateRecord.Phase.JOINING
+            ? membership.acceptsRecord(entry.getAuthor(), entry.getPayload())
+            : membership.acceptsRecord(entry.getAuthor(), entry.getPayload(), forwarder),
+        entry.getAuthor());
   }
 
-  private static void checkAccepted(boolean accepted, MachineId author) {
+  /** Refuses an entry or snapshot of {@code author} unless it was {@code accepted}. */
+  public static void checkAccepted(boolean accepted, MachineId author) {
     if (!accepted) {
       throw new RefusedInputException(
           "PERMISSION_DENIED", "The role of the author does not allow the entry: author=" + author);

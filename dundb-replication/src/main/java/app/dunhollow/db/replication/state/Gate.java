@@ -3,7 +3,9 @@ package app.dunhollow.db.replication.state;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.Founding;
+import app.dunhollow.db.replication.proto.EntryReference;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
@@ -20,6 +22,7 @@ import java.util.List;
  * JOINING -> SYNCED: everything up to a donor's target frontier is stored and applied
  * JOINING -> REJECTED: a donor refused the invitation
  * SYNCED -> REMOVED: a peer proved the removal of this device
+ * REMOVED -> SYNCED: a peer that holds the removal reported that it has no effect
  * </pre>
  */
 public final class Gate {
@@ -80,8 +83,25 @@ public final class Gate {
             .setRejectionMessage(reason.message()));
   }
 
-  public void markRemoved() {
-    saveRecord(record.toBuilder().setPhase(GateRecord.Phase.REMOVED));
+  /** Records a removal that the control record {@code removal} completed. */
+  public void markRemoved(EntryId removal) {
+    saveRecord(
+        record.toBuilder().setPhase(GateRecord.Phase.REMOVED).setRemoval(removal.toMessage()));
+  }
+
+  public EntryReference getRemoval() {
+    return record.getRemoval();
+  }
+
+  /**
+   * Returns whether this reader has already erased its commits because of each of {@code hashes}.
+   */
+  public boolean hasErasedFor(List<ByteString> hashes) {
+    return record.getErasedForList().containsAll(hashes);
+  }
+
+  void recordErasure(List<ByteString> hashes) {
+    saveRecord(record.toBuilder().addAllErasedFor(hashes));
   }
 
   void markJoining(Invitation invitation) {

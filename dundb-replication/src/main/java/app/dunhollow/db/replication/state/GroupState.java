@@ -7,6 +7,7 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.state.ReplicatedState;
 import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.core.storage.MemoryGroupStore;
 import app.dunhollow.db.error.LimitExceededException;
 import app.dunhollow.db.error.NotYetSyncedException;
 import app.dunhollow.db.replication.LocalCommit;
@@ -28,6 +29,7 @@ import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +51,7 @@ public final class GroupState {
   private @Nullable Membership membership;
   private @Nullable KeyRing keyRing;
   private long membershipVersion;
+  private List<ByteString> refusedHashes = List.of();
 
   /** Loads the group from {@code groupStore}. A host has no {@code tables}. */
   public GroupState(
@@ -235,6 +238,44 @@ public final class GroupState {
       }
     }
     snapshots.markComplete(snapshot, log);
+  }
+
+  /** Asks a reader's replica to discard its commits, some of which no other member accepts. */
+  public void requestErasure(List<ByteString> hashes) {
+    refusedHashes = hashes;
+  }
+
+  /** Returns whether {@link #eraseCommits} was requested, or a deleted group still has data. */
+  public boolean isErasureDue() {
+    return !refusedHashes.isEmpty()
+        || (membership != null
+            && membership.isDeleted()
+            && (log.getLastItem().getTotalCommitBytes() > 0
+                || snapshots.getCurrent() != null
+                || snapshots.getPartial() != null));
+  }
+
+  /**
+   * Durably replaces the log by its control records, and removes all snapshots and tables. The log
+   * must be durable, and this object must be discarded afterward.
+   */
+  public void eraseCommits() {
+    RecordStore replacement = new RecordStore(new MemoryGroupStore());
+    EntryLog controls = new EntryLog(replacement);
+    log.readControlItems()
+        .forEach(item -> controls.appendEntry(Entry.parse(groupId, item.getEntry()), false));
+    controls.commit();
+    for (RecordType type : RecordType.values()) {
+      if (type != RecordType.GATE && type != RecordType.QUOTA && type != RecordType.USE_VOTE) {
+        store.deleteRecords(type);
+        store.copyRecords(type, replacement);
+      }
+    }
+    if (applier != null) {
+      applier.clearTables();
+    }
+    gate.recordErasure(refusedHashes);
+    store.commit();
   }
 
   /** Applies the items whose keys have arrived. */

@@ -97,6 +97,10 @@ public final class LogApplier {
     }
   }
 
+  void clearTables() {
+    tables.clear();
+  }
+
   void applyCommit(Entry entry, long position, KeyRing keyRing) {
     boolean byAdmin = entry.getKind() == Entry.KIND_ADMIN_COMMIT;
     boolean knownKind = byAdmin || entry.getKind() == Entry.KIND_COMMIT;

@@ -46,7 +46,7 @@ public final class StagedControls {
           entry.isControl() && entry.getParents().stream().allMatch(this::containsEntry),
           "Staged entry is not a control record, or follows a gap");
       if (!containsEntry(entry.getId())) {
-        validator.checkRole(entry, membership);
+        validator.checkControlRecord(entry, membership);
         entries.put(entry.getId(), entry);
       }
       membership.addRecord(entry.getId().hash(), entry.getAuthor(), entry.getPayload());

@@ -116,6 +116,28 @@ public final class RecordStore {
     changes.put(key, ByteString.EMPTY);
   }
 
+  /** Deletes every committed record of {@code type}, corrupt ones included. */
+  public void deleteRecords(RecordType type) {
+    store.scan(
+        type.createKey(),
+        type.createEndKey(),
+        (key, stored) -> {
+          deleteRecord(key);
+          return true;
+        });
+  }
+
+  /** Writes every committed record of {@code type} in {@code source}. */
+  public void copyRecords(RecordType type, RecordStore source) {
+    source.store.scan(
+        type.createKey(),
+        type.createEndKey(),
+        (key, stored) -> {
+          changes.put(key, stored);
+          return true;
+        });
+  }
+
   public boolean hasChanges() {
     return !changes.isEmpty();
   }

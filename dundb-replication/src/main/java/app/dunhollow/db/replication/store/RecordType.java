@@ -20,12 +20,16 @@ public enum RecordType {
   MANIFEST('M'),
   /** Machine id to {@code CursorRecord}. */
   CURSOR('P'),
+  /** On a host that accepted the group after a fleet change: its {@code GroupAuthorization}. */
+  QUOTA('Q'),
   /** The only {@code ProgressRecord}. */
   PROGRESS('R'),
   /** Snapshot slot to {@code SnapshotState}. */
   SNAPSHOT('S'),
   /** Log position of an item that is not yet applied, to the id of its content key. */
   UNAPPLIED('U'),
+  /** Id of a limited invitation's record to {@code AcceptorState}. */
+  USE_VOTE('V'),
   /** Log position to {@code LogItem}. It sorts last, so that an append extends the key range. */
   LOG('Z');
 

@@ -5,6 +5,7 @@ import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.AdmissionDecision;
+import app.dunhollow.db.replication.membership.AdmissionRequest;
 import app.dunhollow.db.replication.proto.JoinAccepted;
 import app.dunhollow.db.replication.proto.JoinParked;
 import app.dunhollow.db.replication.proto.JoinRequest;
@@ -49,14 +50,14 @@ final class Donor {
     RefusedInputException.checkInput(
         request.getAddressesCount() <= MemberDuties.MAX_ADDRESSES, "Joiner has too many addresses");
     AdmissionDecision decision =
-        state
-            .getMembership()
-            .decideAdmission(
+        context.limitedAdmissions.decideRequest(
+            channel,
+            new AdmissionRequest(
+                state.getMembership(),
                 context.self,
-                channel.getPeer(),
+                new Endpoint(channel.getPeer(), parseAddresses(request.getAddressesList())),
                 request.getProof(),
-                parseAddresses(request.getAddressesList()),
-                context.machine.environment().clock().getWallMillis());
+                context.machine.environment().clock().getWallMillis()));
     if (decision instanceof AdmissionDecision.Reject reject) {
       channel.refuse(
           Refusal.newBuilder()

@@ -70,6 +70,7 @@ final class HostTopology extends Topology {
     otherHosts.removeIf(host -> host.id().equals(context.self));
     boolean inUse =
         !context.parkedRequests.isEmpty()
+            || context.limitedAdmissions.isActive()
             || sessionsByPeer.values().stream().anyMatch(session -> !session.isPeerHost());
     if (inUse) {
       requestSync();

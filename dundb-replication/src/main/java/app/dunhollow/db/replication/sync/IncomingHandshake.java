@@ -3,12 +3,10 @@ package app.dunhollow.db.replication.sync;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.replication.log.RefusedInputException;
-import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.JoinParked;
 import app.dunhollow.db.replication.proto.JoinRequest;
-import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.proto.MembershipProof;
 import app.dunhollow.db.replication.proto.ProofRequest;
 import app.dunhollow.db.replication.proto.Route;
@@ -17,8 +15,6 @@ import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.state.GroupState;
 import app.dunhollow.db.replication.state.StagedControls;
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +47,8 @@ final class IncomingHandshake implements ChannelHandler {
     } else if (message.hasJoinRequest() && firstRequest) {
       joinRequest = message.getJoinRequest();
       serveRequest();
+    } else if (message.hasReinstatement() && firstRequest) {
+      ReinstatementProbe.answerProbe(context, channel, message.getReinstatement());
     } else if (message.hasProof()
         && openingState != null
         && !context.parkedRequests.contains(this)) {
@@ -95,7 +93,9 @@ final class IncomingHandshake implements ChannelHandler {
     }
     if (!state.hasFounding() && !opening.getFounding().isEmpty()) {
       Membership founded = createMembership(opening.getFounding());
-      if (includesPeer(founded)) {
+      // A group that an admin moved to this fleet is authorized by a control record in the proof.
+      if (includesPeer(founded)
+          && requireNonNull(context.hostPolicy).acceptsGroup(founded.getFounding())) {
         state.storeFounding(founded.getFounding());
       }
     }
@@ -105,7 +105,7 @@ final class IncomingHandshake implements ChannelHandler {
       channel.sendMessage(
           SyncMessage.newBuilder()
               .setProofRequest(
-                  ProofRequest.newBuilder().addAllRemovalEntries(findRemovalEntries())));
+                  RemovalNotice.addEvidence(ProofRequest.newBuilder(), state, channel.getPeer())));
     }
     return true;
   }
@@ -126,7 +126,7 @@ final class IncomingHandshake implements ChannelHandler {
       throw new RefusedInputException(
           "PERMISSION_DENIED", "The caller is not a member of the group");
     }
-    state.storeFounding(proof.getMembership().getFounding());
+    context.quota.acceptGroup(proof.getMembership());
     startSession(opening);
   }
 
@@ -142,29 +142,6 @@ final class IncomingHandshake implements ChannelHandler {
   }
 
   private Membership createMembership(ByteString foundingBytes) {
-    Founding founding = state.verifyFounding(foundingBytes);
-    if (context.hostPolicy == null || !context.hostPolicy.acceptsGroup(founding)) {
-      throw new RefusedInputException(
-          "PERMISSION_DENIED", "The fleet has not authorized this host to store the group");
-    }
-    return new Membership(founding);
-  }
-
-  /** Returns the control records up to the peer's removal, and none that followed it. */
-  private List<ByteString> findRemovalEntries() {
-    List<ByteString> entries = new ArrayList<>();
-    if (!state.hasFounding() || !state.getMembership().isRemoved(channel.getPeer())) {
-      return entries;
-    }
-    Membership replayed = new Membership(state.getMembership().getFounding());
-    int removalIndex = 0;
-    for (LogItem item : state.getLog().readControlItems()) {
-      GroupState.addControlItem(replayed, item);
-      entries.add(item.getEntry());
-      if (!replayed.isRemoved(channel.getPeer())) {
-        removalIndex = entries.size();
-      }
-    }
-    return removalIndex < entries.size() ? entries.subList(0, removalIndex + 1) : List.of();
+    return new Membership(state.verifyFounding(foundingBytes));
   }
 }

@@ -84,6 +84,10 @@ final class Joiner {
     if (estimatedBytes == null || state.getLog().getEnd() == 0) {
       return;
     }
+    if (state.getMembership().isDeleted()) {
+      state.getGate().markRejected(ReplicaError.GROUP_DELETED);
+      return;
+    }
     missingTips.removeIf(state.getAncestry()::containsEntry);
     StoredSnapshot snapshot = state.getSnapshots().findById(snapshotId);
     Membership membership = state.getMembership();

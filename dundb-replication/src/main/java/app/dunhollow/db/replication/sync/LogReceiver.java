@@ -5,7 +5,6 @@ import static app.dunhollow.db.replication.log.RefusedInputException.checkInput;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
-import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.Holdings;
 import app.dunhollow.db.replication.state.EntryValidator;
@@ -24,35 +23,33 @@ final class LogReceiver {
   private final EntryValidator validator;
   private final LogSender sender;
   private final SnapshotReceiver snapshots;
+  private final CommitFilter filter;
 
   /** Tips of the peer that this machine would seem to hold by their sequence, but cannot prove. */
   private final Set<EntryId> unprovedTips = new LinkedHashSet<>();
 
   private boolean awaitingRestart;
   private boolean caughtUp;
+  private long peerPosition;
 
-  LogReceiver(SyncContext context, MachineId peer, LogSender sender, SnapshotReceiver snapshots) {
+  LogReceiver(
+      SyncContext context,
+      MachineId peer,
+      LogSender sender,
+      SnapshotReceiver snapshots,
+      CommitFilter filter) {
     this.context = context;
     this.state = context.state;
     this.peer = peer;
     this.validator = new EntryValidator(state, peer);
     this.sender = sender;
     this.snapshots = snapshots;
+    this.filter = filter;
   }
 
-  /** On a host, refuses commits or a snapshot of {@code addedBytes} past the group's quota. */
-  static void checkQuota(SyncContext context, long addedBytes) {
-    if (context.hostPolicy == null) {
-      return;
-    }
-    GroupState state = context.state;
-    long totalBytes = state.countLogBytes() + addedBytes;
-    long quotaBytes = context.hostPolicy.getQuotaBytes(state.getMembership().getFounding());
-    if (totalBytes > quotaBytes) {
-      throw new RefusedInputException(
-          "QUOTA_EXCEEDED",
-          "The group needs " + totalBytes + " bytes on the host, quota " + quotaBytes);
-    }
+  /** Returns the prefix of the peer's log that has been stored or refused. */
+  long getPeerPosition() {
+    return peerPosition;
   }
 
   /** Returns whether this machine holds everything that the peer has announced. */
@@ -100,6 +97,7 @@ final class LogReceiver {
       snapshots.cancelDownloads();
       return;
     }
+    peerPosition = batch.getPosition().getPosition();
     if (batch.getEntriesCount() > 0) {
       checkInput(!snapshots.isReceivingLogItem(), "Entries follow an incomplete snapshot");
       appendEntries(validator.authenticateEntries(batch.getEntriesList()));
@@ -112,13 +110,7 @@ final class LogReceiver {
   private void appendEntries(List<Entry> entries) {
     long previousEnd = state.getLog().getEnd();
     for (Entry entry : entries) {
-      if (!state.getAncestry().containsEntry(entry.getId())) {
-        checkInput(state.getAncestry().holdsParents(entry), "Entry follows a gap in its chain");
-        validator.checkRole(entry, state.getMembership());
-        // Hosts accept what another host accepted, and membership changes, whatever the quota.
-        if (!entry.isControl() && !state.getMembership().isHost(peer)) {
-          checkQuota(context, entry.getPayload().size());
-        }
+      if (!state.getAncestry().containsEntry(entry.getId()) && acceptsEntry(entry)) {
         state.appendReceivedEntry(entry);
         if (!context.isHost()) {
           context.progress.recordReceivedItem(peer);
@@ -127,6 +119,25 @@ final class LogReceiver {
       sender.markHeldByPeer(entry.getId());
     }
     sender.skipReceivedItems(previousEnd);
+  }
+
+  private boolean acceptsEntry(Entry entry) {
+    boolean holdsParents = state.getAncestry().holdsParents(entry);
+    if (entry.isControl()) {
+      validator.checkControlRecord(entry, state.getMembership());
+      filter.checkControlRecord(entry);
+    } else if (!filter.acceptsData(
+            entry.getAuthor(),
+            entry.getId().hash(),
+            entry.getKind() == Entry.KIND_ADMIN_COMMIT,
+            entry.getPayload().size(),
+            state.getMembership())
+        || (!holdsParents && filter.hasRefused())) {
+      // The parents may be inside a refused snapshot.
+      return false;
+    }
+    checkInput(holdsParents, "Entry follows a gap in its chain");
+    return true;
   }
 
   private boolean proveHeld(EntryId id) {

@@ -15,9 +15,15 @@ import org.jspecify.annotations.Nullable;
 final class MemberDuties {
   static final int MAX_ADDRESSES = 8;
 
+  /** Writers grant after a random delay that grows with the group, so that few grant at once. */
+  private static final int GRANT_DELAY_MILLIS_PER_DEVICE = 20;
+
+  private static final int MAX_GRANT_DELAY_MILLIS = 5_000;
+
   private final SyncContext context;
   private final List<Cancellable> relayRegistrations = new ArrayList<>();
   private boolean started;
+  private long grantMillis = Long.MAX_VALUE;
 
   MemberDuties(SyncContext context) {
     this.context = context;
@@ -52,7 +58,23 @@ final class MemberDuties {
           .forEach(
               relay -> relayRegistrations.add(context.machine.network().registerAtRelay(relay)));
     }
-    appendIfPresent(state.getKeyRing().createGrantRecord(context.machine.environment().random()));
+    if (grantMillis == Long.MAX_VALUE && state.getKeyRing().isGrantNeeded()) {
+      int rangeMillis =
+          Math.min(
+              MAX_GRANT_DELAY_MILLIS,
+              GRANT_DELAY_MILLIS_PER_DEVICE * state.getMembership().getDevices().size());
+      grantMillis =
+          context.getNowMillis() + context.machine.environment().random().nextInt(rangeMillis);
+    }
+  }
+
+  /** Grants the keys that no other writer has granted during the delay. */
+  void grantKeysIfDue() {
+    if (grantMillis != Long.MAX_VALUE && context.isDue(grantMillis)) {
+      grantMillis = Long.MAX_VALUE;
+      appendIfPresent(
+          context.state.getKeyRing().createGrantRecord(context.machine.environment().random()));
+    }
   }
 
   void stop() {

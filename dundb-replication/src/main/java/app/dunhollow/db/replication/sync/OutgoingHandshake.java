@@ -7,7 +7,6 @@ import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.proto.SessionState;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.state.GroupState;
-import app.dunhollow.db.replication.state.StagedControls;
 import com.google.protobuf.ByteString;
 import java.util.List;
 
@@ -65,13 +64,8 @@ final class OutgoingHandshake implements ChannelHandler {
   }
 
   private void handleProofRequest(ProofRequest request) {
-    if (request.getRemovalEntriesCount() > 0 && !context.isHost()) {
-      StagedControls evidence = new StagedControls(state, peer.id(), state.getMembership().copy());
-      evidence.addEntries(request.getRemovalEntriesList());
-      if (evidence.getMembership().isRemoved(context.self)) {
-        state.getGate().markRemoved();
-        return;
-      }
+    if (RemovalNotice.applyEvidence(request, context, peer.id())) {
+      return;
     }
     MembershipProof last =
         MembershipProof.newBuilder()

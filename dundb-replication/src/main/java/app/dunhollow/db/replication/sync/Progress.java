@@ -120,12 +120,15 @@ final class Progress {
 
   /** On a device: returns the last item that it must send and that is not replicated, or 0. */
   long getUnreplicatedEnd() {
-    long ownPosition =
-        Math.max(
-            state.getAncestry().getLastPosition(new ChainId(self, false)),
-            state.getAncestry().getLastPosition(new ChainId(self, true)));
-    long position = Math.max(ownPosition, record.getForwardedPosition());
+    long position = Math.max(getLastOwnPosition(), record.getForwardedPosition());
     return position > record.getReplicatedPosition() ? position : 0;
+  }
+
+  /** Returns the position of this machine's latest entry, or 0. */
+  long getLastOwnPosition() {
+    return Math.max(
+        state.getAncestry().getLastPosition(new ChainId(self, false)),
+        state.getAncestry().getLastPosition(new ChainId(self, true)));
   }
 
   long countUnreplicatedCommits() {

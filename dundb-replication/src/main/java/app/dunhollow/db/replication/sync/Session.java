@@ -28,6 +28,7 @@ final class Session implements ChannelHandler {
   private final SnapshotReceiver snapshotReceiver;
   private final LogSender sender;
   private final LogReceiver receiver;
+  private final CommitFilter filter;
   private final long startMillis;
 
   private Route route;
@@ -58,8 +59,9 @@ final class Session implements ChannelHandler {
     confirmations = new Confirmations(context, peer);
     snapshotSender = new SnapshotSender(channel);
     sender = new LogSender(context, channel, confirmations, snapshotSender);
-    snapshotReceiver = new SnapshotReceiver(context, channel, sender);
-    receiver = new LogReceiver(context, peer, sender, snapshotReceiver);
+    filter = new CommitFilter(context, channel);
+    snapshotReceiver = new SnapshotReceiver(context, channel, sender, filter);
+    receiver = new LogReceiver(context, peer, sender, snapshotReceiver, filter);
     channel.setHandler(this);
     channel.getStream().markAuthorized();
     context.sessions.add(this);
@@ -197,6 +199,7 @@ final class Session implements ChannelHandler {
     }
     if (trusted) {
       sender.sendPositions();
+      filter.reviewRefusals(isCaughtUp(), receiver.getPeerPosition());
     }
   }
 
@@ -214,6 +217,8 @@ final class Session implements ChannelHandler {
       case CHUNK_REQUEST -> snapshotSender.handleRequest(message.getChunkRequest());
       case CHUNK -> snapshotReceiver.handleChunk(message.getChunk());
       case BUILD_REQUEST -> snapshotRequested = peerIsHost;
+      case USE_LIMIT -> context.limitedAdmissions.handleMessage(channel, message.getUseLimit());
+      case COMMITS_REFUSED -> filter.handleReport(message.getCommitsRefused());
       case REPAIR_REQUEST -> context.repair.answerRequest(this, message.getRepairRequest());
       case REPAIR_REPLY -> context.repair.handleReply(message.getRepairReply());
       default -> {
@@ -250,7 +255,9 @@ final class Session implements ChannelHandler {
     receiver.handleBatch(batch);
     context.topologyChanged |= isCaughtUp() != wasCaughtUp;
     if (!receiver.isAwaitingRestart()) {
-      confirmations.recordStoredBatch(batch);
+      if (!filter.hasRefused()) {
+        confirmations.recordStoredBatch(batch);
+      }
     } else if (!restartRequested) {
       sendState(describeHoldings(true).setRestart(true));
     }

@@ -10,7 +10,6 @@ import app.dunhollow.db.replication.proto.SnapshotOffer;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
-import app.dunhollow.db.replication.state.EntryValidator;
 import app.dunhollow.db.replication.state.GroupState;
 import app.dunhollow.db.replication.state.StagedControls;
 import com.google.protobuf.ByteString;
@@ -28,18 +27,18 @@ final class SnapshotReceiver {
   private final SyncContext context;
   private final GroupState state;
   private final Channel channel;
-  private final EntryValidator validator;
+  private final CommitFilter filter;
   private final LogSender sender;
   private @Nullable StagedControls stagedControls;
   private @Nullable OrderedDownload orderedDownload;
   private @Nullable StoredSnapshot optionalDownload;
   private int optionalEndIndex;
 
-  SnapshotReceiver(SyncContext context, Channel channel, LogSender sender) {
+  SnapshotReceiver(SyncContext context, Channel channel, LogSender sender, CommitFilter filter) {
     this.context = context;
     this.state = context.state;
     this.channel = channel;
-    this.validator = new EntryValidator(state, channel.getPeer());
+    this.filter = filter;
     this.sender = sender;
   }
 
@@ -66,12 +65,11 @@ final class SnapshotReceiver {
             .allMatch(tip -> !tip.chain().control() || controls.containsEntry(tip)),
         "Control records of the snapshot are missing");
     int startIndex = manifest.getChunkCount();
-    if (state.findUnknownCommits(manifest).isEmpty()) {
+    if (state.findUnknownCommits(manifest).isEmpty() || !acceptsLogItem(manifest, controls)) {
       state.appendControls(controls);
       manifest.getFrontier().forEach(sender::markHeldByPeer);
     } else {
-      validator.checkManifest(manifest, controls.getMembership());
-      LogReceiver.checkQuota(context, manifest.getByteCount());
+
       SymmetricKey earlyKey =
           !context.isHost() && state.getLog().getEnd() == 0
               ? state.createKeyRing(controls.getMembership()).findKey(manifest.getKeyId())
@@ -114,15 +112,36 @@ final class SnapshotReceiver {
     if (!context.isHost()
         || manifest.getWeight() <= state.getSnapshots().getCurrentWeight()
         || (existing != null && existing.isInTransfer())
-        || !state.getAncestry().containsAll(manifest.getFrontier())) {
+        || !state.getAncestry().containsAll(manifest.getFrontier())
+        || !acceptsOptional(manifest)) {
       requestChunks(manifest, manifest.getChunkCount(), manifest.getChunkCount());
       return;
     }
-    validator.checkManifest(manifest, state.getMembership());
-    LogReceiver.checkQuota(
-        context, manifest.getByteCount() - state.getLog().getLastItem().getTotalCommitBytes());
+
     optionalDownload = beginDownload(manifest);
     continueOptionalDownload(optionalDownload);
+  }
+
+  private boolean acceptsLogItem(Manifest manifest, StagedControls controls) {
+    checkSignature(manifest);
+    return filter.acceptsData(
+        manifest.getAuthor(),
+        manifest.getId(),
+        false,
+        manifest.getByteCount(),
+        controls.getMembership());
+  }
+
+  private boolean acceptsOptional(Manifest manifest) {
+    checkSignature(manifest);
+    long addedBytes = manifest.getByteCount() - state.getLog().getLastItem().getTotalCommitBytes();
+    return !state.getMembership().isDeleted()
+        && state.getMembership().acceptsCommit(manifest.getAuthor(), false, channel.getPeer())
+        && context.quota.findExcess(channel.getPeer(), addedBytes) == null;
+  }
+
+  private static void checkSignature(Manifest manifest) {
+    checkInput(manifest.hasValidSignature(), "Snapshot has an invalid signature");
   }
 
   private void continueOptionalDownload(StoredSnapshot snapshot) {

@@ -1,6 +1,7 @@
 package app.dunhollow.db.replication.sync;
 
 import app.dunhollow.db.replication.JoinState;
+import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.ReplicaStatus;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
@@ -55,7 +56,16 @@ final class StatusReporter {
             && state.hasFounding()
             && progress.getUnreplicatedEnd() == 0,
         progress.getReplicatedPosition(),
-        joinState == JoinState.REJECTED ? state.getGate().getRejection() : context.lastError);
+        findError(joinState));
+  }
+
+  private @Nullable ReplicaError findError(JoinState joinState) {
+    if (joinState == JoinState.REJECTED) {
+      return state.getGate().getRejection();
+    }
+    return state.hasFounding() && state.getMembership().isDeleted()
+        ? ReplicaError.GROUP_DELETED
+        : context.lastError;
   }
 
   private void updateCaughtUp() {
@@ -92,8 +102,8 @@ final class StatusReporter {
     };
   }
 
-  private static JoinState getSyncedState(@Nullable Role role) {
-    if (role == null) {
+  private JoinState getSyncedState(@Nullable Role role) {
+    if (role == null || state.getMembership().isDeleted()) {
       return JoinState.REMOVED;
     }
     return role.canWrite() ? JoinState.WRITABLE : JoinState.READ_ONLY;

@@ -43,6 +43,8 @@ final class SyncContext {
 
   final Map<MachineId, OutgoingHandshake> dials = new LinkedHashMap<>();
   final RecordRepair repair;
+  final HostQuota quota;
+  final LimitedAdmissions limitedAdmissions = new LimitedAdmissions(this);
 
   /** What this machine announces on a session that it does not need. */
   Route defaultRoute = Route.getDefaultInstance();
@@ -63,6 +65,7 @@ final class SyncContext {
     this.executor = executor;
     this.progress = new Progress(self, state);
     this.repair = new RecordRepair(state);
+    this.quota = new HostQuota(state, hostPolicy);
   }
 
   boolean isHost() {

@@ -34,6 +34,7 @@ public final class SyncEngine {
   private final @Nullable HostTopology hostTopology;
   private @Nullable Topology topology;
   private @Nullable Joiner joiner;
+  private @Nullable ReinstatementProbe reinstatementProbe;
   private GateRecord.Phase phase = GateRecord.Phase.NONE;
   private long membershipVersion;
   private long progressSaveMillis = Long.MAX_VALUE;
@@ -99,6 +100,8 @@ public final class SyncEngine {
     if (hasMembershipChanged()) {
       handleMembershipChange();
     }
+    duties.grantKeysIfDue();
+    context.limitedAdmissions.proposeClaims();
     if (joiner != null
         && phase == GateRecord.Phase.JOINING
         && state.getGate().getPhase() == phase) {
@@ -126,6 +129,10 @@ public final class SyncEngine {
       snapshotScheduler.update();
     }
     context.repair.sendRequests(context);
+    context.limitedAdmissions.sendMessages();
+    if (reinstatementProbe != null) {
+      reinstatementProbe.update();
+    }
     ReplicaStatus status = statusReporter.createStatus(joiner);
     if (context.progress.hasUnsavedRecords()) {
       progressSaveMillis =
@@ -199,6 +206,8 @@ public final class SyncEngine {
       statusReporter.setConnectedPeerCount(0);
     }
     joiner = newPhase == GateRecord.Phase.JOINING ? new Joiner(context) : null;
+    reinstatementProbe =
+        newPhase == GateRecord.Phase.REMOVED ? new ReinstatementProbe(context) : null;
     topology = newPhase == GateRecord.Phase.SYNCED ? new DeviceTopology(context) : null;
     membershipVersion = 0;
     context.topologyChanged = true;

@@ -1,0 +1,144 @@
+package app.dunhollow.db.replication.sync;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.proto.CommitsRefused;
+import app.dunhollow.db.replication.proto.GateRecord;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.state.EntryValidator;
+import app.dunhollow.db.replication.state.GroupState;
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which commits and snapshots of one session are stored.
+ *
+ * <p>A correct peer can hold data that this machine must refuse: a late commit of a former writer,
+ * for which that peer cannot vouch, or a commit past the quota. The session then continues, so that
+ * the peer still receives entries and delivers control records. But it confirms nothing further, so
+ * the peer offers the data again in each later session.
+ */
+final class CommitFilter {
+  private static final long QUOTA_RETRY_MILLIS = 5_000;
+
+  private final SyncContext context;
+  private final GroupState state;
+  private final Channel channel;
+  private final Map<MachineId, ByteString> firstRefusedHashes = new LinkedHashMap<>();
+  private @Nullable RefusedInputException quotaRefusal;
+  private long refusedBytes;
+  private boolean reportOwed;
+
+  CommitFilter(SyncContext context, Channel channel) {
+    this.context = context;
+    this.state = context.state;
+    this.channel = channel;
+  }
+
+  boolean hasRefused() {
+    return quotaRefusal != null || !firstRefusedHashes.isEmpty();
+  }
+
+  /**
+   * Returns whether to store an authenticated commit or snapshot.
+   *
+   * @throws RefusedInputException if {@code author} never had the required role
+   */
+  boolean acceptsData(
+      MachineId author,
+      ByteString hash,
+      boolean needsAdmin,
+      long byteCount,
+      Membership membership) {
+    if (state.getMembership().isDeleted()) {
+      return false;
+    }
+    EntryValidator.checkAccepted(membership.couldCommit(author, needsAdmin), author);
+    // A joiner relies on its donor, whose own admission may come later in the stream.
+    boolean fromDonor = state.getGate().getPhase() == GateRecord.Phase.JOINING;
+    if (firstRefusedHashes.containsKey(author)
+        || (!fromDonor && !membership.acceptsCommit(author, needsAdmin, channel.getPeer()))) {
+      reportOwed |= firstRefusedHashes.putIfAbsent(author, hash) == null;
+      return false;
+    }
+    if (quotaRefusal == null) {
+      quotaRefusal = context.quota.findExcess(channel.getPeer(), byteCount);
+      refusedBytes = byteCount;
+      reportOwed |= quotaRefusal != null;
+    }
+    return quotaRefusal == null;
+  }
+
+  /** Refuses an invitation after a quota refusal: a donor must hold all that the inviter had. */
+  void checkControlRecord(Entry entry) {
+    if (quotaRefusal != null && Membership.isInvitationRecord(entry.getPayload())) {
+      throw quotaRefusal;
+    }
+    context.quota.checkControlRecord(channel.getPeer(), entry);
+  }
+
+  /**
+   * Ends the session if refused data has become acceptable, so that the peer sends it again. Else
+   * reports the refusals once the peer's log has been read up to {@code peerPosition}.
+   */
+  void reviewRefusals(boolean caughtUp, long peerPosition) {
+    if (!hasRefused()) {
+      return;
+    }
+    Membership membership = state.getMembership();
+    if (firstRefusedHashes.keySet().stream()
+            .anyMatch(
+                author -> membership.canVouch(author) || membership.canVouch(channel.getPeer()))
+        || (quotaRefusal != null
+            && context.quota.findExcess(channel.getPeer(), refusedBytes) == null)) {
+      channel.close();
+      return;
+    }
+    if (quotaRefusal != null) {
+      context.isDue(context.getNowMillis() + QUOTA_RETRY_MILLIS);
+    }
+    if (reportOwed && caughtUp) {
+      reportOwed = false;
+      CommitsRefused.Builder report = CommitsRefused.newBuilder().setPosition(peerPosition);
+      firstRefusedHashes.forEach(
+          (author, hash) -> report.addAuthors(author.bytes()).addHashes(hash));
+      if (quotaRefusal != null) {
+        report.setQuotaMessage(quotaRefusal.getMessage());
+      }
+      channel.sendMessage(SyncMessage.newBuilder().setCommitsRefused(report));
+    }
+  }
+
+  /**
+   * Acts on the peer's report. A device never discards its own commits. A reader erases its commits
+   * once per refused entry: if it receives that entry again, a writer has vouched for it.
+   */
+  void handleReport(CommitsRefused report) {
+    Membership membership = state.getMembership();
+    if (!membership.canVouch(channel.getPeer())) {
+      return;
+    }
+    if (!report.getQuotaMessage().isEmpty()) {
+      context.lastError = new ReplicaError(HostQuota.EXCEEDED_CODE, report.getQuotaMessage());
+    } else if (report.getAuthorsList().contains(context.self.bytes())) {
+      context.lastError =
+          new ReplicaError(
+              "WRITES_REFUSED",
+              "This device became a reader before it sent its last writes; it sends them when it is a writer again");
+    } else if (membership.getRole(context.self) == Role.READER
+        && !state.getGate().hasErasedFor(report.getHashesList())) {
+      if (report.getPosition() >= context.progress.getLastOwnPosition()) {
+        state.requestErasure(report.getHashesList());
+      } else {
+        // The peer has yet to store this device's latest record. The next session reports again.
+        channel.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package app.dunhollow.db.replication.sync;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.membership.AdmissionDecision;
+import app.dunhollow.db.replication.membership.AdmissionRequest;
+import app.dunhollow.db.replication.membership.UseLimit;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.uselimit.UseAgreement;
+import app.dunhollow.db.replication.uselimit.wire.UseMessage;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Connects a host's {@link UseAgreement}s to its join requests and to its sessions with hosts. */
+final class LimitedAdmissions {
+  private static final long RESEND_MILLIS = 500;
+
+  /** How long a request keeps this host connected to the others, so that it can recover. */
+  private static final long ACTIVITY_MILLIS = 10_000;
+
+  private record PendingJoin(AdmissionRequest request, UseLimit limit) {}
+
+  private record Destination(ByteString invitationRecordId, MachineId peer) {}
+
+  private record SentRequest(UseMessage message, long resendMillis) {}
+
+  private record Reply(Channel channel, UseMessage message) {}
+
+  private final SyncContext context;
+  private final Map<ByteString, UseAgreement> agreements = new LinkedHashMap<>();
+  private final Map<Channel, PendingJoin> pendingJoins = new LinkedHashMap<>();
+  private final Map<Destination, SentRequest> sentRequests = new HashMap<>();
+  private final List<Reply> replies = new ArrayList<>();
+  private long activeUntilMillis = Long.MIN_VALUE;
+
+  LimitedAdmissions(SyncContext context) {
+    this.context = context;
+  }
+
+  /** Decides {@code newRequest}, and parks it for as long as the admitters have not agreed. */
+  AdmissionDecision decideRequest(Channel channel, AdmissionRequest newRequest) {
+    PendingJoin pending = pendingJoins.get(channel);
+    AdmissionRequest request = pending == null ? newRequest : pending.request();
+    UseLimit limit = request.findUseLimit();
+    AdmissionDecision decision =
+        limit == null ? request.decide() : findOutcome(channel, request, limit);
+    if (decision != null) {
+      pendingJoins.remove(channel);
+      return decision;
+    }
+    pendingJoins.put(channel, new PendingJoin(request, requireNonNull(limit)));
+    context.topologyChanged |= pending == null;
+    return new AdmissionDecision.Park();
+  }
+
+  /** Returns whether this host needs sessions with the other hosts. */
+  boolean isActive() {
+    return activeUntilMillis != Long.MIN_VALUE && !context.isDue(activeUntilMillis);
+  }
+
+  void handleMessage(Channel channel, UseMessage message) {
+    UseLimit limit = context.state.getMembership().findUseLimit(message.getInvitationRecord());
+    if (limit == null || !limit.admitters().containsAll(List.of(context.self, channel.getPeer()))) {
+      return;
+    }
+    UseAgreement agreement = getAgreement(limit);
+    UseMessage.Builder reply = agreement.handleMessage(channel.getPeer(), message);
+    if (reply != null) {
+      replies.add(
+          new Reply(channel, reply.setInvitationRecord(limit.invitationRecordId()).build()));
+    } else if (message.getKind() == UseMessage.Kind.PREPARE
+        || message.getKind() == UseMessage.Kind.ACCEPT) {
+      activeUntilMillis = context.getNowMillis() + ACTIVITY_MILLIS;
+      context.topologyChanged = true;
+    }
+  }
+
+  /** Advances the proposers. Their own votes become durable with the next commit. */
+  void proposeClaims() {
+    pendingJoins.keySet().removeIf(Channel::isClosed);
+    Map<UseAgreement, List<MachineId>> joiners = new LinkedHashMap<>();
+    // Recorded admissions come first, so they count even if every admitter has lost its votes.
+    pendingJoins.forEach(
+        (channel, pending) ->
+            joiners
+                .computeIfAbsent(
+                    getAgreement(pending.limit()),
+                    unused -> new ArrayList<>(pending.limit().admittedDevices()))
+                .add(channel.getPeer()));
+    joiners.forEach(UseAgreement::propose);
+    pendingJoins.forEach(
+        (channel, pending) -> {
+          UseAgreement agreement = getAgreement(pending.limit());
+          context.topologyChanged |=
+              agreement.isExhausted() || agreement.hasClaim(channel.getPeer());
+          context.isDue(Math.max(agreement.getNextRoundMillis(), context.getNowMillis()));
+        });
+  }
+
+  /** Sends replies and open requests. Every vote must be durable. */
+  void sendMessages() {
+    replies.forEach(
+        reply ->
+            reply.channel().sendMessage(SyncMessage.newBuilder().setUseLimit(reply.message())));
+    replies.clear();
+    if (pendingJoins.isEmpty() && !isActive()) {
+      return;
+    }
+    for (Session session : context.sessions) {
+      if (session.isPeerHost()) {
+        agreements.forEach((recordId, agreement) -> sendOpenRequest(session, recordId, agreement));
+      }
+    }
+  }
+
+  private void sendOpenRequest(Session session, ByteString recordId, UseAgreement agreement) {
+    UseMessage.Builder request = agreement.findOpenRequest(session.getPeer());
+    if (request == null || !agreement.getAdmitters().contains(session.getPeer())) {
+      return;
+    }
+    UseMessage message = request.setInvitationRecord(recordId).build();
+    Destination destination = new Destination(recordId, session.getPeer());
+    SentRequest sent = sentRequests.get(destination);
+    if (sent == null || !sent.message().equals(message) || context.isDue(sent.resendMillis())) {
+      session.getChannel().sendMessage(SyncMessage.newBuilder().setUseLimit(message));
+      long resendMillis = context.getNowMillis() + RESEND_MILLIS;
+      sentRequests.put(destination, new SentRequest(message, resendMillis));
+      context.isDue(resendMillis);
+    }
+  }
+
+  private @Nullable AdmissionDecision findOutcome(
+      Channel channel, AdmissionRequest request, UseLimit limit) {
+    UseAgreement agreement = getAgreement(limit);
+    if (agreement.hasClaim(channel.getPeer())) {
+      return request.createAdmission();
+    }
+    if (agreement.isExhausted()) {
+      return AdmissionDecision.Reject.forExhaustion(limit.maxUses());
+    }
+    return agreement.canDecide(context.state.getMembership()::isHost)
+        ? null
+        : new AdmissionDecision.Reject(
+            "INVITATION_EXPIRED",
+            "The hosts that count the uses of this invitation have been replaced");
+  }
+
+  private UseAgreement getAgreement(UseLimit limit) {
+    return agreements.computeIfAbsent(
+        limit.invitationRecordId(),
+        unused -> new UseAgreement(limit, context.state.getStore(), context.machine));
+  }
+}

@@ -1,0 +1,91 @@
+package app.dunhollow.db.replication.sync;
+
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.proto.EntryReference;
+import app.dunhollow.db.replication.proto.GateRecord;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.state.Gate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Lets a removed device find out that its removal has lost its effect, which happens when a senior
+ * admin concurrently removed the remover. Only a peer that holds the removal can answer, so a stale
+ * peer never reopens the gate.
+ */
+final class ReinstatementProbe implements ChannelHandler {
+  private static final long INITIAL_INTERVAL_MILLIS = 2_000;
+  private static final long MAX_INTERVAL_MILLIS = 300_000;
+  private static final long ANSWER_TIMEOUT_MILLIS = 6_000;
+  private static final int MEMBER_SAMPLE_COUNT = 4;
+
+  private final SyncContext context;
+  private final List<Channel> channels = new ArrayList<>();
+  private long intervalMillis = INITIAL_INTERVAL_MILLIS;
+  private long deadlineMillis;
+
+  ReinstatementProbe(SyncContext context) {
+    this.context = context;
+    deadlineMillis = context.getNowMillis() + intervalMillis;
+  }
+
+  /** Echoes {@code removal} if this machine holds it and the caller is a member nonetheless. */
+  static void answerProbe(SyncContext context, Channel channel, EntryReference removal) {
+    if (context.canSync()
+        && context.isTrusted(channel.getPeer())
+        && context.state.getAncestry().containsAll(EntryId.fromMessages(List.of(removal)))) {
+      channel.sendMessage(SyncMessage.newBuilder().setReinstatement(removal));
+    } else {
+      channel.close();
+    }
+  }
+
+  /** Alternates between asking peers and waiting for an exponentially growing interval. */
+  void update() {
+    while (context.isDue(deadlineMillis)) {
+      if (channels.isEmpty() && dialPeers()) {
+        deadlineMillis = context.getNowMillis() + ANSWER_TIMEOUT_MILLIS;
+      } else {
+        channels.forEach(Channel::close);
+        channels.clear();
+        deadlineMillis = context.getNowMillis() + intervalMillis;
+        intervalMillis = Math.min(2 * intervalMillis, MAX_INTERVAL_MILLIS);
+      }
+    }
+  }
+
+  @Override
+  public void handleMessage(SyncMessage message) {
+    Gate gate = context.state.getGate();
+    if (message.hasReinstatement() && gate.getPhase() == GateRecord.Phase.REMOVED) {
+      gate.markSynced();
+      channels.forEach(Channel::close);
+    }
+  }
+
+  @Override
+  public void handleClose() {
+    // A peer closes the stream when the removal is in effect, or when it cannot tell.
+  }
+
+  private boolean dialPeers() {
+    Membership membership = context.state.getMembership();
+    List<Endpoint> members = new ArrayList<>(membership.getDevices());
+    members.removeIf(member -> member.addresses().isEmpty() || member.id().equals(context.self));
+    Collections.shuffle(members, context.machine.environment().random());
+    List<Endpoint> peers = new ArrayList<>(membership.getHosts());
+    peers.addAll(members.subList(0, Math.min(members.size(), MEMBER_SAMPLE_COUNT)));
+    SyncMessage probe =
+        SyncMessage.newBuilder().setReinstatement(context.state.getGate().getRemoval()).build();
+    for (Endpoint peer : peers) {
+      Channel channel = new Channel(context.executor);
+      channel.setHandler(this);
+      channel.dial(context, peer, () -> probe);
+      channels.add(channel);
+    }
+    return !channels.isEmpty();
+  }
+}

@@ -1,0 +1,68 @@
+package app.dunhollow.db.replication.sync;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.log.ChainId;
+import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.ProofRequest;
+import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.state.StagedControls;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Tells a removed device of its removal, with the control records that prove it. */
+final class RemovalNotice {
+  private RemovalNotice() {}
+
+  /** Adds the records up to the removal of {@code peer}, and none after it, to {@code request}. */
+  static ProofRequest.Builder addEvidence(
+      ProofRequest.Builder request, GroupState state, MachineId peer) {
+    if (!state.hasFounding() || !state.getMembership().isRemoved(peer)) {
+      return request;
+    }
+    Membership replayed = new Membership(state.getMembership().getFounding());
+    List<ByteString> entries = new ArrayList<>();
+    int removalIndex = 0;
+    for (LogItem item : state.getLog().readControlItems()) {
+      GroupState.addControlItem(replayed, item);
+      entries.add(item.getEntry());
+      if (!replayed.isRemoved(peer)) {
+        removalIndex = entries.size();
+      }
+    }
+    if (removalIndex == entries.size()) {
+      return request;
+    }
+    return request
+        .addAllRemovalEntries(entries.subList(0, removalIndex + 1))
+        .addAllHeldCommits(
+            EntryId.toMessages(state.getAncestry().getTips(new ChainId(peer, false))));
+  }
+
+  /** Closes the gate and returns true if {@code request} proves that this device was removed. */
+  static boolean applyEvidence(ProofRequest request, SyncContext context, MachineId peer) {
+    List<ByteString> entries = request.getRemovalEntriesList();
+    if (entries.isEmpty() || context.isHost()) {
+      return false;
+    }
+    GroupState state = context.state;
+    StagedControls evidence = new StagedControls(state, peer, state.getMembership().copy());
+    evidence.addEntries(entries);
+    if (!evidence.getMembership().isRemoved(context.self)) {
+      return false;
+    }
+    state
+        .getGate()
+        .markRemoved(Entry.parse(state.getGroupId(), entries.get(entries.size() - 1)).getId());
+    // The session ended with the removal, possibly before the peer confirmed the last commits.
+    ChainId commits = new ChainId(context.self, false);
+    if (EntryId.fromMessages(request.getHeldCommitsList())
+        .containsAll(state.getAncestry().getTips(commits))) {
+      context.progress.recordConfirmation(peer, state.getAncestry().getLastPosition(commits), 0);
+    }
+    return true;
+  }
+}

@@ -1,0 +1,169 @@
+package app.dunhollow.db.replication.uselimit;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.membership.UseLimit;
+import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.replication.uselimit.wire.UseMessage;
+import com.google.protobuf.ByteString;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One host's part in assigning the uses of one invitation. It performs no I/O.
+ *
+ * <p>The admitters share one Paxos register (CASPaxos) that holds the list of claimants. A round
+ * reads the list, appends every joiner that waits at this host and fits, and writes it back. Each
+ * decided list thus extends the previous one, and none is longer than the limit.
+ */
+public final class UseAgreement {
+  /** Randomizes the retries of competing proposers on a fast network. */
+  private static final int MIN_BACKOFF_RANGE_MILLIS = 20;
+
+  private static final int MAX_BACKOFF_RANGE_MILLIS = 8_000;
+
+  private final UseLimit limit;
+  private final Machine machine;
+  private final MachineId self;
+  private final UseAcceptor acceptor;
+  private final Set<ByteString> decidedClaimants = new HashSet<>();
+  private @Nullable UseRound round;
+  private long roundStartMillis;
+  private long nextRoundMillis = Long.MIN_VALUE;
+  private long greatestPeerBallot;
+
+  public UseAgreement(UseLimit limit, RecordStore store, Machine machine) {
+    this.limit = limit;
+    this.machine = machine;
+    self = machine.identity().getId();
+    acceptor = new UseAcceptor(limit, store, machine);
+  }
+
+  public List<MachineId> getAdmitters() {
+    return limit.admitters();
+  }
+
+  public boolean hasClaim(MachineId device) {
+    return decidedClaimants.contains(device.bytes());
+  }
+
+  public boolean isExhausted() {
+    return decidedClaimants.size() >= limit.maxUses();
+  }
+
+  /** Returns whether this host can decide without the admitters that are no longer hosts. */
+  public boolean canDecide(Predicate<MachineId> isHost) {
+    return acceptor.getUnrecoveredPeers().stream().allMatch(isHost)
+        && limit.admitters().stream().filter(isHost).count() > limit.admitters().size() / 2;
+  }
+
+  /** Returns the earliest monotonic time at which {@link #propose} starts a round. */
+  public long getNextRoundMillis() {
+    return nextRoundMillis;
+  }
+
+  /** Handles a message of another admitter, and returns the reply if there is one. */
+  public UseMessage.@Nullable Builder handleMessage(MachineId peer, UseMessage message) {
+    switch (message.getKind()) {
+      case PREPARE, ACCEPT, RECOVERY_REQUEST -> {
+        return acceptor.answerRequest(message);
+      }
+      case PROMISE, ACCEPTED -> {
+        if (round != null) {
+          round.addVote(peer, message);
+        }
+      }
+      case PREEMPTED -> {
+        greatestPeerBallot = Math.max(greatestPeerBallot, message.getBallot());
+        if (round != null && message.getBallot() > round.getBallot()) {
+          abortRound();
+        }
+      }
+      case RECOVERY_REPLY -> acceptor.mergeRecoveredState(peer, message.getState());
+      default -> {
+        // A kind from a later release.
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Advances the proposer as far as the received votes allow.
+   *
+   * @param joiners the devices that need a use, in order of priority
+   */
+  public void propose(Collection<MachineId> joiners) {
+    if (round == null
+        && acceptor.getUnrecoveredPeers().isEmpty()
+        && getNowMillis() >= nextRoundMillis
+        && !isExhausted()
+        && !joiners.stream().allMatch(this::hasClaim)) {
+      startRound();
+    }
+    while (round != null) {
+      UseRound current = round;
+      handleMessage(
+          self, requireNonNull(acceptor.answerRequest(current.createRequest().build())).build());
+      if (!current.hasQuorum()) {
+        return;
+      }
+      if (current.isAccepting()) {
+        decidedClaimants.addAll(current.getClaimants());
+        round = null;
+      } else {
+        current.beginAcceptPhase(appendClaimants(current.getClaimants(), joiners));
+      }
+    }
+  }
+
+  /** Returns the request that {@code peer} has yet to answer. Sending it again is harmless. */
+  public UseMessage.@Nullable Builder findOpenRequest(MachineId peer) {
+    if (acceptor.getUnrecoveredPeers().contains(peer)) {
+      return UseMessage.newBuilder().setKind(UseMessage.Kind.RECOVERY_REQUEST);
+    }
+    return round != null && round.needsVoteOf(peer) ? round.createRequest() : null;
+  }
+
+  private void startRound() {
+    int admitterCount = limit.admitters().size();
+    long greatestBallot = Math.max(greatestPeerBallot, acceptor.getPromisedBallot());
+    long ballot =
+        (greatestBallot / admitterCount + 1) * admitterCount + limit.admitters().indexOf(self);
+    round = new UseRound(ballot, admitterCount);
+    roundStartMillis = getNowMillis();
+  }
+
+  /** The backoff scales with the duration of the round, so the competing round can complete. */
+  private void abortRound() {
+    round = null;
+    long rangeMillis = MIN_BACKOFF_RANGE_MILLIS + 4 * (getNowMillis() - roundStartMillis);
+    nextRoundMillis =
+        getNowMillis()
+            + machine
+                .environment()
+                .random()
+                .nextInt((int) Math.min(rangeMillis, MAX_BACKOFF_RANGE_MILLIS));
+  }
+
+  private Set<ByteString> appendClaimants(
+      List<ByteString> previous, Collection<MachineId> joiners) {
+    Set<ByteString> claimants = new LinkedHashSet<>(previous);
+    for (MachineId joiner : joiners) {
+      if (claimants.size() < limit.maxUses()) {
+        claimants.add(joiner.bytes());
+      }
+    }
+    return claimants;
+  }
+
+  private long getNowMillis() {
+    return machine.environment().clock().getMonotonicMillis();
+  }
+}

@@ -1,0 +1,74 @@
+package app.dunhollow.db.replication.membership;
+
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.replication.ReplicaRouter;
+import app.dunhollow.db.replication.TestGroup;
+import app.dunhollow.db.replication.TestMachine;
+import app.dunhollow.db.replication.link.MultiplexedNetwork;
+import app.dunhollow.db.replication.link.PeerStream;
+import app.dunhollow.db.replication.link.StreamListener;
+import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.proto.Holdings;
+import app.dunhollow.db.replication.proto.Route;
+import app.dunhollow.db.replication.proto.SessionState;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.sync.OpeningMessage;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A peer that sends arbitrary sync messages to one machine of a {@link TestGroup}. */
+public final class ModifiedPeer implements StreamListener {
+  public final List<SyncMessage> receivedMessages = new ArrayList<>();
+  private final TestGroup group;
+  private final PeerStream stream;
+
+  /** Opens a stream to {@code target} with the key {@code identity}. */
+  public ModifiedPeer(TestGroup group, Identity identity, TestMachine target, SyncMessage opening) {
+    this.group = group;
+    MultiplexedNetwork network =
+        new MultiplexedNetwork(
+            group.network.attach(identity.getId(), List.of()), group.environment);
+    network.acceptStreams(new ReplicaRouter(groupId -> null));
+    stream =
+        network.openStream(
+            target.transport.getEndpoint(),
+            () -> OpeningMessage.encode(group.groupId, opening),
+            this);
+    group.scheduler.advanceTime(500);
+  }
+
+  /** Returns the opening of an active session by a peer that holds nothing. */
+  public static SyncMessage createSessionOpening() {
+    return SyncMessage.newBuilder()
+        .setState(
+            SessionState.newBuilder()
+                .setRoute(Route.newBuilder().setNeeded(true).setActive(true))
+                .setHoldings(Holdings.newBuilder().setComplete(true)))
+        .build();
+  }
+
+  /** Sends {@code message} and waits for its effects. */
+  public void sendMessage(ByteString message) {
+    stream.sendMessage(message);
+    group.scheduler.advanceTime(500);
+  }
+
+  @Override
+  public void onMessage(ByteString message) {
+    receivedMessages.add(RefusedInputException.parseInput(SyncMessage.parser(), message));
+    stream.releaseBytes(message.size());
+  }
+
+  @Override
+  public void onConnected() {}
+
+  @Override
+  public void onDialFailed(String reason) {}
+
+  @Override
+  public void onWritable() {}
+
+  @Override
+  public void onClose(String reason) {}
+}

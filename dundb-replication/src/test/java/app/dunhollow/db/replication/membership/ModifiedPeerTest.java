@@ -1,0 +1,203 @@
+package app.dunhollow.db.replication.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.replication.TestGroup;
+import app.dunhollow.db.replication.TestMachine;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.invitation.InvitationOptions;
+import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.membership.wire.AdmissionRecord;
+import app.dunhollow.db.replication.proto.Batch;
+import app.dunhollow.db.replication.proto.JoinRequest;
+import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.ProofRequest;
+import app.dunhollow.db.replication.proto.SignedEntry;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.replication.store.RecordType;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Invalid entries from a member's key, sent to a device (no hosts) and to a host. */
+@ParameterizedClass
+@ValueSource(ints = {0, 1})
+class ModifiedPeerTest {
+  private final TestGroup group;
+  private final TestMachine target;
+  private final Identity member;
+  private final String memberId;
+
+  ModifiedPeerTest(int hostCount) {
+    group = new TestGroup(hostCount, 10);
+    TestMachine device = group.addMember();
+    member = device.identity;
+    memberId = device.getStatus().memberId();
+    device.powerOff();
+    target = hostCount == 0 ? group.founder : group.hosts.get(0);
+  }
+
+  @Test
+  void validCommitIsStoredOnceHoweverOftenItIsReplayed() {
+    int itemCount = countLogItems();
+    ByteString commit = signCommit(member, Entry.KIND_COMMIT);
+
+    sendEntry(commit);
+    sendEntry(commit);
+
+    assertThat(countLogItems()).isEqualTo(itemCount + 1);
+    assertThat(group.founder.disk.getRows()).containsExactly("catalog", "injected");
+  }
+
+  @Test
+  void forgedAndAlteredEntriesAreRefused() throws InvalidProtocolBufferException {
+    SignedEntry valid = SignedEntry.parseFrom(signCommit(member, Entry.KIND_COMMIT));
+
+    for (SignedEntry.Builder altered :
+        List.of(
+            valid.toBuilder().setAuthor(group.founder.identity.getId().bytes()),
+            valid.toBuilder().setPayload(valid.getPayload().substring(1)),
+            valid.toBuilder().setKind(Entry.KIND_ADMIN_COMMIT),
+            valid.toBuilder().clearKeyId(),
+            valid.toBuilder().clearSignature())) {
+      assertRefused(altered.build().toByteString(), "PROTOCOL_VIOLATION");
+    }
+  }
+
+  @Test
+  void entryOfAnotherGroupIsRefused() {
+    GroupId otherGroup = new GroupId(Bytes.generateRandom(group.random, GroupId.LENGTH));
+
+    assertRefused(
+        Entry.sign(
+                otherGroup,
+                member,
+                Entry.KIND_COMMIT,
+                List.of(),
+                ByteString.EMPTY,
+                ByteString.EMPTY)
+            .toByteString(),
+        "PROTOCOL_VIOLATION");
+  }
+
+  @Test
+  void commitsOutsideTheAuthorsRoleAreRefused() {
+    TestMachine reader =
+        group.startJoin(
+            group.founder.createInvitation(new InvitationOptions(Role.READER, 60_000, 0, false)));
+    group.waitUntilQuiet();
+
+    assertRefused(signCommit(member, Entry.KIND_ADMIN_COMMIT), "PERMISSION_DENIED");
+    assertRefused(signCommit(reader.identity, Entry.KIND_COMMIT), "PERMISSION_DENIED");
+    assertRefused(
+        signCommit(Identity.generate(group.random), Entry.KIND_COMMIT), "PERMISSION_DENIED");
+  }
+
+  @Test
+  void oversizedControlRecordIsRefused() {
+    assertRefused(
+        signControl(Bytes.wrap(new byte[Entry.MAX_CONTROL_BYTES + 1])), "PROTOCOL_VIOLATION");
+  }
+
+  @Test
+  void admissionWithoutTheInvitationsSecretIsRefused() {
+    Membership membership = group.founder.replica.getMembership();
+    RecordNode admission =
+        (RecordNode) membership.getGraph().getGrants(member.getId()).get(0).dependencies.get(0);
+    AdmissionRecord.Builder forged =
+        admission.content.getAdmission().toBuilder()
+            .setDevice(Identity.generate(group.random).getId().bytes());
+    Authority authority = membership.getResolution().findAuthority(member.getId());
+
+    assertRefused(
+        signControl(
+            membership.createRecordBuilder(authority).setAdmission(forged).build().toByteString()),
+        "PERMISSION_DENIED");
+  }
+
+  @Test
+  void deletionByAFormerAdminIsRefused() {
+    MembershipProtocolTest.applyEdit(
+        group.founder, editor -> editor.createRoleChange(memberId, Role.ADMIN));
+    ByteString deletion =
+        new MembershipEditor(group.founder.replica.getMembership(), member.getId())
+            .createDeletion();
+    MembershipProtocolTest.applyEdit(
+        group.founder, editor -> editor.createRoleChange(memberId, Role.WRITER));
+    group.waitUntilQuiet();
+
+    assertRefused(signControl(deletion), "PERMISSION_DENIED");
+  }
+
+  @Test
+  void strangerReceivesNothingEvenWithAnotherDevicesJoinProof() {
+    Invitation invitation = group.founder.createInvitation();
+    group.waitUntilQuiet();
+    Identity stranger = Identity.generate(group.random);
+    JoinRequest.Builder replayed =
+        JoinRequest.newBuilder()
+            .setProof(invitation.createJoinProof(Identity.generate(group.random).getId()));
+
+    ModifiedPeer session =
+        new ModifiedPeer(group, stranger, target, ModifiedPeer.createSessionOpening());
+    ModifiedPeer join =
+        new ModifiedPeer(
+            group, stranger, target, SyncMessage.newBuilder().setJoinRequest(replayed).build());
+
+    assertThat(session.receivedMessages)
+        .containsExactly(
+            SyncMessage.newBuilder().setProofRequest(ProofRequest.getDefaultInstance()).build());
+    assertThat(join.receivedMessages)
+        .extracting(message -> message.getRefusal().getCode())
+        .containsExactly("INVALID_INVITATION");
+  }
+
+  private void assertRefused(ByteString entry, String expectedCode) {
+    int itemCount = countLogItems();
+
+    List<SyncMessage> replies = sendEntry(entry).receivedMessages;
+
+    assertThat(replies.get(replies.size() - 1).getRefusal().getCode()).isEqualTo(expectedCode);
+    assertThat(countLogItems()).isEqualTo(itemCount);
+    assertThat(group.founder.disk.getRows()).containsExactly("catalog");
+  }
+
+  private ModifiedPeer sendEntry(ByteString entry) {
+    ModifiedPeer peer =
+        new ModifiedPeer(group, member, target, ModifiedPeer.createSessionOpening());
+    peer.sendMessage(
+        SyncMessage.newBuilder()
+            .setBatch(Batch.newBuilder().addEntries(entry))
+            .build()
+            .toByteString());
+    return peer;
+  }
+
+  private ByteString signCommit(Identity author, int kind) {
+    ContentKey key = group.founder.replica.getKeyRing().getHeadKeys().get(0);
+    ByteString ciphertext =
+        key.getKey()
+            .encrypt(ByteString.copyFromUtf8("injected"), group.groupId.bytes(), group.random);
+    return Entry.sign(group.groupId, author, kind, List.of(), key.getId(), ciphertext)
+        .toByteString();
+  }
+
+  private ByteString signControl(ByteString payload) {
+    return Entry.sign(
+            group.groupId, member, Entry.KIND_CONTROL, List.of(), ByteString.EMPTY, payload)
+        .toByteString();
+  }
+
+  private int countLogItems() {
+    return new RecordStore(target.disk)
+        .readMessages(RecordType.LOG, 0, Long.MAX_VALUE, LogItem.parser())
+        .size();
+  }
+}

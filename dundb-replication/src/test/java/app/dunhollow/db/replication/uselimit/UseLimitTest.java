@@ -1,0 +1,130 @@
+package app.dunhollow.db.replication.uselimit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.replication.JoinState;
+import app.dunhollow.db.replication.TestDisk;
+import app.dunhollow.db.replication.TestGroup;
+import app.dunhollow.db.replication.TestMachine;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.invitation.InvitationOptions;
+import app.dunhollow.db.replication.membership.Role;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class UseLimitTest {
+  @ParameterizedTest
+  @CsvSource({"3,-1,50", "3,0,50", "3,2,900", "1,-1,50", "0,-1,50"})
+  void fiftyJoinersGetExactlyTenUses(int hostCount, int stoppedHostIndex, int delayMillis) {
+    TestGroup group = new TestGroup(hostCount, delayMillis);
+    if (stoppedHostIndex >= 0) {
+      group.hosts.get(stoppedHostIndex).powerOff();
+    }
+    Invitation invitation = createInvitation(group, 10);
+    List<TestMachine> joiners = new ArrayList<>();
+    for (int index = 0; index < 50; index++) {
+      joiners.add(group.startJoin(invitation));
+    }
+
+    group.assertWithin(60_000, () -> joiners.stream().allMatch(UseLimitTest::hasFinished));
+
+    assertThat(joiners).filteredOn(TestMachine::isWritable).hasSize(10);
+    assertThat(joiners)
+        .filteredOn(joiner -> !joiner.isWritable())
+        .allMatch(joiner -> joiner.getStatus().lastError().code().equals("INVITATION_EXHAUSTED"));
+  }
+
+  static LongStream getSeeds() {
+    return LongStream.range(0, Long.getLong("membership.seedCount", 6));
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void limitHoldsWhileHostsAreKilledErasedAndRestored(long seed) {
+    Random random = new Random(seed);
+    TestGroup group = new TestGroup(3, 20 + random.nextInt(200));
+    Invitation invitation = createInvitation(group, 10);
+    TestMachine unreliableHost = group.hosts.get(random.nextInt(3));
+    TestDisk backup = unreliableHost.disk.copy();
+    List<TestMachine> joiners = new ArrayList<>();
+    for (int index = 0; index < 50; index++) {
+      TestMachine joiner = group.startJoin(invitation);
+      joiners.add(joiner);
+      // Each joiner reaches one host, so that all three propose.
+      List<TestMachine> otherHosts = new ArrayList<>(group.hosts);
+      TestMachine host = otherHosts.remove(random.nextInt(3));
+      group.partition(List.of(joiner), otherHosts);
+      group.scheduler.advanceTime(random.nextInt(600));
+      switch (random.nextInt(16)) {
+        case 0 -> host.restartWith(host.disk.copy());
+        case 1 -> unreliableHost.restartWith(new TestDisk());
+        case 2 -> unreliableHost.restartWith(backup.copy());
+        default -> {}
+      }
+    }
+
+    group.assertWithin(120_000, () -> joiners.stream().allMatch(UseLimitTest::hasFinished));
+
+    assertThat(joiners).filteredOn(TestMachine::isWritable).hasSize(10);
+  }
+
+  @Test
+  void restoredHostDoesNotFormAMajorityWithAHostThatMissedTheVote() {
+    TestGroup group = new TestGroup(3, 50);
+    Invitation invitation = createInvitation(group, 1);
+    group.founder.powerOff();
+    TestDisk backup = group.hosts.get(0).disk.copy();
+    group.partition(group.hosts.subList(0, 2), group.hosts.subList(2, 3));
+    TestMachine first = group.startJoin(invitation);
+    group.assertWithin(20_000, first::isWritable);
+    first.powerOff();
+    group.hosts.get(1).powerOff();
+    group.hosts.get(0).restartWith(backup);
+    group.network.healAllLinks();
+
+    TestMachine second = group.startJoin(invitation);
+    group.waitUntilQuiet();
+    assertThat(hasFinished(second)).isFalse();
+
+    group.hosts.get(1).start();
+    group.assertWithin(20_000, () -> hasFinished(second));
+    assertThat(second.getStatus().lastError().code()).isEqualTo("INVITATION_EXHAUSTED");
+  }
+
+  @Test
+  void claimSurvivesADroppedLinkForItsDeviceOnly() {
+    TestGroup group = new TestGroup(3, 50);
+    Invitation invitation = createInvitation(group, 1);
+    TestMachine first = group.startJoin(invitation);
+    group.assertWithin(
+        5_000,
+        () -> group.hosts.get(0).replica.getMembership().getRole(first.identity.getId()) != null);
+    first.powerOff();
+    group.hosts.get(0).restartWith(new TestDisk());
+
+    TestMachine second = group.startJoin(invitation);
+    group.assertWithin(30_000, () -> hasFinished(second));
+    assertThat(second.getStatus().lastError().code()).isEqualTo("INVITATION_EXHAUSTED");
+
+    first.start();
+    group.assertWithin(30_000, first::isWritable);
+  }
+
+  private static Invitation createInvitation(TestGroup group, int maxUses) {
+    Invitation invitation =
+        group.founder.createInvitation(
+            new InvitationOptions(Role.WRITER, 3_600_000, maxUses, false));
+    group.waitUntilQuiet();
+    return invitation;
+  }
+
+  private static boolean hasFinished(TestMachine joiner) {
+    return joiner.isWritable() || joiner.getStatus().state() == JoinState.REJECTED;
+  }
+}
