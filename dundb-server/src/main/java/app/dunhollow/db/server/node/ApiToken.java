@@ -43,15 +43,25 @@ public final class ApiToken {
     }
     Path file = dataDirectory.resolve(FILE_NAME);
     if (!Files.exists(file)) {
-      byte[] randomBytes = new byte[RANDOM_BYTE_COUNT];
-      new SecureRandom().nextBytes(randomBytes);
-      PrivateFiles.writeAtomically(
-          file, Base64.getUrlEncoder().withoutPadding().encode(randomBytes));
+      generate().writeFile(dataDirectory);
     }
     return new ApiToken(Files.readString(file).strip());
   }
 
-  public String getSecret() {
+  public static ApiToken generate() {
+byte[] randomBytes = new byte[RANDOM_BYTE_COUNT];
+new SecureRandom().nextBytes(randomBytes);
+return new ApiToken(Base64.getUrlEncoder().withoutPadding().encodeToString(randomBytes));
+}
+
+/** Stores this token where {@link #loadOrCreate} finds it, and returns the file. */
+public Path writeFile(Path dataDirectory) throws IOException {
+Path file = dataDirectory.resolve(FILE_NAME);
+PrivateFiles.writeAtomically(file, secret.getBytes(UTF_8));
+return file;
+}
+
+public String getSecret() {
     return secret;
   }
 
