@@ -1,0 +1,703 @@
+openapi: 3.1.0
+info:
+  title: DunDB device API
+  version: '1'
+  description: The HTTP API of `dundb node`. See http-api.md for limits, errors and streams.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+security:
+  - token: []
+paths:
+  /v1/groups:
+    post:
+      operationId: createGroup
+      summary: Found a group.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              properties:
+                name: {type: string}
+                schema: {type: array, items: {type: string}, description: "One CREATE statement per element."}
+                recoverable: {type: boolean, description: "Return a recovery_key."}
+      responses:
+        '201':
+          description: Created
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Status'}
+        default: {$ref: '#/components/responses/Error'}
+    get:
+      operationId: listGroups
+      summary: List the groups, pending joins included.
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [groups]
+                properties:
+                  groups: {type: array, items: {$ref: '#/components/schemas/Status'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/joins:
+    post:
+      operationId: joinGroup
+      summary: Redeem an invitation. Returns at once, also offline. Idempotent.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [invitation]
+              properties:
+                invitation: {type: string}
+      responses:
+        '202':
+          description: Accepted
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Status'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/imports:
+    post:
+      operationId: importGroup
+      summary: Found a group from a SQLite file.
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/vnd.sqlite3: {}
+      responses:
+        '201':
+          description: Created
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Status'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+    delete:
+      operationId: forgetGroup
+      summary: Erase the group from this device only.
+      parameters:
+        - {name: discard_unreplicated, in: query, schema: {type: boolean, default: false}}
+      responses:
+        '204':
+          description: No content
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/deletion:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: deleteGroup
+      summary: Delete the group on every member and host. Needs an admin.
+      responses:
+        '204':
+          description: No content
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/status:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: getStatus
+      summary: Get the status, now or when a condition holds, the join is rejected or the time is up.
+      parameters:
+        - {name: wait, in: query, schema: {enum: [writable, replicated, caught_up]}}
+        - {name: timeout_ms, in: query, schema: {type: integer, minimum: 0, default: 30000}}
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Status'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/execute:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: execute
+      summary: Run one transaction. The response is the acknowledgement.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [statements]
+              properties:
+                statements: {type: array, items: {$ref: '#/components/schemas/Statement'}}
+                idempotency_key: {type: string}
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Commit'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/query:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: query
+      summary: Run a read-only statement and stream its rows.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/Statement'}
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Result'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/schema:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+    put:
+      operationId: ensureSchema
+      summary: Add the missing tables, columns, indexes and views.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [schema]
+              properties:
+                schema: {type: array, items: {type: string}}
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Commit'}
+        default: {$ref: '#/components/responses/Error'}
+    get:
+      operationId: getSchema
+      summary: List the CREATE statements.
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [schema]
+                properties:
+                  schema: {type: array, items: {type: string}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/tables:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: listTables
+      summary: List the table names.
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tables]
+                properties:
+                  tables: {type: array, items: {type: string}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/seed:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: seed
+      summary: Insert default rows, except those that any device has ever written or deleted.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [statements]
+              properties:
+                statements: {type: array, items: {$ref: '#/components/schemas/Statement'}}
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Commit'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/last-change:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: getLastChange
+      summary: Get who last changed a row, and when.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [table, primary_key]
+              properties:
+                table: {type: string}
+                primary_key: {type: array, items: {$ref: '#/components/schemas/Value'}}
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [last_change]
+                properties:
+                  last_change: {$ref: '#/components/schemas/RowChange'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/conflicts:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: listConflicts
+      summary: List what concurrent changes have overridden or left inconsistent.
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [conflicts]
+                properties:
+                  conflicts: {type: array, items: {$ref: '#/components/schemas/Conflict'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/conflicts/{conflict_id}:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+      - {name: conflict_id, in: path, required: true, schema: {type: string}}
+    delete:
+      operationId: dismissConflict
+      summary: Remove a conflict from the list of this device.
+      responses:
+        '204':
+          description: No content
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/events:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: watchGroup
+      summary: Stream the events status, tables, members and conflicts.
+      responses:
+        '200':
+          description: OK
+          content:
+            text/event-stream: {}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/live-query:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: watchQuery
+      summary: Stream a result event now and whenever the result changes.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/Statement'}
+      responses:
+        '200':
+          description: OK
+          content:
+            text/event-stream: {}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/export:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: exportGroup
+      summary: Download the tables as a plain SQLite file.
+      responses:
+        '200':
+          description: OK
+          content:
+            application/vnd.sqlite3: {}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/invitations:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: createInvitation
+      summary: Create an invitation. Needs an admin, except with link_device.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                role: {$ref: '#/components/schemas/Role'}
+                expires_in_seconds: {type: integer, minimum: 1}
+                max_uses: {type: integer, minimum: 1}
+                link_device: {type: boolean}
+      responses:
+        '201':
+          description: Created
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [invitation_id, invitation]
+                properties:
+                  invitation_id: {type: string}
+                  invitation: {type: string}
+        default: {$ref: '#/components/responses/Error'}
+    get:
+      operationId: listInvitations
+      summary: List the invitations, without their secrets.
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [invitations]
+                properties:
+                  invitations: {type: array, items: {$ref: '#/components/schemas/Invitation'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/invitations/{invitation_id}:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+      - {name: invitation_id, in: path, required: true, schema: {type: string}}
+    delete:
+      operationId: revokeInvitation
+      summary: Stop further admissions with an invitation.
+      responses:
+        '204':
+          description: No content
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/members:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: listMembers
+      summary: List the present members.
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [members]
+                properties:
+                  members: {type: array, items: {$ref: '#/components/schemas/Member'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/members/{member_id}:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+      - {name: member_id, in: path, required: true, schema: {type: string}}
+    patch:
+      operationId: changeRole
+      summary: Change the role of a member. Needs an admin.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [role]
+              properties:
+                role: {$ref: '#/components/schemas/Role'}
+      responses:
+        '204':
+          description: No content
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: removeMember
+      summary: Remove all devices of a member. Needs an admin.
+      responses:
+        '204':
+          description: No content
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/devices/{device_id}:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+      - {name: device_id, in: path, required: true, schema: {type: string}}
+    delete:
+      operationId: removeDevice
+      summary: Remove one device. Needs an admin, unless it belongs to the same member.
+      responses:
+        '204':
+          description: No content
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/devices/{device_id}/confirmation:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+      - {name: device_id, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: confirmDevice
+      summary: Give new keys to a device that was admitted concurrently with a removal.
+      responses:
+        '204':
+          description: No content
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/leave:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: leaveGroup
+      summary: End the membership. The local data stays readable.
+      responses:
+        '204':
+          description: No content
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/recovery:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: recoverAdmin
+      summary: Become the most senior admin with the recovery key.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [recovery_key]
+              properties:
+                recovery_key: {type: string}
+      responses:
+        '204':
+          description: No content
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/fleet:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+    put:
+      operationId: changeFleet
+      summary: Host the group on a fleet. Needs an admin.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [credential]
+              properties:
+                credential: {type: string, description: "The credential field of client.json."}
+      responses:
+        '204':
+          description: No content
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: removeFleet
+      summary: Stop using hosts. Needs an admin.
+      responses:
+        '204':
+          description: No content
+        default: {$ref: '#/components/responses/Error'}
+  /v1/device:
+    get:
+      operationId: getDevice
+      summary: Get the id and the addresses of the device.
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [device_id, addresses]
+                properties:
+                  device_id: {type: string}
+                  addresses: {type: array, items: {type: string}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/device/mode:
+    put:
+      operationId: setMode
+      summary: Switch between foreground and background mode.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                background: {type: boolean}
+      responses:
+        '204':
+          description: No content
+        default: {$ref: '#/components/responses/Error'}
+  /v1/device/sync:
+    post:
+      operationId: syncOnce
+      summary: Sync until every group is caught up and replicated.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [timeout_ms]
+              properties:
+                timeout_ms: {type: integer, minimum: 1}
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [synced]
+                properties:
+                  synced: {type: boolean}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/device/network-change:
+    post:
+      operationId: reportNetworkChange
+      summary: Redial at once, because the network has changed.
+      responses:
+        '204':
+          description: No content
+        default: {$ref: '#/components/responses/Error'}
+  /v1/qr-code:
+    post:
+      operationId: encodeQrCode
+      summary: Encode ASCII text as a QR code.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [text]
+              properties:
+                text: {type: string}
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rows]
+                properties:
+                  rows: {type: array, items: {type: string}, description: "One character per module; 1 is dark."}
+        default: {$ref: '#/components/responses/Error'}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  responses:
+    Error:
+      description: A failure
+      content:
+        application/json:
+          schema: {$ref: '#/components/schemas/Error'}
+  schemas:
+    Role:
+      enum: [admin, writer, reader]
+    Value:
+      description: A SQL value. An object is a BLOB; a boolean is stored as 0 or 1.
+      type: ['null', number, boolean, string, object]
+      required: [base64]
+      properties:
+        base64: {type: string}
+    Status:
+      type: object
+      required: [group_id, name, device_id, member_id, state, tables_total, tables_synced, bytes_received, bytes_total, connected_peers, caught_up, last_synced_at, unreplicated_commits, replicated, last_error]
+      properties:
+        group_id: {type: string}
+        name: {type: [string, 'null']}
+        device_id: {type: string}
+        member_id: {type: [string, 'null'], description: "Null until the device is admitted."}
+        state: {enum: [CONNECTING, AWAITING_FOUNDING_RECORD, FETCHING_HISTORIES, WRITABLE, READ_ONLY, REJECTED, REMOVED]}
+        tables_total: {type: [integer, 'null']}
+        tables_synced: {type: integer}
+        bytes_received: {type: integer}
+        bytes_total: {type: [integer, 'null']}
+        connected_peers: {type: integer}
+        caught_up: {type: boolean, description: "Connected, and holds all that its peers have announced."}
+        last_synced_at: {type: [string, 'null'], format: date-time}
+        unreplicated_commits: {type: integer, description: "Own commits that no other machine has stored."}
+        replicated: {type: boolean, description: "A majority of the hosts, or one other member without hosts, has stored all that this device has to send."}
+        last_error: {$ref: '#/components/schemas/SyncError'}
+        recovery_key: {type: string, description: "Only in the response that creates a recoverable group."}
+    SyncError:
+      type: [object, 'null']
+      required: [code, message]
+      properties:
+        code: {type: string}
+        message: {type: string}
+    Statement:
+      type: object
+      required: [sql]
+      properties:
+        sql: {type: string}
+        params: {type: array, items: {$ref: '#/components/schemas/Value'}}
+    Result:
+      type: object
+      required: [columns, rows]
+      properties:
+        columns: {type: array, items: {type: string}}
+        rows: {type: array, items: {type: array, items: {$ref: '#/components/schemas/Value'}}}
+        changed_rows: {type: integer}
+    Commit:
+      type: object
+      required: [commit_id, results, duplicate]
+      properties:
+        commit_id: {type: [string, 'null'], description: "Null if nothing changed."}
+        results: {type: array, items: {$ref: '#/components/schemas/Result'}}
+        duplicate: {type: boolean, description: "An earlier commit has the same idempotency key."}
+    RowChange:
+      type: [object, 'null']
+      required: [device_id, member_id, changed_at]
+      properties:
+        device_id: {type: string}
+        member_id: {type: [string, 'null']}
+        changed_at: {type: string, format: date-time}
+    Conflict:
+      type: object
+      required: [conflict_id, kind, table, primary_key, lost_values, detected_at]
+      properties:
+        conflict_id: {type: integer}
+        kind: {type: string}
+        table: {type: string}
+        primary_key: {type: array, items: {$ref: '#/components/schemas/Value'}}
+        lost_values: {type: object, additionalProperties: {$ref: '#/components/schemas/Value'}}
+        detected_at: {type: string, format: date-time}
+    Invitation:
+      type: object
+      required: [invitation_id, role, expires_at, max_uses, use_count, link_device, revoked]
+      properties:
+        invitation_id: {type: string}
+        role: {$ref: '#/components/schemas/Role'}
+        expires_at: {type: string, format: date-time}
+        max_uses: {type: [integer, 'null']}
+        use_count: {type: integer}
+        link_device: {type: boolean}
+        revoked: {type: boolean}
+    Member:
+      type: object
+      required: [member_id, role, device_ids, unconfirmed_device_ids]
+      properties:
+        member_id: {type: string}
+        role: {$ref: '#/components/schemas/Role'}
+        device_ids: {type: array, items: {type: string}}
+        unconfirmed_device_ids: {type: array, items: {type: string}}
+    Error:
+      type: object
+      required: [code, message, retryable]
+      properties:
+        code: {type: string}
+        message: {type: string}
+        retryable: {type: boolean}
+        status: {$ref: '#/components/schemas/Status'}
