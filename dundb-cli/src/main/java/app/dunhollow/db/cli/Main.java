@@ -2,6 +2,8 @@ package app.dunhollow.db.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import app.dunhollow.db.cli.demo.DemoCommand;
+import app.dunhollow.db.cli.demo.UpCommand;
 import app.dunhollow.db.cli.server.FleetCommand;
 import app.dunhollow.db.cli.server.NodeCommand;
 import app.dunhollow.db.cli.server.RelayCommand;
@@ -28,6 +30,8 @@ import picocli.CommandLine.ScopeType;
       FleetCommand.class,
       RelayCommand.class,
       RigCommand.class,
+      DemoCommand.class,
+      UpCommand.class,
       NodeCommand.class,
       RigCommand.class,
       AutoComplete.GenerateCompletion.class,

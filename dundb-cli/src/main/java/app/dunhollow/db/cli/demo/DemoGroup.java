@@ -1,18 +1,18 @@
 package app.dunhollow.db.cli.demo;
 
-import java.util.stream.Collectors;
-import java.util.concurrent.ConcurrentHashMap;
 import app.dunhollow.db.rig.cluster.DeviceClient;
+import app.dunhollow.db.rig.cluster.DeviceClient.Statement;
+import app.dunhollow.db.rig.cluster.Tasks;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.stream.IntStream;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
-import app.dunhollow.db.rig.cluster.Tasks;
 import java.util.UUID;
-import app.dunhollow.db.rig.cluster.DeviceClient.Statement;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A group of 40 tables with random rows, and the rows that every member is expected to hold. */
 public final class DemoGroup {
@@ -20,9 +20,13 @@ public final class DemoGroup {
 
   private static final int INITIAL_ROWS_PER_TABLE = 50;
   private static final List<String> TABLES =
-      IntStream.range(0, TABLE_COUNT).mapToObj(index -> index == 0 ? "chores" : "list_" + index).toList();
+      IntStream.range(0, TABLE_COUNT)
+          .mapToObj(index -> index == 0 ? "chores" : "list_" + index)
+          .toList();
   private static final String SELECT_ALL_ROWS =
-      TABLES.stream().map(table -> "SELECT '" + table + "', id, title FROM " + table).collect(Collectors.joining(" UNION ALL "));
+      TABLES.stream()
+          .map(table -> "SELECT '" + table + "', id, title FROM " + table)
+          .collect(Collectors.joining(" UNION ALL "));
 
   private record TableRow(String table, String id, String title) {
     Statement toInsert() {
@@ -36,10 +40,19 @@ public final class DemoGroup {
 
   /** Creates the group, its rows and an invitation on {@code founder}. */
   public DemoGroup(DeviceClient founder) {
-    groupId = founder.createGroup("Household", TABLES.stream().map(table -> "CREATE TABLE " + table + " (id TEXT PRIMARY KEY NOT NULL, title TEXT)").toList());
+    groupId =
+        founder.createGroup(
+            "Household",
+            TABLES.stream()
+                .map(
+                    table ->
+                        "CREATE TABLE " + table + " (id TEXT PRIMARY KEY NOT NULL, title TEXT)")
+                .toList());
     for (String table : TABLES) {
       List<TableRow> rows =
-          Stream.generate(() -> createRow(table, "Item " + UUID.randomUUID())).limit(INITIAL_ROWS_PER_TABLE).toList();
+          Stream.generate(() -> createRow(table, "Item " + UUID.randomUUID()))
+              .limit(INITIAL_ROWS_PER_TABLE)
+              .toList();
       founder.execute(groupId, rows.stream().map(TableRow::toInsert).toList()).requireSuccess();
       expectedRows.addAll(rows);
     }

@@ -49,19 +49,19 @@ public final class ApiToken {
   }
 
   public static ApiToken generate() {
-byte[] randomBytes = new byte[RANDOM_BYTE_COUNT];
-new SecureRandom().nextBytes(randomBytes);
-return new ApiToken(Base64.getUrlEncoder().withoutPadding().encodeToString(randomBytes));
-}
+    byte[] randomBytes = new byte[RANDOM_BYTE_COUNT];
+    new SecureRandom().nextBytes(randomBytes);
+    return new ApiToken(Base64.getUrlEncoder().withoutPadding().encodeToString(randomBytes));
+  }
 
-/** Stores this token where {@link #loadOrCreate} finds it, and returns the file. */
-public Path writeFile(Path dataDirectory) throws IOException {
-Path file = dataDirectory.resolve(FILE_NAME);
-PrivateFiles.writeAtomically(file, secret.getBytes(UTF_8));
-return file;
-}
+  /** Stores this token where {@link #loadOrCreate} finds it, and returns the file. */
+  public Path writeFile(Path dataDirectory) throws IOException {
+    Path file = dataDirectory.resolve(FILE_NAME);
+    PrivateFiles.writeAtomically(file, secret.getBytes(UTF_8));
+    return file;
+  }
 
-public String getSecret() {
+  public String getSecret() {
     return secret;
   }
 
