@@ -10,6 +10,7 @@ import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Environment;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -69,6 +70,11 @@ public final class MultiplexedNetwork implements PeerNetwork, AutoCloseable {
   public void setForeground(boolean foreground) {
     context.timer().setForeground(foreground);
     updateAllLinks(foreground ? PeerLink::redialNow : PeerLink::handleTick);
+  }
+
+  /** Returns the peers that have, or recently had, a stream or a connection. */
+  public Set<MachineId> getPeerIds() {
+    return Set.copyOf(links.keySet());
   }
 
   /** Dials at once and checks every connection, in background mode too. */
