@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import app.dunhollow.db.cli.demo.DemoCommand;
 import app.dunhollow.db.cli.demo.UpCommand;
 import app.dunhollow.db.cli.server.FleetCommand;
+import app.dunhollow.db.cli.server.HostCommand;
 import app.dunhollow.db.cli.server.NodeCommand;
 import app.dunhollow.db.cli.server.RelayCommand;
 import app.dunhollow.db.rig.RigCommand;
@@ -28,12 +29,12 @@ import picocli.CommandLine.ScopeType;
     usageHelpWidth = 100,
     subcommands = {
       FleetCommand.class,
+      HostCommand.class,
       RelayCommand.class,
       RigCommand.class,
       DemoCommand.class,
       UpCommand.class,
       NodeCommand.class,
-      RigCommand.class,
       AutoComplete.GenerateCompletion.class,
     })
 public final class Main {

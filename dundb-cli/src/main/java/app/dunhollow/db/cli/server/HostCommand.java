@@ -1,0 +1,79 @@
+package app.dunhollow.db.cli.server;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.rig.command.ServerCommand;
+import app.dunhollow.db.server.fleet.FleetFiles;
+import app.dunhollow.db.server.host.Host;
+import app.dunhollow.db.server.host.HostOptions;
+import app.dunhollow.db.server.metrics.MetricsServer;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code dundb host}. */
+@Command(name = "host", description = "Runs a host, which stores groups and admits their joiners.")
+public final class HostCommand extends ServerCommand {
+  @Option(
+      names = "--fleet",
+      required = true,
+      paramLabel = "FILE",
+      description = "The fleet.json of `fleet init`.")
+  private @Nullable Path hostListFile;
+
+  @Option(
+      names = "--key",
+      required = true,
+      paramLabel = "FILE",
+      description = "This host's key, such as host-0.key.")
+  private @Nullable Path keyFile;
+
+  @Option(
+      names = "--data-dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "Where the groups are stored.")
+  private @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "ADDR",
+      description = "The address to bind (default: this host's address in the list).")
+  private @Nullable String listenAddress;
+
+  @Option(
+      names = "--proxy",
+      paramLabel = "URI",
+      description = "socks5://[USER:PASSWORD@]ADDR, for every outgoing connection.")
+  private @Nullable String proxyUri;
+
+  @Option(
+      names = "--metrics",
+      paramLabel = "ADDR",
+      description = "Serves /metrics, /health and /ready at this address.")
+  private @Nullable String metricsAddress;
+
+  @Override
+  protected String start() {
+    Address metrics = metricsAddress == null ? null : Address.parse(metricsAddress);
+    HostOptions options =
+        new HostOptions(
+            FleetFiles.readKey(requireNonNull(keyFile)),
+            FleetFiles.readHostList(requireNonNull(hostListFile)),
+            requireNonNull(dataDirectory),
+            listenAddress == null ? null : Address.parse(listenAddress),
+            proxyUri);
+    Host host = closeOnStop(new Host(options));
+    String addresses = "listen=" + host.getListenAddress().getServerUri().getAuthority();
+    if (metrics == null) {
+      return addresses;
+    }
+    PrometheusMeterRegistry registry = MetricsServer.createRegistry();
+    host.bindTo(registry);
+    MetricsServer server = closeOnStop(MetricsServer.start(metrics, registry, () -> true));
+    return addresses + " metrics=" + metrics.getServerUri().getHost() + ":" + server.getPort();
+  }
+}

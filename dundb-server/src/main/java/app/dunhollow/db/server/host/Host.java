@@ -1,0 +1,111 @@
+package app.dunhollow.db.server.host;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.runtime.Clock;
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.core.runtime.ThreadPoolScheduler;
+import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.internal.files.DataDirectory;
+import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.fleet.FleetHost;
+import app.dunhollow.db.replication.link.MultiplexedNetwork;
+import app.dunhollow.db.transport.NettyTransport;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+
+/** An always-on replica of many groups, on real sockets and disks. It holds no content key. */
+public final class Host implements MeterBinder, AutoCloseable {
+  private static final int DATA_FORMAT_VERSION = 1;
+
+  /** A commit blocks its worker until the fsync, so this is also the largest fsync batch. */
+  private static final int WORKER_COUNT = 64;
+
+  private final Deque<Runnable> closeActions = new ArrayDeque<>();
+  private final StorageEngine storage;
+  private final NettyTransport transport;
+  private final HostedGroups groups;
+
+  /**
+   * Starts a host.
+   *
+   * @throws InvalidRequestException if its key is not in the host list, or if its port or its data
+   *     directory is in use
+   */
+  public Host(HostOptions options) {
+    NettyTransport.Builder transportBuilder = configureTransport(options);
+    try {
+      DataDirectory directory =
+          DataDirectory.open(options.dataDirectory(), "host", DATA_FORMAT_VERSION);
+      closeActions.push(directory::close);
+      storage = new RocksDbEngine(directory.getPath().resolve("groups"));
+      closeActions.push(storage::close);
+      ThreadPoolScheduler scheduler = new ThreadPoolScheduler(WORKER_COUNT);
+      closeActions.push(scheduler::close);
+      transport = transportBuilder.open();
+      closeActions.push(transport::close);
+      Environment environment = new Environment(Clock.SYSTEM, new SecureRandom(), scheduler);
+      MultiplexedNetwork network = new MultiplexedNetwork(transport, environment);
+      groups =
+          new HostedGroups(
+              new Machine(options.key(), environment, network),
+              options.hostList(),
+              storage::getStore);
+      closeActions.push(() -> groups.closeReplicas().join());
+      closeActions.push(network::close);
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  public Address getListenAddress() {
+    return requireNonNull(transport.getListenAddress());
+  }
+
+  @Override
+  public void bindTo(MeterRegistry registry) {
+    Gauge.builder("dundb.stored.groups", storage::getGroupCount)
+        .description("Groups on disk")
+        .register(registry);
+    Gauge.builder("dundb.loaded.groups", groups::getLoadedGroupCount)
+        .description("Groups in memory")
+        .register(registry);
+  }
+
+  @Override
+  public synchronized void close() {
+    Runnable closeAction = closeActions.poll();
+    if (closeAction != null) {
+      try {
+        closeAction.run();
+      } finally {
+        close();
+      }
+    }
+  }
+
+  private static NettyTransport.Builder configureTransport(HostOptions options) {
+    FleetHost listedHost = options.hostList().findHost(options.key().getId());
+    if (listedHost == null) {
+      throw new InvalidRequestException(
+          "Host key "
+              + options.key().getId()
+              + " is not in version "
+              + options.hostList().getVersion()
+              + " of the host list");
+    }
+    NettyTransport.Builder builder =
+        NettyTransport.builder(options.key())
+            .listen(
+                Objects.requireNonNullElseGet(
+                    options.listenAddress(), () -> listedHost.endpoint().addresses().get(0)));
+    return options.proxyUri() == null ? builder : builder.proxy(options.proxyUri());
+  }
+}
