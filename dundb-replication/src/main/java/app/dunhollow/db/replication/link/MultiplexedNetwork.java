@@ -9,6 +9,7 @@ import app.dunhollow.db.core.net.Transport;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Environment;
 import com.google.protobuf.ByteString;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -74,7 +75,7 @@ public final class MultiplexedNetwork implements PeerNetwork, AutoCloseable {
 
   /** Returns the peers that have, or recently had, a stream or a connection. */
   public Set<MachineId> getPeerIds() {
-    return Set.copyOf(links.keySet());
+    return Set.copyOf(Collections.list(links.keys()));
   }
 
   /** Dials at once and checks every connection, in background mode too. */
