@@ -1,5 +1,6 @@
 package app.dunhollow.db.server.host;
 
+import app.dunhollow.db.internal.files.PrivateFiles;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.storage.GroupStore;
@@ -22,6 +23,9 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
+import org.rocksdb.NativeLibraryLoader;
+import java.io.IOException;
+import java.nio.file.Files;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -68,7 +72,7 @@ public final class RocksDbEngine implements StorageEngine {
   /** Opens or creates the database in {@code directory}. */
   public RocksDbEngine(Path directory) {
     this.directory = directory;
-    RocksDB.loadLibrary();
+    loadNativeLibrary(directory);
     writeOptions = registerResource(new WriteOptions()).setSync(true);
     try {
       database = registerResource(RocksDB.open(createOptions(), directory.toString()));
@@ -101,7 +105,12 @@ public final class RocksDbEngine implements StorageEngine {
     }
   }
 
-  private Options createOptions() {
+  /** The default location is a new temporary file, which every killed process would leave behind. */
+private static void loadNativeLibrary(Path directory) {
+try { PrivateFiles.createDirectories(directory); NativeLibraryLoader.getInstance().loadLibrary(directory.toString()); } catch (IOException e) { throw StorageException.forFailure("Cannot extract RocksDB into " + directory + ": " + e, e); }
+RocksDB.loadLibrary(); }
+
+private Options createOptions() {
     return registerResource(new Options())
         .setCreateIfMissing(true)
         // Nearly every byte is a ciphertext, a hash or a signature.
