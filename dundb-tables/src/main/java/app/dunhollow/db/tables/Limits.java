@@ -1,0 +1,31 @@
+package app.dunhollow.db.tables;
+
+import app.dunhollow.db.error.LimitExceededException;
+
+/** The limits on SQL input, which docs/sql.md lists. */
+public final class Limits {
+  public static final int MAX_STATEMENT_CHARACTERS = 4 * 1024 * 1024;
+  public static final int MAX_STATEMENT_TOKENS = 500_000;
+  public static final int MAX_DEFINITION_CHARACTERS = 64 * 1024;
+  public static final int MAX_ROW_BYTES = 8 * 1024 * 1024;
+  public static final int MAX_KEY_BYTES = 4 * 1024;
+  public static final int MAX_COMMIT_BYTES = 30 * 1024 * 1024;
+  public static final int MAX_COMMIT_ROWS = 100_000;
+  public static final int MAX_COMMIT_VALUES = 1_000_000;
+  public static final int MAX_COLUMNS = 400;
+  public static final int MAX_SCHEMA_OBJECTS = 1_000;
+
+  /** For a result that is held in memory; a cursor has no limit. */
+  public static final int MAX_RESULT_BYTES = 64 * 1024 * 1024;
+
+  public static final long MAX_STATEMENT_MILLIS = 30_000;
+
+  private Limits() {}
+
+  /** Throws {@link LimitExceededException} if {@code value} is above {@code limit}. */
+  public static void checkLimit(String quantity, long value, long limit) {
+    if (value > limit) {
+      throw new LimitExceededException(quantity + " is " + value + ", limit " + limit);
+    }
+  }
+}

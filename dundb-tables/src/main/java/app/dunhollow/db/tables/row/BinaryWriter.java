@@ -1,0 +1,97 @@
+package app.dunhollow.db.tables.row;
+
+import app.dunhollow.db.core.id.Bytes;
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the primitives of the payload and row formats; see docs/format-tables.md. */
+public final class BinaryWriter {
+  static final int NULL = 0;
+  static final int INTEGER = 1;
+  static final int REAL = 2;
+  static final int TEXT = 3;
+  static final int BLOB = 4;
+
+  private byte[] buffer = new byte[64];
+  private int size;
+
+  public int getSize() {
+    return size;
+  }
+
+  /** Writes an unsigned base-128 integer. */
+  public void writeNumber(long number) {
+    reserve(10);
+    long rest = number;
+    for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+      buffer[size++] = (byte) (rest | 0x80);
+    }
+    buffer[size++] = (byte) rest;
+  }
+
+  /** Writes the lowest {@code byteCount} bytes of {@code number}, least significant first. */
+  public void writeFixed(long number, int byteCount) {
+    reserve(byteCount);
+    for (int index = 0; index < byteCount; index++) {
+      buffer[size++] = (byte) (number >>> (Byte.SIZE * index));
+    }
+  }
+
+  public void writeBytes(ByteString bytes) {
+    writeNumber(bytes.size());
+    reserve(bytes.size());
+    bytes.copyTo(buffer, size);
+    size += bytes.size();
+  }
+
+  public void writeText(String text) {
+    writeBytes(ByteString.copyFromUtf8(text));
+  }
+
+  public void writeValue(@Nullable Object value) {
+    if (value instanceof String text) {
+      writeNumber(TEXT);
+      writeText(text);
+    } else if (value instanceof Long number) {
+      writeNumber(INTEGER);
+      writeNumber((number << 1) ^ (number >> 63));
+    } else if (value instanceof Double number) {
+      writeNumber(REAL);
+      writeFixed(Double.doubleToLongBits(number), Long.BYTES);
+    } else if (value instanceof ByteString bytes) {
+      writeNumber(BLOB);
+      writeBytes(bytes);
+    } else {
+      writeNumber(NULL);
+    }
+  }
+
+  public void writeValues(Map<String, @Nullable Object> values) {
+    writeNumber(values.size());
+    for (Map.Entry<String, @Nullable Object> entry : values.entrySet()) {
+      writeText(entry.getKey());
+      writeValue(entry.getValue());
+    }
+  }
+
+  /** Writes {@code version} without its author. */
+  public void writeVersion(Version version) {
+    writeNumber(version.timestamp());
+    if (version.timestamp() == Long.MAX_VALUE) {
+      writeBytes(Bytes.wrap(version.overflow().toByteArray()));
+    }
+    writeNumber(version.salt());
+  }
+
+  public ByteString toByteString() {
+    return ByteString.copyFrom(buffer, 0, size);
+  }
+
+  private void reserve(int byteCount) {
+    if (size + byteCount > buffer.length) {
+      buffer = Arrays.copyOf(buffer, Math.max(size + byteCount, buffer.length + buffer.length / 2));
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package app.dunhollow.db.tables.row;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of one row. {@link #merge} is commutative, associative and idempotent, and a
+ * change is itself a state, so commits and snapshots merge by one rule.
+ *
+ * <p>The visible row equals the result of applying its changes in version order: an insert replaces
+ * the row, an update sets its columns if the row exists, and a delete removes it.
+ *
+ * @param cells updates by lower-case column name. They are kept under a tombstone, because an
+ *     insert-if-absent that arrives later is ordered before them.
+ */
+public record RowState(Base base, Map<String, Cell> cells) {
+  public static final RowState EMPTY = new RowState(Base.NONE, Map.of());
+
+  public boolean isVisible() {
+    return base.hasRow();
+  }
+
+  /** Returns the value of {@code column} and its version, or null if the default applies. */
+  public @Nullable Cell findVisibleCell(String column) {
+    Cell cell = cells.get(column);
+    if (cell != null && base.hasRow() && cell.version().isAfter(base.floor())) {
+      return cell;
+    }
+    return base.values().containsKey(column)
+        ? new Cell(base.version(), base.values().get(column))
+        : null;
+  }
+
+  /** Returns the columns that the base or a cell has a value for. */
+  public Set<String> listColumns() {
+    Set<String> columns = new TreeSet<>(base.values().keySet());
+    columns.addAll(cells.keySet());
+    return columns;
+  }
+
+  public Version getHighestVersion() {
+    Version highest = Version.max(base.version(), Version.max(base.anchor(), base.floor()));
+    for (Cell cell : cells.values()) {
+      highest = Version.max(highest, cell.version());
+    }
+    return highest;
+  }
+
+  public RowState merge(RowState other) {
+    Base winner = other.base.winsOver(base) ? other.base : base;
+    boolean sameBase = base.hasRow() && !base.winsOver(other.base) && !other.base.winsOver(base);
+    if (cells.isEmpty() && other.cells.isEmpty() && !sameBase) {
+      return new RowState(winner, Map.of());
+    }
+    Map<String, Cell> mergedCells = new HashMap<>(cells);
+    other.cells.forEach((column, cell) -> mergedCells.merge(column, cell, Cell::selectWinner));
+    mergedCells.values().removeIf(cell -> !cell.version().isAfter(winner.anchor()));
+    Map<String, @Nullable Object> values =
+        sameBase ? mergeValuesOfEqualBases(other.base) : new HashMap<>(winner.values());
+    // A cell only gets newer, so a value that it hides can never be read again.
+    mergedCells.forEach(
+        (column, cell) -> {
+          if (cell.version().isAfter(winner.floor())) {
+            values.remove(column);
+          }
+        });
+    return new RowState(winner.withValues(values), mergedCells);
+  }
+
+  /** Equal bases differ only if an author reused a version; the result must still converge. */
+  private Map<String, @Nullable Object> mergeValuesOfEqualBases(Base otherBase) {
+    Map<String, @Nullable Object> values = new HashMap<>(base.values());
+    for (Map.Entry<String, @Nullable Object> entry : otherBase.values().entrySet()) {
+      Cell cell = new Cell(base.version(), entry.getValue());
+      if (values.containsKey(entry.getKey())) {
+        cell = Cell.selectWinner(cell, new Cell(base.version(), values.get(entry.getKey())));
+      }
+      values.put(entry.getKey(), cell.value());
+    }
+    return values;
+  }
+}

@@ -1,0 +1,56 @@
+package app.dunhollow.db.tables.schema;
+
+import app.dunhollow.db.tables.sql.Names;
+import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+
+/** SQLite's type affinities, which convert values as they are stored. */
+public enum Affinity {
+  INTEGER,
+  TEXT,
+  BLOB,
+  REAL,
+  NUMERIC;
+
+  /** Applies SQLite's rules for the affinity of a declared type. */
+  public static Affinity fromType(String declaredType) {
+    String type = Names.normalize(declaredType);
+    if (type.contains("int")) {
+      return INTEGER;
+    }
+    if (type.contains("char") || type.contains("clob") || type.contains("text")) {
+      return TEXT;
+    }
+    if (type.contains("blob") || type.isEmpty()) {
+      return BLOB;
+    }
+    return type.contains("real") || type.contains("floa") || type.contains("doub") ? REAL : NUMERIC;
+  }
+
+  /** Returns true only if a column of this affinity returns {@code value} unchanged. */
+  public boolean preservesValue(@Nullable Object value) {
+    if (value instanceof String text) {
+      return this == TEXT || this == BLOB || !canBeNumber(text);
+    }
+    if (value instanceof Double number) {
+      return this == BLOB
+          || (this == REAL ? !number.equals(-0.0) : this != TEXT && number != Math.rint(number));
+    }
+    return !(value instanceof Long) || (this != TEXT && this != REAL);
+  }
+
+  /**
+   * Returns whether {@code value} has exactly the type that a key column of this affinity needs.
+   */
+  public boolean acceptsKey(@Nullable Object value) {
+    return this == INTEGER
+        ? value instanceof Long
+        : this == TEXT ? value instanceof String : value instanceof ByteString;
+  }
+
+  private static boolean canBeNumber(String text) {
+    return text.indexOf(0) >= 0
+        || text.chars()
+            .allMatch(character -> character <= ' ' || "0123456789+-.eE".indexOf(character) >= 0);
+  }
+}

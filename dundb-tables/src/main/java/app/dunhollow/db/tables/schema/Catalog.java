@@ -1,0 +1,207 @@
+package app.dunhollow.db.tables.schema;
+
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.error.InvalidSqlException;
+import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.row.Version;
+import app.dunhollow.db.tables.sql.Names;
+import com.google.protobuf.ByteString;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The schema that a set of {@link SchemaChange}s gives, whatever their arrival order. Immutable.
+ *
+ * <p>A table has the union of its columns, each with its earliest definition. An index or a view
+ * has its latest definition. Tables win name collisions.
+ */
+public final class Catalog {
+  /** Below SQLite's limit. Concurrent additions past it keep their values, but are not visible. */
+  private static final int MAX_MERGED_COLUMNS = 2 * Limits.MAX_COLUMNS;
+
+  private static final Comparator<SchemaChange> CHANGE_ORDER =
+      Comparator.comparing(SchemaChange::version)
+          .thenComparing(change -> change.definition().toSql())
+          .thenComparingInt(SchemaChange::generation)
+          .thenComparing(SchemaChange::dropped);
+
+  private final List<SchemaChange> changes;
+  private final Map<ByteString, CatalogTable> tablesById = new LinkedHashMap<>();
+  private final Map<String, CatalogTable> visibleTables = new LinkedHashMap<>();
+  private final Map<String, Definition> indexesAndViews = new LinkedHashMap<>();
+  private final Set<String> droppedNames = new HashSet<>();
+
+  /** {@code hasRows} tells whether the dropped table with an id has rows, and so stays visible. */
+  public Catalog(
+      GroupId groupId, Collection<SchemaChange> allChanges, Predicate<ByteString> hasRows) {
+    changes = new ArrayList<>(allChanges);
+    changes.sort(CHANGE_ORDER);
+    for (SchemaChange change : changes) {
+      String name = Names.normalize(change.definition().name());
+      if (change.dropped()) {
+        droppedNames.add(name);
+      }
+      if (change.definition() instanceof Definition.Table table) {
+        ByteString id = CatalogTable.deriveGenesis(groupId, table, change.generation());
+        tablesById.merge(
+            id,
+            new CatalogTable(id, table.name(), table, change.generation(), change.dropped()),
+            Catalog::mergeTables);
+      } else {
+        indexesAndViews.compute(
+            name, (unused, previous) -> change.dropped() ? null : change.definition());
+      }
+    }
+    assignNames(hasRows);
+    indexesAndViews.keySet().removeAll(visibleTables.keySet());
+    indexesAndViews
+        .values()
+        .removeIf(
+            definition ->
+                definition instanceof Definition.Index index
+                    && !visibleTables.containsKey(index.table()));
+  }
+
+  /** Returns the name of the dropped table with {@code id} while it is hidden. */
+  public static String getHiddenName(ByteString id) {
+    return Names.INTERNAL_PREFIX + "dropped_" + formatId(id);
+  }
+
+  /** Returns the changes in version order. */
+  public List<SchemaChange> getChanges() {
+    return changes;
+  }
+
+  public Version getHighestVersion() {
+    return changes.isEmpty() ? Version.ZERO : changes.get(changes.size() - 1).version();
+  }
+
+  /** Returns all tables, hidden ones too, in the order of their creation. */
+  public Collection<CatalogTable> getAllTables() {
+    return tablesById.values();
+  }
+
+  public Collection<CatalogTable> getVisibleTables() {
+    return visibleTables.values();
+  }
+
+  public Collection<Definition> getIndexesAndViews() {
+    return indexesAndViews.values();
+  }
+
+  public @Nullable CatalogTable findTableById(ByteString id) {
+    return tablesById.get(id);
+  }
+
+  public @Nullable CatalogTable findTable(String name) {
+    CatalogTable table = visibleTables.get(name);
+    return table != null ? table : visibleTables.get(Names.normalize(name));
+  }
+
+  public CatalogTable getTable(String name) {
+    CatalogTable table = findTable(name);
+    if (table == null) {
+      throw new InvalidSqlException(
+          findDefinition(name) == null ? "no such table: " + name : name + " is not a table");
+    }
+    return table;
+  }
+
+  public @Nullable Definition findDefinition(String name) {
+    CatalogTable table = findTable(name);
+    return table != null ? table.getDefinition() : indexesAndViews.get(Names.normalize(name));
+  }
+
+  /** Returns whether an object named {@code name} was ever dropped. */
+  public boolean wasDropped(String name) {
+    return droppedNames.contains(Names.normalize(name));
+  }
+
+  /** Returns the first generation of {@code name} that has not been dropped. */
+  public int getNextGeneration(String name) {
+    Set<Integer> droppedGenerations = new HashSet<>();
+    for (CatalogTable table : tablesById.values()) {
+      if (table.isDropped()
+          && Names.normalize(table.getDefinition().name()).equals(Names.normalize(name))) {
+        droppedGenerations.add(table.getGeneration());
+      }
+    }
+    int generation = 0;
+    while (droppedGenerations.contains(generation)) {
+      generation++;
+    }
+    return generation;
+  }
+
+  /** Returns CREATE statements, with all constraints, for the visible schema. */
+  public List<String> toSql() {
+    List<String> statements = new ArrayList<>();
+    for (CatalogTable table : visibleTables.values()) {
+      Definition.Table definition = table.getDefinition();
+      statements.add(
+          new Definition.Table(
+                  table.getName(),
+                  definition.columns(),
+                  definition.keyIds(),
+                  definition.foreignKeys())
+              .toSql());
+    }
+    indexesAndViews.values().forEach(definition -> statements.add(definition.toSql()));
+    return statements;
+  }
+
+  private void assignNames(Predicate<ByteString> hasRows) {
+    List<CatalogTable> tables = new ArrayList<>(tablesById.values());
+    tables.sort(Comparator.comparing(CatalogTable::isDropped));
+    for (CatalogTable table : tables) {
+      String name = table.getName();
+      if (table.isDropped() && !hasRows.test(table.getId())) {
+        tablesById.put(table.getId(), table.withName(getHiddenName(table.getId())));
+        continue;
+      }
+      while (visibleTables.containsKey(Names.normalize(name))) {
+        // The separator is not an underscore, which would turn "sqlite" into a reserved prefix.
+        name += "$" + formatId(table.getId().substring(0, Integer.BYTES));
+      }
+      CatalogTable named = table.withName(name);
+      tablesById.put(table.getId(), named);
+      visibleTables.put(Names.normalize(name), named);
+    }
+  }
+
+  private static CatalogTable mergeTables(CatalogTable earlier, CatalogTable later) {
+    Definition.Table definition = earlier.getDefinition();
+    List<Column> columns = new ArrayList<>(definition.columns());
+    for (Column column : later.getDefinition().columns()) {
+      if (definition.findColumn(column.id()) == null && columns.size() < MAX_MERGED_COLUMNS) {
+        columns.add(column);
+      }
+    }
+    List<ForeignKey> foreignKeys = new ArrayList<>(definition.foreignKeys());
+    for (ForeignKey foreignKey : later.getDefinition().foreignKeys()) {
+      if (foreignKeys.stream()
+          .noneMatch(existing -> existing.columns().equals(foreignKey.columns()))) {
+        foreignKeys.add(foreignKey);
+      }
+    }
+    return new CatalogTable(
+        earlier.getId(),
+        earlier.getName(),
+        new Definition.Table(definition.name(), columns, definition.keyIds(), foreignKeys),
+        earlier.getGeneration(),
+        earlier.isDropped() || later.isDropped());
+  }
+
+  private static String formatId(ByteString id) {
+    return new BigInteger(1, id.toByteArray()).toString(16);
+  }
+}

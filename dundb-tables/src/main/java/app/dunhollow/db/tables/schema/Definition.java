@@ -1,0 +1,83 @@
+package app.dunhollow.db.tables.schema;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.tables.sql.Names;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A validated table, index or view. */
+public sealed interface Definition {
+  /** The kinds of schema object; each name is its SQL keyword. */
+  enum Kind {
+    TABLE,
+    INDEX,
+    VIEW
+  }
+
+  Kind kind();
+
+  String name();
+
+  /** Returns a CREATE statement that parses to an equal definition. */
+  String toSql();
+
+  /** A table; {@code keyIds} are the ids of its primary key's columns. */
+  record Table(String name, List<Column> columns, List<String> keyIds, List<ForeignKey> foreignKeys)
+      implements Definition {
+    @Override
+    public Kind kind() {
+      return Kind.TABLE;
+    }
+
+    @Override
+    public String toSql() {
+      return "CREATE TABLE "
+          + Names.quote(name)
+          + " ("
+          + Names.joinSql(columns, ", ", Column::toSql)
+          + ", PRIMARY KEY ("
+          + Names.quoteAll(keyIds)
+          + ")"
+          + Names.joinSql(foreignKeys, "", foreignKey -> ", " + foreignKey.toSql())
+          + ")";
+    }
+
+    public @Nullable Column findColumn(String id) {
+      return columns.stream().filter(column -> column.id().equals(id)).findFirst().orElse(null);
+    }
+
+    public List<Column> listKeyColumns() {
+      List<Column> keyColumns = new ArrayList<>();
+      keyIds.forEach(id -> keyColumns.add(requireNonNull(findColumn(id))));
+      return keyColumns;
+    }
+  }
+
+  /** An index on the table with the lower-case name {@code table}. */
+  record Index(String name, String table, String body) implements Definition {
+    @Override
+    public Kind kind() {
+      return Kind.INDEX;
+    }
+
+    @Override
+    public String toSql() {
+      return "CREATE INDEX " + Names.quote(name) + " ON " + Names.quote(table) + " " + body;
+    }
+  }
+
+  /** A view; {@code body} is the text after its name. */
+  record View(String name, String body) implements Definition {
+    @Override
+    public Kind kind() {
+      return Kind.VIEW;
+    }
+
+    @Override
+    public String toSql() {
+      return "CREATE VIEW " + Names.quote(name) + " " + body;
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package app.dunhollow.db.tables.schema;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.error.DunDbException;
+import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.row.BinaryReader;
+import app.dunhollow.db.tables.row.BinaryWriter;
+import app.dunhollow.db.tables.row.MalformedDataException;
+import app.dunhollow.db.tables.row.Version;
+
+/**
+ * One replicated fact about the schema. The catalog is a pure function of the set of them.
+ *
+ * @param definition for a table, its primary key and any of its columns, which merge by union
+ * @param generation how many times a table of this name had been dropped
+ */
+public record SchemaChange(
+    Version version, Definition definition, int generation, boolean dropped) {
+  public static SchemaChange readFrom(BinaryReader reader, MachineId author) {
+    Version version = reader.readVersion(author);
+    int generation = reader.readIndex(Integer.MAX_VALUE);
+    boolean dropped = reader.readIndex(2) == 1;
+    try {
+      return new SchemaChange(
+          version, SchemaStatement.parseDefinition(reader.readText()), generation, dropped);
+    } catch (DunDbException e) {
+      throw new MalformedDataException("invalid definition (" + e.getCode() + ")");
+    }
+  }
+
+  /** Writes this change without its author. */
+  public void writeTo(BinaryWriter writer) {
+    String sql = definition.toSql();
+    Limits.checkLimit(
+        "Normalized definition length in characters",
+        sql.length(),
+        Limits.MAX_DEFINITION_CHARACTERS);
+    writer.writeVersion(version);
+    writer.writeNumber(generation);
+    writer.writeNumber(dropped ? 1 : 0);
+    writer.writeText(sql);
+  }
+}

@@ -1,0 +1,139 @@
+package app.dunhollow.db.tables.schema;
+
+import app.dunhollow.db.error.InvalidSqlException;
+import app.dunhollow.db.error.UnsupportedSchemaException;
+import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.sql.Names;
+import app.dunhollow.db.tables.sql.Token;
+import app.dunhollow.db.tables.sql.TokenStream;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Parses the outline of a schema statement, and the bodies of indexes and views. */
+final class SchemaParser {
+  /** An index must never make a merge fail, so it may only use functions that accept any value. */
+  private static final String[] TOTAL_FUNCTIONS = {
+    "LOWER",
+    "UPPER",
+    "LENGTH",
+    "TRIM",
+    "LTRIM",
+    "RTRIM",
+    "SUBSTR",
+    "COALESCE",
+    "IFNULL",
+    "NULLIF",
+    "TYPEOF",
+    "CAST",
+    "IN",
+    "IS",
+    "AND",
+    "OR",
+    "NOT",
+    "WHERE"
+  };
+
+  private final String sql;
+  private final TokenStream tokens;
+
+  SchemaParser(String sql) {
+    Limits.checkLimit(
+        "Schema statement length in characters", sql.length(), Limits.MAX_DEFINITION_CHARACTERS);
+    this.sql = sql;
+    this.tokens = new TokenStream(sql);
+  }
+
+  SchemaStatement parseStatement() {
+    if (tokens.accept("DROP")) {
+      Definition.Kind kind = parseKind();
+      boolean ifExists = tokens.accept("IF", "EXISTS");
+      return finishStatement(new SchemaStatement.Drop(kind, tokens.readObjectName(), ifExists));
+    }
+    if (tokens.accept("ALTER", "TABLE")) {
+      String name = tokens.readObjectName();
+      if (!tokens.accept("ADD")) {
+        throw new UnsupportedSchemaException(
+            "ALTER TABLE supports only ADD COLUMN, because older app versions keep using the old names; "
+                + "instead of RENAME or DROP COLUMN, add a new column or table and stop using the old one");
+      }
+      tokens.accept("COLUMN");
+      return new SchemaStatement.AddColumn(
+          name,
+          table -> finishStatement(new TableParser(tokens, table.name()).parseAddedColumn(table)));
+    }
+    tokens.expect("CREATE");
+    Definition.Kind kind = parseKind();
+    boolean ifNotExists = tokens.accept("IF", "NOT", "EXISTS");
+    String name = tokens.readObjectName();
+    if (Names.normalize(name).startsWith("sqlite_")
+        || Names.normalize(name).startsWith(Names.INTERNAL_PREFIX)) {
+      throw new InvalidSqlException("The name " + name + " is reserved for internal use");
+    }
+    Definition definition =
+        switch (kind) {
+          case TABLE -> new TableParser(tokens, name).parseTable();
+          case INDEX -> parseIndex(name);
+          case VIEW -> new Definition.View(name, tokens.readRemainingText());
+        };
+    return finishStatement(new SchemaStatement.Create(definition, ifNotExists));
+  }
+
+  private <T> T finishStatement(T result) {
+    tokens.expectEnd();
+    if (tokens.getTokensFrom(0).stream().anyMatch(token -> token.type() == Token.Type.PARAMETER)) {
+      throw new InvalidSqlException("Parameters are not allowed in a schema statement");
+    }
+    return result;
+  }
+
+  private Definition.Kind parseKind() {
+    for (Definition.Kind kind : Definition.Kind.values()) {
+      if (tokens.accept(kind.name())) {
+        return kind;
+      }
+    }
+    if (tokens.peek().matches("UNIQUE")) {
+      throw new UnsupportedSchemaException(
+          "UNIQUE INDEX is not supported: " + SchemaStatement.UNIQUE_REFUSAL);
+    }
+    if (tokens.peek().matches("TRIGGER")) {
+      throw new UnsupportedSchemaException(
+          "Triggers are not supported; run their statements in the same transaction");
+    }
+    if (tokens.peek().matchesAny("TEMP", "TEMPORARY", "VIRTUAL")) {
+      throw new UnsupportedSchemaException(
+          "Temporary and virtual tables would not replicate; use an ordinary table or a WITH clause");
+    }
+    throw tokens.createSyntaxError("TABLE, INDEX or VIEW");
+  }
+
+  private Definition parseIndex(String name) {
+    tokens.expect("ON");
+    String table = Names.normalize(tokens.readName());
+    List<String> body = new ArrayList<>();
+    while (!tokens.isAtEnd()) {
+      Token token = tokens.next();
+      boolean call = token.isIdentifier() && tokens.peek().matches("(");
+      if ((call && !token.matchesAny(TOTAL_FUNCTIONS))
+          || token.matchesAny("LIKE", "GLOB", "REGEXP", "MATCH", "|")
+          || sql.startsWith("->", token.start())) {
+        throw new UnsupportedSchemaException(
+            "Index "
+                + name
+                + " uses "
+                + token.value()
+                + ", which can fail for a merged value; store the result in a column and index that");
+      }
+      body.add(
+          token.type() == Token.Type.QUOTED_NAME
+              ? Names.quote(token.value())
+              : sql.substring(token.start(), token.end()));
+      body.add(
+          !tokens.isAtEnd()
+                  && (tokens.peek().start() > token.end() || token.type() == Token.Type.QUOTED_NAME)
+              ? " "
+              : "");
+    }
+    return new Definition.Index(name, table, String.join("", body));
+  }
+}

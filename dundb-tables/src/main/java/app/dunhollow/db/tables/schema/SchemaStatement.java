@@ -1,0 +1,33 @@
+package app.dunhollow.db.tables.schema;
+
+import app.dunhollow.db.error.InvalidSqlException;
+import java.util.function.UnaryOperator;
+
+/** A parsed CREATE, ALTER TABLE or DROP. The same parser validates definitions from peers. */
+public sealed interface SchemaStatement {
+  String UNIQUE_REFUSAL =
+      "two offline devices can both satisfy a UNIQUE constraint; make those columns the primary key, or use a plain index";
+
+  /** CREATE TABLE, CREATE INDEX or CREATE VIEW. */
+  record Create(Definition definition, boolean ifNotExists) implements SchemaStatement {}
+
+  /** ADD COLUMN; {@code addColumn} maps the table's present definition to its new one, once. */
+  record AddColumn(String table, UnaryOperator<Definition.Table> addColumn)
+      implements SchemaStatement {}
+
+  /** DROP TABLE, DROP INDEX or DROP VIEW. */
+  record Drop(Definition.Kind kind, String name, boolean ifExists) implements SchemaStatement {}
+
+  /** Parses {@code sql}, which must be a CREATE statement. */
+  static Definition parseDefinition(String sql) {
+    if (parse(sql) instanceof Create create) {
+      return create.definition();
+    }
+    throw new InvalidSqlException(
+        "A schema consists of CREATE TABLE, CREATE INDEX and CREATE VIEW statements");
+  }
+
+  static SchemaStatement parse(String sql) {
+    return new SchemaParser(sql).parseStatement();
+  }
+}

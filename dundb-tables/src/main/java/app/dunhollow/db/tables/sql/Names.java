@@ -1,0 +1,46 @@
+package app.dunhollow.db.tables.sql;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Function;
+
+/** SQL identifiers. */
+public final class Names {
+  /** Starts the name of every internal table, trigger and function. */
+  public static final String INTERNAL_PREFIX = "_dundb_";
+
+  private Names() {}
+
+  /** Lower-cases ASCII letters only, as SQLite does when it compares names. */
+  public static String normalize(String name) {
+    char[] characters = name.toCharArray();
+    for (int index = 0; index < characters.length; index++) {
+      if (characters[index] >= 'A' && characters[index] <= 'Z') {
+        characters[index] = Character.toLowerCase(characters[index]);
+      }
+    }
+    return new String(characters);
+  }
+
+  /** Quotes with backticks, because SQLite reads an unknown double-quoted name as a string. */
+  public static String quote(String name) {
+    return "`" + name.replace("`", "``") + "`";
+  }
+
+  public static String quoteText(String text) {
+    return "'" + text.replace("'", "''") + "'";
+  }
+
+  /** Joins the SQL that {@code toSql} gives for each of {@code items}. */
+  public static <T> String joinSql(
+      Collection<T> items, String separator, Function<T, String> toSql) {
+    List<String> parts = new ArrayList<>(items.size());
+    items.forEach(item -> parts.add(toSql.apply(item)));
+    return String.join(separator, parts);
+  }
+
+  public static String quoteAll(Collection<String> names) {
+    return joinSql(names, ", ", Names::quote);
+  }
+}

@@ -1,0 +1,132 @@
+package app.dunhollow.db.tables.sql;
+
+import app.dunhollow.db.error.InvalidSqlException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What DunDB must know about a statement that SQLite will run.
+ *
+ * @param sql the text to prepare, in which REPLACE has become an upsert
+ * @param table the lower-case target of an INSERT, UPDATE or DELETE
+ * @param assignedColumns the lower-case columns that an update or an upsert names
+ * @param ignoresViolations the statement has OR IGNORE
+ * @param insertsIfAbsent an inserted row must not replace a concurrent one
+ */
+public record ParsedStatement(
+    Kind kind,
+    String sql,
+    String table,
+    Set<String> assignedColumns,
+    boolean ignoresViolations,
+    boolean insertsIfAbsent) {
+  /** The statements that are allowed. */
+  public enum Kind {
+    QUERY,
+    INSERT,
+    UPDATE,
+    DELETE,
+    SCHEMA_CHANGE
+  }
+
+  /** Classifies {@code sql}, and refuses what cannot replicate. */
+  public static ParsedStatement parse(String sql) {
+    TokenStream tokens = new TokenStream(sql);
+    if (tokens.peek().matchesAny("CREATE", "ALTER", "DROP")) {
+      return new ParsedStatement(Kind.SCHEMA_CHANGE, sql, "", Set.of(), false, false);
+    }
+    if (tokens.accept("WITH")) {
+      do {
+        tokens.skipUntil("AS");
+        tokens.skipUntil("(");
+        tokens.skipTerm();
+      } while (tokens.accept(","));
+    }
+    if (tokens.peek().matchesAny("SELECT", "VALUES")
+        || tokens.accept("EXPLAIN", "QUERY", "PLAN", "SELECT")) {
+      return new ParsedStatement(Kind.QUERY, sql, "", Set.of(), false, false);
+    }
+    if (tokens.accept("DELETE", "FROM")) {
+      return new ParsedStatement(
+          Kind.DELETE, sql, Names.normalize(tokens.readObjectName()), Set.of(), false, false);
+    }
+    if (tokens.accept("UPDATE")) {
+      boolean ignoresViolations = readConflictPolicy(tokens).equals("ignore");
+      String table = Names.normalize(tokens.readObjectName());
+      return new ParsedStatement(
+          Kind.UPDATE, sql, table, readAssignedColumns(tokens), ignoresViolations, false);
+    }
+    if (tokens.peek().matchesAny("INSERT", "REPLACE")) {
+      return parseInsert(sql, tokens);
+    }
+    if (tokens.peek().matchesAny("BEGIN", "COMMIT", "END", "ROLLBACK", "SAVEPOINT", "RELEASE")) {
+      throw new InvalidSqlException(
+          "Transaction control statements are not allowed; pass the statements as one transaction instead");
+    }
+    throw new InvalidSqlException(
+        "Unsupported statement; use SELECT, INSERT, UPDATE, DELETE, CREATE, ALTER TABLE or DROP");
+  }
+
+  private static ParsedStatement parseInsert(String sql, TokenStream tokens) {
+    String commonTables = tokens.getTextFrom(0);
+    String policy = tokens.next().matches("REPLACE") ? "replace" : readConflictPolicy(tokens);
+    int targetIndex = tokens.getIndex();
+    tokens.expect("INTO");
+    String table = Names.normalize(tokens.readObjectName());
+    if (tokens.accept("AS")) {
+      tokens.readName();
+    }
+    List<String> columns = tokens.peek().matches("(") ? tokens.readNameList() : List.of();
+    String target = tokens.getTextFrom(targetIndex);
+    int sourceIndex = tokens.getIndex();
+    do {
+      tokens.skipUntil("ON", "RETURNING");
+      if (tokens.accept("ON", "CONFLICT", "DO")
+          || (tokens.accept("ON", "CONFLICT") && tokens.peek().matches("("))) {
+        return new ParsedStatement(
+            Kind.INSERT, sql, table, readAssignedColumns(tokens), policy.equals("ignore"), true);
+      }
+      tokens.accept("ON");
+    } while (!tokens.isAtEnd() && !tokens.peek().matches("RETURNING"));
+    if (!policy.equals("replace") || columns.isEmpty()) {
+      return new ParsedStatement(
+          Kind.INSERT, sql, table, Set.of(), policy.equals("ignore"), policy.equals("ignore"));
+    }
+    // As an upsert, REPLACE keeps the columns that this version of the app does not know.
+    String upsert =
+        commonTables
+            + " INSERT "
+            + target
+            + " SELECT * FROM ("
+            + tokens.getTextFrom(sourceIndex)
+            + ") WHERE 1 ON CONFLICT DO UPDATE SET "
+            + Names.joinSql(
+                columns, ", ", column -> Names.quote(column) + " = excluded." + Names.quote(column))
+            + " "
+            + tokens.readRemainingText();
+    return new ParsedStatement(Kind.INSERT, upsert, table, new HashSet<>(columns), false, false);
+  }
+
+  private static String readConflictPolicy(TokenStream tokens) {
+    String policy = tokens.accept("OR") ? Names.normalize(tokens.next().value()) : "abort";
+    if (policy.equals("fail") || policy.equals("rollback")) {
+      throw new InvalidSqlException(
+          "OR FAIL and OR ROLLBACK are not supported; use OR ABORT, which is the default");
+    }
+    return policy;
+  }
+
+  private static Set<String> readAssignedColumns(TokenStream tokens) {
+    Set<String> columns = new HashSet<>();
+    tokens.skipUntil("SET");
+    for (boolean more = tokens.accept("SET"); more; more = tokens.accept(",")) {
+      columns.addAll(
+          tokens.peek().matches("(")
+              ? tokens.readNameList()
+              : List.of(Names.normalize(tokens.readName())));
+      tokens.skipUntil(",", "FROM", "WHERE", "RETURNING", "ON", "ORDER", "LIMIT");
+    }
+    return columns;
+  }
+}

@@ -1,0 +1,198 @@
+package app.dunhollow.db.tables.sql;
+
+import app.dunhollow.db.error.InvalidSqlException;
+import app.dunhollow.db.tables.Limits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The tokens of exactly one statement, with a read position. Construction refuses a statement that
+ * names anything outside the application's own schema.
+ */
+public final class TokenStream {
+  private static final List<String> RESERVED_PREFIXES =
+      List.of(Names.INTERNAL_PREFIX, "sqlite_", "pragma_");
+  private static final Set<String> RESERVED_NAMES =
+      Set.of("dbstat", "load_extension", "fts3_tokenizer", "rtreecheck");
+  private static final Set<String> ALLOWED_NAMES =
+      Set.of("sqlite_master", "sqlite_schema", "sqlite_version");
+
+  private final String sql;
+  private final List<Token> tokens = new ArrayList<>();
+  private int index;
+
+  public TokenStream(String sql) {
+    Limits.checkLimit(
+        "Statement length in characters", sql.length(), Limits.MAX_STATEMENT_CHARACTERS);
+    if (sql.indexOf(0) >= 0 || !Parameters.isValidText(sql)) {
+      throw new InvalidSqlException(
+          "The statement contains a NUL character or an unpaired surrogate");
+    }
+    this.sql = sql;
+    Tokenizer tokenizer = new Tokenizer(sql);
+    boolean ended = false;
+    Token token = tokenizer.readToken();
+    for (; token.type() != Token.Type.END; token = tokenizer.readToken()) {
+      if (token.matches(";")) {
+        ended = true;
+      } else if (ended) {
+        throw new InvalidSqlException(
+            "The text has more than one statement; pass each statement separately");
+      } else {
+        checkToken(token);
+        tokens.add(token);
+        Limits.checkLimit("Statement length in tokens", tokens.size(), Limits.MAX_STATEMENT_TOKENS);
+      }
+    }
+    tokens.add(token);
+  }
+
+  public Token peek() {
+    return tokens.get(index);
+  }
+
+  public Token next() {
+    if (isAtEnd()) {
+      throw createSyntaxError("more input");
+    }
+    return tokens.get(index++);
+  }
+
+  public boolean isAtEnd() {
+    return peek().type() == Token.Type.END;
+  }
+
+  public int getIndex() {
+    return index;
+  }
+
+  /** Consumes {@code keywords} if they come next, in that order. */
+  public boolean accept(String... keywords) {
+    for (int offset = 0; offset < keywords.length; offset++) {
+      if (!tokens.get(index + offset).matches(keywords[offset])) {
+        return false;
+      }
+    }
+    index += keywords.length;
+    return true;
+  }
+
+  public void expect(String... keywords) {
+    if (!accept(keywords)) {
+      throw createSyntaxError(String.join(" ", keywords));
+    }
+  }
+
+  public void expectEnd() {
+    if (!isAtEnd()) {
+      throw createSyntaxError("the end of the statement");
+    }
+  }
+
+  public String readName() {
+    if (!peek().isIdentifier() && peek().type() != Token.Type.STRING) {
+      throw createSyntaxError("a name");
+    }
+    return next().value();
+  }
+
+  /** Reads the name of a table, index or view, which only {@code main} may qualify. */
+  public String readObjectName() {
+    String name = readName();
+    if (!accept(".")) {
+      return name;
+    }
+    if (!Names.normalize(name).equals("main")) {
+      throw new InvalidSqlException("Unknown database " + name + "; a group has only main");
+    }
+    return readName();
+  }
+
+  /** Reads names in parentheses, and returns them in lower case. */
+  public List<String> readNameList() {
+    List<String> names = new ArrayList<>();
+    expect("(");
+    do {
+      names.add(Names.normalize(readName()));
+    } while (accept(","));
+    expect(")");
+    return names;
+  }
+
+  /** Skips one token, or everything in parentheses. */
+  public void skipTerm() {
+    int depth = 0;
+    do {
+      Token token = next();
+      depth += token.matches("(") ? 1 : token.matches(")") ? -1 : 0;
+    } while (depth > 0);
+    if (depth < 0) {
+      throw new InvalidSqlException("Syntax error: unbalanced parentheses");
+    }
+  }
+
+  /** Skips to the end, or to the next of {@code keywords} outside parentheses. */
+  public void skipUntil(String... keywords) {
+    while (!isAtEnd() && !peek().matchesAny(keywords)) {
+      // The FROM of this operator does not start a clause.
+      if (!accept("DISTINCT", "FROM")) {
+        skipTerm();
+      }
+    }
+  }
+
+  /** Returns the tokens from {@code startIndex} up to the read position. */
+  public List<Token> getTokensFrom(int startIndex) {
+    return tokens.subList(startIndex, index);
+  }
+
+  /** Returns the source of {@link #getTokensFrom}. */
+  public String getTextFrom(int startIndex) {
+    return startIndex == index
+        ? ""
+        : sql.substring(tokens.get(startIndex).start(), tokens.get(index - 1).end());
+  }
+
+  /** Consumes and returns the rest of the statement. */
+  public String readRemainingText() {
+    int startIndex = index;
+    skipUntil();
+    return getTextFrom(startIndex);
+  }
+
+  public InvalidSqlException createSyntaxError(String expected) {
+    return new InvalidSqlException(
+        "Syntax error at character " + (peek().start() + 1) + ": expected " + expected);
+  }
+
+  private void checkToken(Token token) {
+    if (token.type() == Token.Type.UNTERMINATED) {
+      throw new InvalidSqlException(
+          "Syntax error at character " + (token.start() + 1) + ": unterminated quote");
+    }
+    // SQLite would read the parentheses, with any quotes in them, as part of the parameter's name.
+    if (token.type() == Token.Type.PARAMETER
+        && (sql.startsWith("(", token.end()) || sql.startsWith("::", token.end()))) {
+      throw new InvalidSqlException("Tcl-style parameter names are not supported; use ?");
+    }
+    // SQLite accepts a string where it expects a name.
+    if (token.isIdentifier() || (token.type() == Token.Type.STRING && canStartTableName())) {
+      String name = Names.normalize(token.value());
+      if (RESERVED_NAMES.contains(name)
+          || (RESERVED_PREFIXES.stream().anyMatch(name::startsWith)
+              && !ALLOWED_NAMES.contains(name)
+              && name.indexOf(' ') < 0)) {
+        throw new InvalidSqlException(
+            "The name "
+                + name
+                + " is reserved for internal use; to use it as text, pass it as a parameter");
+      }
+    }
+  }
+
+  private boolean canStartTableName() {
+    return tokens.isEmpty()
+        || !tokens.get(tokens.size() - 1).matchesAny("=", "<", ">", "|", "LIKE", "GLOB");
+  }
+}

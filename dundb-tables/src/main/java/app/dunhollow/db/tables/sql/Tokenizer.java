@@ -1,0 +1,146 @@
+package app.dunhollow.db.tables.sql;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Splits SQL at the same quotes and comments as SQLite does. The driver has no authorizer, so every
+ * guard relies on that agreement.
+ */
+public final class Tokenizer {
+  private static final char BYTE_ORDER_MARK = 0xFEFF;
+
+  private final String sql;
+  private int offset;
+
+  public Tokenizer(String sql) {
+    this.sql = sql;
+  }
+
+  /** Splits {@code script} at its semicolons, and drops the parts that have no token. */
+  public static List<String> splitScript(String script) {
+    List<String> statements = new ArrayList<>();
+    Tokenizer tokenizer = new Tokenizer(script);
+    for (Token token = tokenizer.readToken();
+        token.type() != Token.Type.END;
+        token = tokenizer.readToken()) {
+      int start = token.start();
+      int end = start;
+      for (; token.type() != Token.Type.END && !token.matches(";"); token = tokenizer.readToken()) {
+        end = token.end();
+      }
+      if (end > start) {
+        statements.add(script.substring(start, end));
+      }
+    }
+    return statements;
+  }
+
+  /** Returns whether the last token of {@code script} is a semicolon. */
+  public static boolean isCompleteScript(String script) {
+    Tokenizer tokenizer = new Tokenizer(script);
+    boolean complete = false;
+    for (Token token = tokenizer.readToken();
+        token.type() != Token.Type.END;
+        token = tokenizer.readToken()) {
+      complete = token.matches(";");
+    }
+    return complete;
+  }
+
+  public Token readToken() {
+    skipSpaceAndComments();
+    int start = offset;
+    if (offset == sql.length()) {
+      return createToken(Token.Type.END, start);
+    }
+    char first = sql.charAt(offset++);
+    if (first == '\'' || first == '"' || first == '`' || first == '[') {
+      return readQuoted(
+          first == '\'' ? Token.Type.STRING : Token.Type.QUOTED_NAME,
+          start,
+          first == '[' ? ']' : first);
+    }
+    if ((first == 'x' || first == 'X') && peek(0) == '\'') {
+      int quoteIndex = sql.indexOf('\'', offset + 1);
+      offset = quoteIndex < 0 ? sql.length() : quoteIndex + 1;
+      return createToken(quoteIndex < 0 ? Token.Type.UNTERMINATED : Token.Type.LITERAL, start);
+    }
+    if (isDigit(first) || (first == '.' && isDigit(peek(0)))) {
+      return readNumber(start);
+    }
+    boolean parameter = "?:@$#".indexOf(first) >= 0;
+    if (!parameter && !isWordCharacter(first)) {
+      return createToken(Token.Type.SYMBOL, start);
+    }
+    while (first == '?' ? isDigit(peek(0)) : isWordCharacter(peek(0))) {
+      offset++;
+    }
+    return createToken(parameter ? Token.Type.PARAMETER : Token.Type.WORD, start);
+  }
+
+  private Token readNumber(int start) {
+    boolean hexadecimal = peek(0) == 'x' || peek(0) == 'X';
+    while (isWordCharacter(peek(0))
+        || peek(0) == '.'
+        || (!hexadecimal
+            && (peek(-1) == 'e' || peek(-1) == 'E')
+            && (peek(0) == '+' || peek(0) == '-')
+            && isDigit(peek(1)))) {
+      offset++;
+    }
+    return createToken(Token.Type.LITERAL, start);
+  }
+
+  private Token readQuoted(Token.Type type, int start, char quote) {
+    while (true) {
+      offset = sql.indexOf(quote, offset) + 1;
+      if (offset == 0) {
+        offset = sql.length();
+        return createToken(Token.Type.UNTERMINATED, start);
+      }
+      if (quote == ']' || peek(0) != quote) {
+        String single = String.valueOf(quote);
+        return new Token(
+            type,
+            sql.substring(start + 1, offset - 1).replace(single + single, single),
+            start,
+            offset);
+      }
+      offset++;
+    }
+  }
+
+  private void skipSpaceAndComments() {
+    while (offset < sql.length()) {
+      if (" \t\n\r\f".indexOf(peek(0)) >= 0 || peek(0) == BYTE_ORDER_MARK) {
+        offset++;
+      } else if (sql.startsWith("--", offset) || sql.startsWith("/*", offset)) {
+        String terminator = peek(0) == '-' ? "\n" : "*/";
+        int terminatorIndex = sql.indexOf(terminator, offset + 2);
+        offset = terminatorIndex < 0 ? sql.length() : terminatorIndex + terminator.length();
+      } else {
+        return;
+      }
+    }
+  }
+
+  private Token createToken(Token.Type type, int start) {
+    return new Token(type, sql.substring(start, offset), start, offset);
+  }
+
+  private char peek(int distance) {
+    return offset + distance < sql.length() ? sql.charAt(offset + distance) : 0;
+  }
+
+  private static boolean isDigit(char character) {
+    return character >= '0' && character <= '9';
+  }
+
+  private static boolean isWordCharacter(char character) {
+    return character >= 0x80
+        || character == '_'
+        || character == '$'
+        || Character.isLetterOrDigit(character);
+  }
+}
