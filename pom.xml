@@ -97,6 +97,11 @@
         <version>1.87</version>
       </dependency>
       <dependency>
+        <groupId>org.jmdns</groupId>
+        <artifactId>jmdns</artifactId>
+        <version>3.6.5</version>
+      </dependency>
+      <dependency>
         <groupId>org.signal.forks</groupId>
         <artifactId>noise-java</artifactId>
         <version>0.1.1</version>

@@ -28,6 +28,10 @@
       <artifactId>netty-codec-http</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.jmdns</groupId>
+      <artifactId>jmdns</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.signal.forks</groupId>
       <artifactId>noise-java</artifactId>
     </dependency>

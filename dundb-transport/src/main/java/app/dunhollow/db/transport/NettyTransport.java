@@ -7,6 +7,7 @@ import app.dunhollow.db.core.net.Connection;
 import app.dunhollow.db.core.net.ConnectionListener;
 import app.dunhollow.db.core.net.Transport;
 import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.transport.noise.Handshaker;
 import app.dunhollow.db.transport.packet.EventLoops;
 import app.dunhollow.db.transport.relay.RelayRegistrations;
@@ -23,7 +24,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
       new AtomicReference<>();
   private final AtomicBoolean closed = new AtomicBoolean();
   private final TransportThreads threads;
+  private final MachineId localId;
   private final Handshaker handshaker;
   private final SocketDialer dialer;
   private final RelayRegistrations registrations;
@@ -44,9 +48,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final List<Address> advertisedAddresses;
   private final List<Address> relays;
   private volatile List<Address> localAddresses;
+  private volatile @Nullable LanDiscovery discovery;
 
   private NettyTransport(Builder builder, TransportThreads threads) {
     this.threads = threads;
+    localId = builder.identity.getId();
     advertisedAddresses = List.copyOf(builder.advertisedAddresses);
     relays = List.copyOf(builder.relays);
     handshaker = new Handshaker(builder.identity, new SecureRandom());
@@ -114,6 +120,18 @@ public final class NettyTransport implements Transport, AutoCloseable {
     return connections.getCount();
   }
 
+  /**
+   * Announces the listen address by mDNS, and looks for {@code peers} until this transport closes.
+   * {@code onDiscovered} receives each match about once a second. Call it at most once.
+   */
+  public void startLanDiscovery(
+      Supplier<Set<MachineId>> peers, BiConsumer<MachineId, Address> onDiscovered) {
+    if (server == null) {
+      throw new InvalidRequestException("LAN discovery requires a listen address");
+    }
+    discovery = new LanDiscovery(localId, server.getSocketAddress(), peers, onDiscovered);
+  }
+
   /** In the background, relay registrations send heartbeats rarely and retry with backoff. */
   public void setForeground(boolean foreground) {
     registrations.setForeground(foreground);
@@ -123,6 +141,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
   public void reportNetworkChange() {
     localAddresses = listLocalAddresses();
     registrations.reportNetworkChange();
+    if (discovery != null) {
+      discovery.restart();
+    }
   }
 
   /** Closes the port and all connections. It blocks, so a listener must not call it. */
@@ -133,6 +154,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
     }
     connections.close();
     registrations.close();
+    if (discovery != null) {
+      discovery.close();
+    }
     if (server != null) {
       server.close();
     }

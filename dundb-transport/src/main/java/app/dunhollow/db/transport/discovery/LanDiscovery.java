@@ -1,0 +1,134 @@
+package app.dunhollow.db.transport.discovery;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.transport.socket.LocalInterfaces;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import javax.jmdns.JmDNS;
+import javax.jmdns.ServiceEvent;
+import javax.jmdns.ServiceInfo;
+import javax.jmdns.ServiceListener;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Announces one machine by mDNS and finds its peers. An announcement is only a hint: the handshake
+ * authenticates whatever answers at its address. Calls to JmDNS block, so they have their own
+ * thread.
+ */
+public final class LanDiscovery implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LanDiscovery.class);
+  private static final String SERVICE_TYPE = "_dundb._tcp.local.";
+
+  private final ScheduledExecutorService executor =
+      new ScheduledThreadPoolExecutor(
+          1,
+          new DefaultThreadFactory("dundb-discovery", true),
+          new ThreadPoolExecutor.DiscardPolicy());
+  private final Announcements announcements = new Announcements();
+  private final List<JmDNS> responders = new ArrayList<>();
+  private final Random random = new SecureRandom();
+  private final MachineId localId;
+  private final InetSocketAddress listenAddress;
+  private final Future<?> matching;
+
+  /** Starts discovery. {@code peers} and {@code onDiscovered} are called once a second. */
+  public LanDiscovery(
+      MachineId localId,
+      InetSocketAddress listenAddress,
+      Supplier<Set<MachineId>> peers,
+      BiConsumer<MachineId, Address> onDiscovered) {
+    this.localId = localId;
+    this.listenAddress = listenAddress;
+    matching =
+        executor.scheduleWithFixedDelay(
+            () -> announcements.reportMatches(Set.copyOf(peers.get()), onDiscovered),
+            1,
+            1,
+            TimeUnit.SECONDS);
+    restart();
+  }
+
+  /** Announces a new name on the present interfaces, and forgets the previous network. */
+  public void restart() {
+    executor.execute(
+        () -> {
+          closeResponders();
+          LocalInterfaces.expandWildcard(listenAddress.getAddress()).forEach(this::startResponder);
+        });
+  }
+
+  /** Withdraws the announcement in the background. */
+  @Override
+  public void close() {
+    matching.cancel(false);
+    executor.execute(this::closeResponders);
+    executor.shutdown();
+  }
+
+  private void startResponder(InetAddress interfaceAddress) {
+    // The name also replaces the host name, which often identifies the owner.
+    String name = Announcements.generateName(localId, random);
+    try {
+      JmDNS responder =
+          JmDNS.create(InetAddress.getByAddress(name, interfaceAddress.getAddress()), name);
+      responders.add(responder);
+      responder.addServiceListener(SERVICE_TYPE, new Listener());
+      responder.registerService(
+          ServiceInfo.create(
+              SERVICE_TYPE, name, listenAddress.getPort(), 0, 0, Map.of("txtvers", "1")));
+    } catch (IOException e) {
+      LOG.warn("LAN discovery is unavailable on {}: {}", interfaceAddress, e.getMessage());
+    }
+  }
+
+  private void closeResponders() {
+    for (JmDNS responder : responders) {
+      try {
+        responder.close();
+      } catch (IOException e) {
+        LOG.debug("Cannot close an mDNS socket", e);
+      }
+    }
+    responders.clear();
+    announcements.clear();
+  }
+
+  private final class Listener implements ServiceListener {
+    @Override
+    public void serviceAdded(ServiceEvent event) {
+      event.getDNS().requestServiceInfo(event.getType(), event.getName(), 1);
+    }
+
+    @Override
+    public void serviceRemoved(ServiceEvent event) {
+      announcements.removeAnnouncement(event.getName());
+    }
+
+    @Override
+    public void serviceResolved(ServiceEvent event) {
+      InetAddress[] addresses = event.getInfo().getInet4Addresses();
+      if (addresses.length > 0) {
+        announcements.addAnnouncement(
+            event.getName(),
+            Address.parse(addresses[0].getHostAddress() + ":" + event.getInfo().getPort()));
+      }
+    }
+  }
+}
