@@ -1,5 +1,6 @@
 package app.dunhollow.db.transport;
 
+import app.dunhollow.db.transport.discovery.LanDiscovery;
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
@@ -72,7 +73,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
             : new SocketServer(
                 builder.listenAddress,
                 threads.getEventLoops(),
-                channel -> {},
+                
                 socket -> responder.acceptChannel(socket, socket::markEstablished));
     localAddresses = listLocalAddresses();
   }
@@ -220,9 +221,10 @@ public final class NettyTransport implements Transport, AutoCloseable {
       return this;
     }
 
-    /** Binds the listen address, if there is one. */
+    /** Binds the listen address, if there is one. Opening early speeds up a JVM's first dial. */
     public NettyTransport open() {
-      TransportThreads threads = TransportThreads.acquire();
+      WarmUp.startOnce(identity);
+TransportThreads threads = TransportThreads.acquire();
       try {
         return new NettyTransport(this, threads);
       } catch (RuntimeException e) {

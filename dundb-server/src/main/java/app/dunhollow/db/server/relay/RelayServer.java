@@ -26,7 +26,7 @@ public final class RelayServer implements AutoCloseable {
         new SocketServer(
             builder.listenAddress,
             threads.getEventLoops(),
-            builder.socketCustomizer,
+            
             socket -> socket.setListener(new RequestHandler(socket, state)));
     Gauge.builder("dundb.relay.sockets", server::getSocketCount)
         .description("Open sockets of any kind")
@@ -55,7 +55,7 @@ public final class RelayServer implements AutoCloseable {
   public static final class Builder {
     private final Address listenAddress;
     private MeterRegistry meterRegistry = new SimpleMeterRegistry();
-    private Consumer<Channel> socketCustomizer = channel -> {};
+    
     private long bufferLimitBytes = Runtime.getRuntime().maxMemory() / 4;
 
     private Builder(Address listenAddress) {
@@ -67,14 +67,6 @@ public final class RelayServer implements AutoCloseable {
       return this;
     }
 
-    /**
-     * Runs {@code customizer} on each accepted channel before any I/O. A handler that it adds with
-     * {@code addFirst} sees the raw bytes, and can inject delay and faults.
-     */
-    public Builder socketCustomizer(Consumer<Channel> customizer) {
-      socketCustomizer = customizer;
-      return this;
-    }
 
     /** Limits the bytes that all streams buffer together. The default is a quarter of the heap. */
     public Builder bufferLimitBytes(long limitBytes) {

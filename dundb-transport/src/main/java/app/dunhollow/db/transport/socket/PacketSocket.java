@@ -159,8 +159,7 @@ public final class PacketSocket implements PacketChannel {
       if (failure instanceof IOException || failure instanceof DecoderException) {
         LOG.debug("Closing a socket: remoteAddress={}", channel.remoteAddress(), failure);
       } else {
-        LOG.warn(
-            "Unexpected failure on a socket: remoteAddress={}", channel.remoteAddress(), failure);
+        context.fireExceptionCaught(failure); // A bug: the end of the pipeline logs a warning.
       }
       abort(Failures.describeFailure(failure));
     }

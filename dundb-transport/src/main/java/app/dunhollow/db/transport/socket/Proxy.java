@@ -20,13 +20,13 @@ public final class Proxy {
   private final @Nullable String username;
   private final String password;
 
-  private Proxy(URI uri) {
+  private Proxy(URI uri) throws URISyntaxException {
     socks = uri.getScheme().equals("socks5");
     location = ServerLocation.create(uri, socks ? SOCKS_PORT : HTTP_PORT);
     String[] credentials =
-        uri.getUserInfo() == null ? new String[0] : uri.getUserInfo().split(":", 2);
-    username = credentials.length > 0 ? credentials[0] : null;
-    password = credentials.length > 1 ? credentials[1] : "";
+        uri.getUserInfo() == null ? new String[0] : uri.getRawUserInfo().split(":", 2);
+    username = credentials.length > 0 ? decodeCredential(credentials[0]) : null;
+    password = credentials.length > 1 ? decodeCredential(credentials[1]) : "";
   }
 
   /** Parses {@code text}. The error omits it, because it may contain a password. */
@@ -48,7 +48,13 @@ public final class Proxy {
     }
   }
 
-  ServerLocation getLocation() {
+  private static String decodeCredential(String encoded) throws URISyntaxException {
+String credential = new URI("?" + encoded).getQuery();
+if (!credential.matches("\\p{ASCII}{0,255}")) { throw new URISyntaxException(encoded, "User and password allow 255 ASCII characters each"); }
+return credential;
+}
+
+ServerLocation getLocation() {
     return location;
   }
 

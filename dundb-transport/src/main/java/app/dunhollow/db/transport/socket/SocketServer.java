@@ -36,14 +36,13 @@ public final class SocketServer implements AutoCloseable {
   /**
    * Binds {@code listenAddress}, whose port may be 0.
    *
-   * @param customizer may add handlers that see the raw bytes of each accepted channel
    * @param acceptor sets the listener of each accepted socket, on its event loop
    * @throws InvalidRequestException if the address cannot be bound
    */
   public SocketServer(
       Address listenAddress,
       EventLoopGroup loops,
-      Consumer<Channel> customizer,
+      
       Consumer<PacketSocket> acceptor) {
     ServerLocation location = ServerLocation.parse(listenAddress);
     if (listenAddress.isRelayed() || location.usesTls()) {
@@ -70,7 +69,7 @@ public final class SocketServer implements AutoCloseable {
                   protected void initChannel(Channel channel) {
                     PacketSocket socket = createAcceptedSocket(channel, budget);
                     acceptor.accept(socket);
-                    customizer.accept(channel);
+                    
                     sockets.add(channel);
                     if (sockets.size() > MAX_SOCKET_COUNT) {
                       socket.abort("More than " + MAX_SOCKET_COUNT + " connections");

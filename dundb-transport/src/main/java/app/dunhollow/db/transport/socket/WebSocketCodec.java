@@ -1,5 +1,8 @@
 package app.dunhollow.db.transport.socket;
 
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import app.dunhollow.db.transport.packet.PacketChannel;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
@@ -45,7 +48,7 @@ final class WebSocketCodec extends MessageToMessageCodec<WebSocketFrame, ByteBuf
     pipeline.addLast(
         new HttpClientCodec(),
         new HttpObjectAggregator(MAX_HTTP_BODY_BYTES),
-        new WebSocketClientProtocolHandler(config),
+        new PingFilter(), new WebSocketClientProtocolHandler(config),
         new WebSocketCodec(onUpgraded));
   }
 
@@ -60,7 +63,7 @@ final class WebSocketCodec extends MessageToMessageCodec<WebSocketFrame, ByteBuf
     pipeline
         .addAfter(precedingName, "http", new HttpServerCodec())
         .addAfter("http", "aggregator", new HttpObjectAggregator(MAX_HTTP_BODY_BYTES))
-        .addAfter("aggregator", "upgrade", new WebSocketServerProtocolHandler(config))
+        .addAfter("aggregator", "pings", new PingFilter()).addAfter("pings", "upgrade", new WebSocketServerProtocolHandler(config))
         .addAfter("upgrade", "bytes", new WebSocketCodec(() -> {}));
   }
 
@@ -88,6 +91,16 @@ final class WebSocketCodec extends MessageToMessageCodec<WebSocketFrame, ByteBuf
     if (frame instanceof TextWebSocketFrame) {
       throw new DecoderException("Received a WebSocket text message, expected binary");
     }
-    output.add(frame.content().retain());
-  }
+    output.add(frame.content().retain()); }
+
+/**
+ * Discards pongs, and pings under backpressure. Netty would queue a pong for each ping and resume reading after either, so a peer could make buffers grow without a limit.
+ */
+private static final class PingFilter extends ChannelInboundHandlerAdapter {
+@Override
+public void channelRead(ChannelHandlerContext context, Object message) {
+boolean congested = !context.channel().isWritable() || !context.channel().config().isAutoRead();
+if (message instanceof PongWebSocketFrame || (congested && message instanceof PingWebSocketFrame)) { ((WebSocketFrame) message).release(); } else { context.fireChannelRead(message); }
+}
+}
 }
