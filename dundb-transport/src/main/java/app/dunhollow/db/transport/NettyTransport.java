@@ -1,6 +1,5 @@
 package app.dunhollow.db.transport;
 
-import app.dunhollow.db.transport.discovery.LanDiscovery;
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
@@ -9,6 +8,7 @@ import app.dunhollow.db.core.net.ConnectionListener;
 import app.dunhollow.db.core.net.Transport;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.transport.discovery.LanDiscovery;
 import app.dunhollow.db.transport.noise.Handshaker;
 import app.dunhollow.db.transport.packet.EventLoops;
 import app.dunhollow.db.transport.relay.RelayRegistrations;
@@ -73,7 +73,6 @@ public final class NettyTransport implements Transport, AutoCloseable {
             : new SocketServer(
                 builder.listenAddress,
                 threads.getEventLoops(),
-                
                 socket -> responder.acceptChannel(socket, socket::markEstablished));
     localAddresses = listLocalAddresses();
   }
@@ -224,7 +223,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     /** Binds the listen address, if there is one. Opening early speeds up a JVM's first dial. */
     public NettyTransport open() {
       WarmUp.startOnce(identity);
-TransportThreads threads = TransportThreads.acquire();
+      TransportThreads threads = TransportThreads.acquire();
       try {
         return new NettyTransport(this, threads);
       } catch (RuntimeException e) {

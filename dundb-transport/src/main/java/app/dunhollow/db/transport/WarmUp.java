@@ -1,23 +1,23 @@
 package app.dunhollow.db.transport;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import app.dunhollow.db.transport.socket.BufferBudget;
-import io.netty.buffer.ByteBuf;
-import com.google.protobuf.ByteString;
-import io.netty.channel.embedded.EmbeddedChannel;
-import app.dunhollow.db.transport.wire.Forward;
-import app.dunhollow.db.transport.noise.Handshaker;
-import java.io.IOException;
 import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.transport.noise.Handshaker;
+import app.dunhollow.db.transport.packet.PacketChannel;
+import app.dunhollow.db.transport.packet.Requests;
+import app.dunhollow.db.transport.socket.BufferBudget;
+import app.dunhollow.db.transport.socket.PacketSocket;
+import app.dunhollow.db.transport.socket.SocketServer;
+import app.dunhollow.db.transport.wire.Forward;
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.security.SecureRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.netty.channel.socket.nio.NioSocketChannel;
-import app.dunhollow.db.transport.packet.PacketChannel;
-import app.dunhollow.db.transport.socket.PacketSocket;
-import app.dunhollow.db.transport.packet.Requests;
-import java.security.SecureRandom;
-import app.dunhollow.db.transport.socket.SocketServer;
-import java.io.UncheckedIOException;
 
 /**
  * Loads the classes of a first connection in the background, while the app opens its database. In a
@@ -40,15 +40,18 @@ final class WarmUp {
   private static void startThread(Runnable task) {
     Thread thread = new Thread(task, "dundb-warm-up");
     thread.setDaemon(true);
-    thread.setUncaughtExceptionHandler((failed, failure) -> LOG.warn("Transport warm-up failed", failure));
+    thread.setUncaughtExceptionHandler(
+        (failed, failure) -> LOG.warn("Transport warm-up failed", failure));
     thread.start();
   }
 
   private static void exerciseHandshake(Identity identity) {
     Handshaker handshaker = new Handshaker(identity, new SecureRandom());
     try {
-      Handshaker.Initiation initiation = handshaker.initiateHandshake(identity.getId(), ByteString.EMPTY);
-      Handshaker.Acceptance acceptance = handshaker.acceptHandshake(initiation.getRequest().toByteString());
+      Handshaker.Initiation initiation =
+          handshaker.initiateHandshake(identity.getId(), ByteString.EMPTY);
+      Handshaker.Acceptance acceptance =
+          handshaker.acceptHandshake(initiation.getRequest().toByteString());
       initiation.completeHandshake(acceptance.response().toByteString());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -58,14 +61,16 @@ final class WarmUp {
   private static void exerciseSocket() {
     new NioSocketChannel().unsafe().closeForcibly();
     EmbeddedChannel channel = new EmbeddedChannel();
-    PacketSocket socket = SocketServer.createAcceptedSocket(channel, new BufferBudget(Long.MAX_VALUE));
-    socket.setListener(new PacketChannel.Listener() {
-      @Override
-      public void onPacket(ByteString packet) {}
+    PacketSocket socket =
+        SocketServer.createAcceptedSocket(channel, new BufferBudget(Long.MAX_VALUE));
+    socket.setListener(
+        new PacketChannel.Listener() {
+          @Override
+          public void onPacket(ByteString packet) {}
 
-      @Override
-      public void onClose(String reason) {}
-    });
+          @Override
+          public void onClose(String reason) {}
+        });
     socket.sendMessage(Requests.createRequest().setForward(Forward.getDefaultInstance()).build());
     channel.runPendingTasks();
     channel.writeInbound(channel.<ByteBuf>readOutbound());

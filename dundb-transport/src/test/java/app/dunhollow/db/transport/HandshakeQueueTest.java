@@ -1,9 +1,10 @@
 package app.dunhollow.db.transport;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class HandshakeQueueTest {
   @Test

@@ -1,19 +1,21 @@
 package app.dunhollow.db.transport;
 
-import app.dunhollow.db.core.net.Address;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.error.InvalidRequestException;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NettyTransportOptionsTest {
   private static final Address ANY_PORT = Address.parse("127.0.0.1:0");
 
-  private final NettyTransport.Builder builder = NettyTransport.builder(Identity.generate(new Random(1)));
+  private final NettyTransport.Builder builder =
+      NettyTransport.builder(Identity.generate(new Random(1)));
 
   @Test
   void reportsAPortInUseAndFreesItOnClose() {
@@ -22,7 +24,9 @@ class NettyTransportOptionsTest {
       Address address;
       try (NettyTransport first = builder.listen(ANY_PORT).open()) {
         address = first.getListenAddress();
-        assertThatThrownBy(builder.listen(address)::open).isInstanceOf(InvalidRequestException.class).hasMessageContainingAll(address.toString(), "in use");
+        assertThatThrownBy(builder.listen(address)::open)
+            .isInstanceOf(InvalidRequestException.class)
+            .hasMessageContainingAll(address.toString(), "in use");
       }
       for (int round = 0; round < 20; round++) {
         try (NettyTransport next = builder.open()) {
@@ -34,21 +38,41 @@ class NettyTransportOptionsTest {
 
   @Test
   void publishesAdvertisedAddressesAndRelaysInPlaceOfTheListenAddress() {
-    builder.listen(ANY_PORT).advertise(Address.parse("wss://localhost/sync")).relay(Address.parse("localhost:7400"));
+    builder
+        .listen(ANY_PORT)
+        .advertise(Address.parse("wss://localhost/sync"))
+        .relay(Address.parse("localhost:7400"));
     try (NettyTransport transport = builder.open()) {
-      assertThat(transport.getLocalAddresses()).extracting(Address::uri).containsExactly("wss://localhost/sync", "relay+tcp://localhost:7400");
+      assertThat(transport.getLocalAddresses())
+          .extracting(Address::uri)
+          .containsExactly("wss://localhost/sync", "relay+tcp://localhost:7400");
     }
   }
 
   @Test
   void refusesUnsupportedSchemes() {
-    assertThatThrownBy(() -> builder.relay(Address.parse("https://localhost"))).hasMessageContaining("expected tcp, ws or wss");
-    assertThatThrownBy(builder.listen(Address.parse("wss://localhost:0"))::open).hasMessageContaining("reverse proxy");
+    assertThatThrownBy(() -> builder.relay(Address.parse("https://localhost")))
+        .hasMessageContaining("expected tcp, ws or wss");
+    assertThatThrownBy(builder.listen(Address.parse("wss://localhost:0"))::open)
+        .hasMessageContaining("reverse proxy");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "localhost:1080", "socks4://user:secret@localhost:1", "socks5://user:secret@localhost:70000", "socks5://user:secret@", "http://a b:secret@localhost", "socks5://zoë:secret@localhost:1"})
+  @ValueSource(
+      strings = {
+        "",
+        "localhost:1080",
+        "socks4://user:secret@localhost:1",
+        "socks5://user:secret@localhost:70000",
+        "socks5://user:secret@",
+        "http://a b:secret@localhost",
+        "socks5://zoë:secret@localhost:1"
+      })
   void refusesAnInvalidProxyWithoutRevealingItsPassword(String uri) {
-    assertThatThrownBy(() -> builder.proxy(uri)).isInstanceOf(InvalidRequestException.class).hasMessageContaining("Invalid proxy").hasMessageNotContaining("secret").hasNoCause();
+    assertThatThrownBy(() -> builder.proxy(uri))
+        .isInstanceOf(InvalidRequestException.class)
+        .hasMessageContaining("Invalid proxy")
+        .hasMessageNotContaining("secret")
+        .hasNoCause();
   }
 }

@@ -1,5 +1,6 @@
 package app.dunhollow.db.rig.bench;
 
+import app.dunhollow.db.rig.handshake.HandshakeBenchCommand;
 import app.dunhollow.db.rig.storage.StorageBenchmarkCommand;
 import picocli.CommandLine.Command;
 
@@ -11,6 +12,7 @@ import picocli.CommandLine.Command;
       JoinBenchCommand.class,
       ReconnectBenchCommand.class,
       HealBenchCommand.class,
+      HandshakeBenchCommand.class,
       StorageBenchmarkCommand.class,
     })
 public final class BenchCommand {}

@@ -1,11 +1,12 @@
 package app.dunhollow.db.server.host;
 
-import app.dunhollow.db.internal.files.PrivateFiles;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.internal.files.PrivateFiles;
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -22,10 +23,8 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
-import org.rocksdb.Options;
 import org.rocksdb.NativeLibraryLoader;
-import java.io.IOException;
-import java.nio.file.Files;
+import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -105,12 +104,20 @@ public final class RocksDbEngine implements StorageEngine {
     }
   }
 
-  /** The default location is a new temporary file, which every killed process would leave behind. */
-private static void loadNativeLibrary(Path directory) {
-try { PrivateFiles.createDirectories(directory); NativeLibraryLoader.getInstance().loadLibrary(directory.toString()); } catch (IOException e) { throw StorageException.forFailure("Cannot extract RocksDB into " + directory + ": " + e, e); }
-RocksDB.loadLibrary(); }
+  /**
+   * The default location is a new temporary file, which every killed process would leave behind.
+   */
+  private static void loadNativeLibrary(Path directory) {
+    try {
+      PrivateFiles.createDirectories(directory);
+      NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+    } catch (IOException e) {
+      throw StorageException.forFailure("Cannot extract RocksDB into " + directory + ": " + e, e);
+    }
+    RocksDB.loadLibrary();
+  }
 
-private Options createOptions() {
+  private Options createOptions() {
     return registerResource(new Options())
         .setCreateIfMissing(true)
         // Nearly every byte is a ciphertext, a hash or a signature.

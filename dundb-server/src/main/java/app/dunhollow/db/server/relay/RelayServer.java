@@ -6,9 +6,7 @@ import app.dunhollow.db.transport.socket.SocketServer;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.netty.channel.Channel;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 
 /**
  * Forwards encrypted connections to machines that cannot accept them directly. It stores nothing,
@@ -26,7 +24,6 @@ public final class RelayServer implements AutoCloseable {
         new SocketServer(
             builder.listenAddress,
             threads.getEventLoops(),
-            
             socket -> socket.setListener(new RequestHandler(socket, state)));
     Gauge.builder("dundb.relay.sockets", server::getSocketCount)
         .description("Open sockets of any kind")
@@ -55,7 +52,7 @@ public final class RelayServer implements AutoCloseable {
   public static final class Builder {
     private final Address listenAddress;
     private MeterRegistry meterRegistry = new SimpleMeterRegistry();
-    
+
     private long bufferLimitBytes = Runtime.getRuntime().maxMemory() / 4;
 
     private Builder(Address listenAddress) {
@@ -66,7 +63,6 @@ public final class RelayServer implements AutoCloseable {
       meterRegistry = registry;
       return this;
     }
-
 
     /** Limits the bytes that all streams buffer together. The default is a quarter of the heap. */
     public Builder bufferLimitBytes(long limitBytes) {

@@ -1,30 +1,31 @@
 package app.dunhollow.db.server.relay;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
-import java.util.ArrayList;
+import app.dunhollow.db.transport.packet.Requests;
+import app.dunhollow.db.transport.relay.RegistrationProofs;
 import app.dunhollow.db.transport.socket.BufferBudget;
-import io.netty.buffer.ByteBuf;
-import java.nio.ByteBuffer;
+import app.dunhollow.db.transport.socket.PacketSocket;
+import app.dunhollow.db.transport.socket.SocketServer;
+import app.dunhollow.db.transport.wire.Forward;
+import app.dunhollow.db.transport.wire.Register;
+import app.dunhollow.db.transport.wire.Response;
+import app.dunhollow.db.transport.wire.SessionPacket;
 import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.embedded.EmbeddedChannel;
-import app.dunhollow.db.transport.wire.Forward;
 import java.io.IOException;
-import app.dunhollow.db.core.crypto.Identity;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
-import app.dunhollow.db.core.id.MachineId;
-import app.dunhollow.db.transport.socket.PacketSocket;
-import app.dunhollow.db.transport.wire.Register;
-import app.dunhollow.db.transport.relay.RegistrationProofs;
-import app.dunhollow.db.transport.packet.Requests;
-import app.dunhollow.db.server.node.http.Response;
-import app.dunhollow.db.transport.wire.SessionPacket;
-import app.dunhollow.db.transport.socket.SocketServer;
 import java.util.concurrent.TimeUnit;
-import io.netty.buffer.Unpooled;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 
 /** The relay's production pipeline on in-memory channels, in virtual time. */
 final class EmbeddedRelay implements AutoCloseable {
@@ -36,7 +37,9 @@ final class EmbeddedRelay implements AutoCloseable {
   final BufferBudget unauthenticatedBudget = new BufferBudget(UNAUTHENTICATED_LIMIT_BYTES);
   private final List<EmbeddedChannel> channels = new ArrayList<>();
 
-  Client connectClient() { return new Client(); }
+  Client connectClient() {
+    return new Client();
+  }
 
   Client registerMachine(Identity identity) throws IOException {
     Client client = connectClient();
@@ -47,7 +50,11 @@ final class EmbeddedRelay implements AutoCloseable {
 
   Client dialMachine(MachineId target) {
     Client client = connectClient();
-    client.sendPacket(Requests.createRequest().setForward(Forward.newBuilder().setTarget(target.bytes())).build().toByteString());
+    client.sendPacket(
+        Requests.createRequest()
+            .setForward(Forward.newBuilder().setTarget(target.bytes()))
+            .build()
+            .toByteString());
     return client;
   }
 
@@ -88,14 +95,19 @@ final class EmbeddedRelay implements AutoCloseable {
       socket.setListener(new RequestHandler(socket, state));
     }
 
-    boolean isOpen() { return channel.isOpen(); }
+    boolean isOpen() {
+      return channel.isOpen();
+    }
 
     /** Leaves the relay's writes in its own buffer from now on. */
     void stopReading() {
-      channel.pipeline().addFirst(new ChannelDuplexHandler() {
-        @Override
-        public void flush(ChannelHandlerContext context) {}
-      });
+      channel
+          .pipeline()
+          .addFirst(
+              new ChannelDuplexHandler() {
+                @Override
+                public void flush(ChannelHandlerContext context) {}
+              });
     }
 
     void sendBytes(byte[] bytes) {
@@ -106,19 +118,29 @@ final class EmbeddedRelay implements AutoCloseable {
     }
 
     void sendPacket(ByteString packet) {
-      sendBytes(ByteBuffer.allocate(Integer.BYTES + packet.size()).putInt(packet.size()).put(packet.toByteArray()).array());
+      sendBytes(
+          ByteBuffer.allocate(Integer.BYTES + packet.size())
+              .putInt(packet.size())
+              .put(packet.toByteArray())
+              .array());
     }
 
-    void sendSessionPacket(SessionPacket.Builder packet) { sendPacket(packet.build().toByteString()); }
+    void sendSessionPacket(SessionPacket.Builder packet) {
+      sendPacket(packet.build().toByteString());
+    }
 
-    void sendProof(Register proof) { sendPacket(Requests.createRequest().setRegister(proof).build().toByteString()); }
+    void sendProof(Register proof) {
+      sendPacket(Requests.createRequest().setRegister(proof).build().toByteString());
+    }
 
     ByteString requestTicket() throws IOException {
       sendProof(Register.getDefaultInstance());
       return readResponse().getRetryTicket();
     }
 
-    int countUnreadPackets() { return channel.outboundMessages().size(); }
+    int countUnreadPackets() {
+      return channel.outboundMessages().size();
+    }
 
     ByteString readPacket() {
       ByteBuf buffer = channel.readOutbound();
@@ -127,6 +149,8 @@ final class EmbeddedRelay implements AutoCloseable {
       return packet;
     }
 
-    Response readResponse() throws IOException { return Response.parseFrom(readPacket()); }
+    Response readResponse() throws IOException {
+      return Response.parseFrom(readPacket());
+    }
   }
 }

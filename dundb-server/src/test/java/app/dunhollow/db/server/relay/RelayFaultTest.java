@@ -1,14 +1,15 @@
 package app.dunhollow.db.server.relay;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.net.Connection;
+import app.dunhollow.db.core.runtime.Cancellable;
+import com.google.protobuf.ByteString;
+import java.io.OutputStream;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import com.google.protobuf.ByteString;
-import app.dunhollow.db.core.id.Bytes;
-import app.dunhollow.db.core.runtime.Cancellable;
-import app.dunhollow.db.core.net.Connection;
-import java.io.OutputStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A relay and its machines on real sockets, with restarts, cuts, clones and stalled readers. */
 class RelayFaultTest extends NetworkFixture {
@@ -54,12 +55,14 @@ class RelayFaultTest extends NetworkFixture {
   @Test
   void registrationReturnsAfterASilentCutDespiteAStuckAttempt() throws Exception {
     AtomicBoolean stallNextAttempt = new AtomicBoolean();
-    TestProxy front = startProxy((input, output) -> {
-      if (stallNextAttempt.getAndSet(false)) {
-        input.transferTo(OutputStream.nullOutputStream());
-      }
-      return relayAddress.getServerUri().getPort();
-    });
+    TestProxy front =
+        startProxy(
+            (input, output) -> {
+              if (stallNextAttempt.getAndSet(false)) {
+                input.transferTo(OutputStream.nullOutputStream());
+              }
+              return relayAddress.getServerUri().getPort();
+            });
     TestMachine target = startMachine(options -> options.relay(front.getAddress()));
     waitUntil(() -> readGauge("registrations") == 1);
     RecordingConnection outgoing = startMachine().dial(target, relayAddress);
@@ -81,7 +84,8 @@ class RelayFaultTest extends NetworkFixture {
     TestMachine dialer = startMachine();
     RecordingConnection earlier = dialer.dial(original, relayAddress);
     RecordingConnection earlierIncoming = original.takeConnection();
-    TestMachine clone = closeAfterTest(new TestMachine(original.identity, options -> options.relay(relayAddress)));
+    TestMachine clone =
+        closeAfterTest(new TestMachine(original.identity, options -> options.relay(relayAddress)));
     waitUntil(() -> readGauge("registrations") == 2);
 
     dialer.dial(original, relayAddress);
@@ -120,11 +124,13 @@ class RelayFaultTest extends NetworkFixture {
 
     front.tunnels.get(0).downstreamPermit.release();
 
-    assertThat(incoming.sendWhenWritable(LARGE_FRAME, RecordingConnection.TIMEOUT_SECONDS)).isTrue();
+    assertThat(incoming.sendWhenWritable(LARGE_FRAME, RecordingConnection.TIMEOUT_SECONDS))
+        .isTrue();
   }
 
   /** Sends until backpressure stops it, and returns the number of frames. */
-  private static int floodStalledReader(RecordingConnection sender, TestProxy front) throws InterruptedException {
+  private static int floodStalledReader(RecordingConnection sender, TestProxy front)
+      throws InterruptedException {
     front.tunnels.get(0).downstreamPermit.acquire();
     int sentCount = 0;
     while (sender.sendWhenWritable(LARGE_FRAME, 1)) {

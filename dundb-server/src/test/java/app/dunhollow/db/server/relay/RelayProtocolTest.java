@@ -1,20 +1,21 @@
 package app.dunhollow.db.server.relay;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import com.google.protobuf.ByteString;
-import app.dunhollow.db.core.id.Bytes;
-import app.dunhollow.db.core.crypto.Identity;
-import java.util.List;
-import java.util.Random;
-import app.dunhollow.db.transport.wire.Register;
-import app.dunhollow.db.transport.relay.RegistrationProofs;
-import app.dunhollow.db.transport.wire.SessionPacket;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.server.relay.EmbeddedRelay.Client;
+import app.dunhollow.db.transport.relay.RegistrationProofs;
+import app.dunhollow.db.transport.wire.Register;
+import app.dunhollow.db.transport.wire.SessionPacket;
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 
 /** The relay's proofs, timeouts and limits, against clients that may violate the protocol. */
 class RelayProtocolTest {
@@ -24,12 +25,16 @@ class RelayProtocolTest {
   private final Identity owner = Identity.generate(new Random(1));
 
   @AfterEach
-  void closeRelay() { relay.close(); }
+  void closeRelay() {
+    relay.close();
+  }
 
   @Test
   void refusesAProofSignedWithAnotherKey() throws Exception {
     Client client = relay.connectClient();
-    Register proof = RegistrationProofs.createProof(Identity.generate(new Random(2)), EmbeddedRelay.ADDRESS, client.requestTicket());
+    Register proof =
+        RegistrationProofs.createProof(
+            Identity.generate(new Random(2)), EmbeddedRelay.ADDRESS, client.requestTicket());
 
     client.sendProof(proof.toBuilder().setMachineId(owner.getId().bytes()).build());
 
@@ -56,9 +61,12 @@ class RelayProtocolTest {
   @Test
   void refusesExcessRegistrationsOfOneKeyWithoutEvictingAny() throws Exception {
     List<Client> clones = new ArrayList<>();
-    while (clones.size() < RoutingTable.MAX_REGISTRATIONS_PER_ADDRESS) { clones.add(relay.registerMachine(owner)); }
+    while (clones.size() < RoutingTable.MAX_REGISTRATIONS_PER_ADDRESS) {
+      clones.add(relay.registerMachine(owner));
+    }
 
-    assertThatThrownBy(() -> relay.registerMachine(owner)).hasMessageContaining("too many registrations");
+    assertThatThrownBy(() -> relay.registerMachine(owner))
+        .hasMessageContaining("too many registrations");
     assertThat(clones).allMatch(Client::isOpen);
   }
 
@@ -100,7 +108,8 @@ class RelayProtocolTest {
       clients.get(index).sendBytes(ByteBuffer.allocate(60_000).putInt(65_000).array());
     }
 
-    assertThat(clients.stream().filter(Client::isOpen).count() * 60_000).isLessThan(EmbeddedRelay.UNAUTHENTICATED_LIMIT_BYTES);
+    assertThat(clients.stream().filter(Client::isOpen).count() * 60_000)
+        .isLessThan(EmbeddedRelay.UNAUTHENTICATED_LIMIT_BYTES);
     assertThat(relay.registerMachine(owner).isOpen()).isTrue();
     assertClosesAfter(clients.get(39), 15_000);
   }
@@ -127,7 +136,8 @@ class RelayProtocolTest {
   @Test
   void bufferLimitEvictsTheStreamThatStalledFirst() throws Exception {
     Client machine = relay.registerMachine(owner);
-    List<Client> dialers = List.of(relay.dialMachine(owner.getId()), relay.dialMachine(owner.getId()));
+    List<Client> dialers =
+        List.of(relay.dialMachine(owner.getId()), relay.dialMachine(owner.getId()));
     dialers.forEach(Client::stopReading);
 
     sendData(machine, 1, 80);
@@ -141,14 +151,17 @@ class RelayProtocolTest {
     Client machine = relay.registerMachine(owner);
     machine.stopReading();
 
-    for (int index = 0; index < 25_000; index++) { machine.sendSessionPacket(SessionPacket.newBuilder().setPing(true)); }
+    for (int index = 0; index < 25_000; index++) {
+      machine.sendSessionPacket(SessionPacket.newBuilder().setPing(true));
+    }
 
     assertThat(machine.isOpen()).isFalse();
   }
 
   private static void sendData(Client machine, long streamId, int packetCount) {
     for (int index = 0; index < packetCount; index++) {
-      machine.sendSessionPacket(SessionPacket.newBuilder().setStreamId(streamId).setData(LARGE_PACKET));
+      machine.sendSessionPacket(
+          SessionPacket.newBuilder().setStreamId(streamId).setData(LARGE_PACKET));
     }
   }
 

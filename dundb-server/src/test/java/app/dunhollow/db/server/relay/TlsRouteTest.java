@@ -1,18 +1,19 @@
 package app.dunhollow.db.server.relay;
 
-import app.dunhollow.db.core.net.Address;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import javax.net.ssl.SSLContext;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.core.net.Address;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.security.KeyStore;
+import java.util.ArrayList;
+import java.util.List;
 import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Connections over {@code wss}, through a reverse proxy that terminates TLS. */
@@ -25,7 +26,9 @@ class TlsRouteTest extends NetworkFixture {
   @BeforeAll
   static void generateCertificate(@TempDir Path directory) throws Exception {
     Path file = directory.resolve("server.p12");
-    List<String> command = new ArrayList<>(List.of(Path.of(System.getProperty("java.home"), "bin", "keytool").toString()));
+    List<String> command =
+        new ArrayList<>(
+            List.of(Path.of(System.getProperty("java.home"), "bin", "keytool").toString()));
     command.addAll(List.of("-genkeypair", "-keyalg", "EC", "-dname", "CN=localhost"));
     command.addAll(List.of("-keystore", file.toString(), "-storepass", PASSWORD));
     assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
@@ -40,7 +43,12 @@ class TlsRouteTest extends NetworkFixture {
 
   @BeforeEach
   void startReverseProxy() throws IOException {
-    tlsPort = closeAfterTest(new TestProxy(sslContext.getServerSocketFactory(), (input, output) -> relayAddress.getServerUri().getPort())).getPort();
+    tlsPort =
+        closeAfterTest(
+                new TestProxy(
+                    sslContext.getServerSocketFactory(),
+                    (input, output) -> relayAddress.getServerUri().getPort()))
+            .getPort();
   }
 
   @Test
@@ -50,7 +58,8 @@ class TlsRouteTest extends NetworkFixture {
     TestMachine target = startMachine(options -> options.sslContext(sslContext).relay(address));
     waitUntil(() -> readGauge("registrations") == 1);
 
-    RecordingConnection outgoing = startMachine(options -> options.sslContext(sslContext).proxy(proxy)).dial(target, address);
+    RecordingConnection outgoing =
+        startMachine(options -> options.sslContext(sslContext).proxy(proxy)).dial(target, address);
     target.takeConnection().sendText("response");
 
     assertThat(outgoing.takeText()).isEqualTo("response");
@@ -61,7 +70,15 @@ class TlsRouteTest extends NetworkFixture {
     TestMachine trusting = startMachine(options -> options.sslContext(sslContext));
     TestMachine untrusting = startMachine();
 
-    assertThat(untrusting.dial(trusting, Address.parse("relay+wss://localhost:" + tlsPort)).awaitClose()).contains("certification path");
-    assertThat(trusting.dial(untrusting, Address.parse("relay+wss://127.0.0.1:" + tlsPort)).awaitClose()).contains("subject alternative names");
+    assertThat(
+            untrusting
+                .dial(trusting, Address.parse("relay+wss://localhost:" + tlsPort))
+                .awaitClose())
+        .contains("certification path");
+    assertThat(
+            trusting
+                .dial(untrusting, Address.parse("relay+wss://127.0.0.1:" + tlsPort))
+                .awaitClose())
+        .contains("subject alternative names");
   }
 }

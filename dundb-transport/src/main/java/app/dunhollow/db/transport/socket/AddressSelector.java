@@ -1,13 +1,14 @@
 package app.dunhollow.db.transport.socket;
 
+import static java.util.Objects.requireNonNull;
+
+import java.net.InetAddress;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Chooses one IP address of a host name per attempt. An address counts as failed once an attempt
@@ -33,7 +34,10 @@ final class AddressSelector {
         return candidate;
       }
     }
-    InetAddress selected = Collections.min(candidates, Comparator.comparingLong(candidate -> requireNonNull(failureNanos.get(candidate))));
+    InetAddress selected =
+        Collections.min(
+            candidates,
+            Comparator.comparingLong(candidate -> requireNonNull(failureNanos.get(candidate))));
     failureNanos.put(selected, nowNanos);
     return selected;
   }

@@ -49,12 +49,14 @@ public final class Proxy {
   }
 
   private static String decodeCredential(String encoded) throws URISyntaxException {
-String credential = new URI("?" + encoded).getQuery();
-if (!credential.matches("\\p{ASCII}{0,255}")) { throw new URISyntaxException(encoded, "User and password allow 255 ASCII characters each"); }
-return credential;
-}
+    String credential = new URI("?" + encoded).getQuery();
+    if (!credential.matches("\\p{ASCII}{0,255}")) {
+      throw new URISyntaxException(encoded, "User and password allow 255 ASCII characters each");
+    }
+    return credential;
+  }
 
-ServerLocation getLocation() {
+  ServerLocation getLocation() {
     return location;
   }
 

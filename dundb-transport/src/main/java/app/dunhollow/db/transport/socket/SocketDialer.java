@@ -107,7 +107,8 @@ public final class SocketDialer {
       List<InetAddress> candidates,
       PacketSocket socket,
       Runnable onConnected) {
-    InetAddress candidate = selector.selectAddress(candidates, channel.eventLoop().ticker().nanoTime());
+    InetAddress candidate =
+        selector.selectAddress(candidates, channel.eventLoop().ticker().nanoTime());
     InetSocketAddress remoteAddress = new InetSocketAddress(candidate, getFirstHop(target).port());
     if (proxy != null) {
       // The handler queues writes until the proxy has connected to the target.

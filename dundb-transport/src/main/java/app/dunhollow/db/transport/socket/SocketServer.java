@@ -40,10 +40,8 @@ public final class SocketServer implements AutoCloseable {
    * @throws InvalidRequestException if the address cannot be bound
    */
   public SocketServer(
-      Address listenAddress,
-      EventLoopGroup loops,
-      
-      Consumer<PacketSocket> acceptor) {
+      Address listenAddress, EventLoopGroup loops, Consumer<PacketSocket> acceptor) {
+
     ServerLocation location = ServerLocation.parse(listenAddress);
     if (listenAddress.isRelayed() || location.usesTls()) {
       throw new InvalidRequestException(
@@ -69,7 +67,7 @@ public final class SocketServer implements AutoCloseable {
                   protected void initChannel(Channel channel) {
                     PacketSocket socket = createAcceptedSocket(channel, budget);
                     acceptor.accept(socket);
-                    
+
                     sockets.add(channel);
                     if (sockets.size() > MAX_SOCKET_COUNT) {
                       socket.abort("More than " + MAX_SOCKET_COUNT + " connections");

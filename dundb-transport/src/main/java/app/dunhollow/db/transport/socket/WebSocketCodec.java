@@ -1,11 +1,9 @@
 package app.dunhollow.db.transport.socket;
 
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import app.dunhollow.db.transport.packet.PacketChannel;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.MessageToMessageCodec;
@@ -13,6 +11,8 @@ import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
@@ -48,7 +48,8 @@ final class WebSocketCodec extends MessageToMessageCodec<WebSocketFrame, ByteBuf
     pipeline.addLast(
         new HttpClientCodec(),
         new HttpObjectAggregator(MAX_HTTP_BODY_BYTES),
-        new PingFilter(), new WebSocketClientProtocolHandler(config),
+        new PingFilter(),
+        new WebSocketClientProtocolHandler(config),
         new WebSocketCodec(onUpgraded));
   }
 
@@ -63,7 +64,8 @@ final class WebSocketCodec extends MessageToMessageCodec<WebSocketFrame, ByteBuf
     pipeline
         .addAfter(precedingName, "http", new HttpServerCodec())
         .addAfter("http", "aggregator", new HttpObjectAggregator(MAX_HTTP_BODY_BYTES))
-        .addAfter("aggregator", "pings", new PingFilter()).addAfter("pings", "upgrade", new WebSocketServerProtocolHandler(config))
+        .addAfter("aggregator", "pings", new PingFilter())
+        .addAfter("pings", "upgrade", new WebSocketServerProtocolHandler(config))
         .addAfter("upgrade", "bytes", new WebSocketCodec(() -> {}));
   }
 
@@ -91,16 +93,24 @@ final class WebSocketCodec extends MessageToMessageCodec<WebSocketFrame, ByteBuf
     if (frame instanceof TextWebSocketFrame) {
       throw new DecoderException("Received a WebSocket text message, expected binary");
     }
-    output.add(frame.content().retain()); }
+    output.add(frame.content().retain());
+  }
 
-/**
- * Discards pongs, and pings under backpressure. Netty would queue a pong for each ping and resume reading after either, so a peer could make buffers grow without a limit.
- */
-private static final class PingFilter extends ChannelInboundHandlerAdapter {
-@Override
-public void channelRead(ChannelHandlerContext context, Object message) {
-boolean congested = !context.channel().isWritable() || !context.channel().config().isAutoRead();
-if (message instanceof PongWebSocketFrame || (congested && message instanceof PingWebSocketFrame)) { ((WebSocketFrame) message).release(); } else { context.fireChannelRead(message); }
-}
-}
+  /**
+   * Discards pongs, and pings under backpressure. Netty would queue a pong for each ping and resume
+   * reading after either, so a peer could make buffers grow without a limit.
+   */
+  private static final class PingFilter extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      boolean congested =
+          !context.channel().isWritable() || !context.channel().config().isAutoRead();
+      if (message instanceof PongWebSocketFrame
+          || (congested && message instanceof PingWebSocketFrame)) {
+        ((WebSocketFrame) message).release();
+      } else {
+        context.fireChannelRead(message);
+      }
+    }
+  }
 }

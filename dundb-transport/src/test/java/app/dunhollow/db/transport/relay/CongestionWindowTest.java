@@ -1,10 +1,11 @@
 package app.dunhollow.db.transport.relay;
 
-import java.util.ArrayDeque;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -47,7 +48,8 @@ class CongestionWindowTest {
     window.recordPong(0);
   }
 
-  private Measurement sendData(int durationMillis, double bytesPerMilli, int roundTripMillis) throws IOException {
+  private Measurement sendData(int durationMillis, double bytesPerMilli, int roundTripMillis)
+      throws IOException {
     double busyMillis = 0;
     double maxQueueMillis = 0;
     for (int endMillis = nowMillis + durationMillis; nowMillis < endMillis; nowMillis++) {

@@ -1,9 +1,10 @@
 package app.dunhollow.db.transport.socket;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class BufferBudgetTest {
   @Test

@@ -1,0 +1,56 @@
+package app.dunhollow.db.transport.noise;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import app.dunhollow.db.core.crypto.AgreementKeys;
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.transport.wire.InitiatorPayload;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+/** A Jazzer target for the handshake and frame decoders; docs/networking.md says how to run it. */
+public class HandshakeFuzzTest {
+  private static final Identity INITIATOR = Identity.generate(new Random(1));
+  private static final Identity RESPONDER = Identity.generate(new Random(2));
+
+  /** Presents {@code input} as each kind of packet, and as a correctly encrypted payload. */
+  public static void fuzzerTestOneInput(byte[] input) throws Exception {
+    ByteString packet = ByteString.copyFrom(input);
+    Handshaker responder = new Handshaker(RESPONDER, new Random(3));
+    Handshaker.Initiation initiation =
+        responder.initiateHandshake(INITIATOR.getId(), ByteString.EMPTY);
+    assertThatThrownBy(() -> responder.acceptHandshake(packet)).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> initiation.completeHandshake(packet)).isInstanceOf(IOException.class);
+
+    // Fields in the input override those of the valid prefix.
+    ByteString payload =
+        InitiatorPayload.newBuilder()
+            .setMaxVersion(1)
+            .setMachineId(INITIATOR.getId().bytes())
+            .build()
+            .toByteString()
+            .concat(packet);
+    ByteString request =
+        new ReferenceInitiator(INITIATOR, RESPONDER.getId()).createRequest(payload.toByteArray());
+    Handshaker.Acceptance acceptance;
+    try {
+      acceptance = responder.acceptHandshake(request);
+    } catch (IOException refused) {
+      assertThat(input).isNotEmpty();
+      return;
+    }
+    assertThat(AgreementKeys.derivePublicKey(acceptance.peer()))
+        .isEqualTo(AgreementKeys.derivePublicKey(INITIATOR.getId()));
+    assertThatThrownBy(() -> acceptance.cipher().decryptFrame(packet))
+        .isInstanceOf(IOException.class);
+  }
+
+  @Property(seed = "1", tries = 200)
+  void authenticatesNoArbitraryInput(@ForAll byte[] input) throws Exception {
+    fuzzerTestOneInput(input);
+  }
+}
