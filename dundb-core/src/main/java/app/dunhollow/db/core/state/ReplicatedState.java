@@ -2,6 +2,7 @@ package app.dunhollow.db.core.state;
 
 import app.dunhollow.db.core.id.MachineId;
 import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The boundary between replication and tables. Replication calls it on the group's executor with
@@ -21,6 +22,9 @@ public interface ReplicatedState {
   /** Removes all tables. Called only on a joiner that abandons a partly installed snapshot. */
   void clear();
 
-  /** Pins the committed state for a snapshot. Called directly after a commit; must be quick. */
-  SnapshotSource openSnapshot();
+  /**
+   * Pins the committed state for a snapshot, or returns null if it cannot build one. Called
+   * directly after a commit; must be quick.
+   */
+  @Nullable SnapshotSource openSnapshot();
 }

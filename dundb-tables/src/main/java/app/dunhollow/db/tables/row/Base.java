@@ -57,6 +57,11 @@ public record Base(
     return kind != Kind.NONE && kind != Kind.DELETE;
   }
 
+  /** Returns whether the anchor and the floor can differ from the version. */
+  public boolean hasOwnAnchor() {
+    return kind == Kind.SEED || kind == Kind.INSERT_IF_ABSENT;
+  }
+
   /** Returns whether this base replaces {@code other}. */
   public boolean winsOver(Base other) {
     int order = anchor.compareTo(other.anchor);

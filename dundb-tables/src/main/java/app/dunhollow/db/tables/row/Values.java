@@ -2,6 +2,7 @@ package app.dunhollow.db.tables.row;
 
 import app.dunhollow.db.core.id.Bytes;
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,20 @@ public final class Values {
   /** Converts a value for the JDBC driver or for an application. */
   public static @Nullable Object toJdbc(@Nullable Object value) {
     return value instanceof ByteString bytes ? bytes.toByteArray() : value;
+  }
+
+  /** Returns about how many bytes {@code values} take in a payload. */
+  public static long estimateSize(List<? extends @Nullable Object> values) {
+    long byteCount = 0;
+    for (Object value : values) {
+      byteCount +=
+          value instanceof String text
+              ? text.length()
+              : value instanceof ByteString bytes
+                  ? bytes.size()
+                  : value instanceof byte[] array ? array.length : Long.BYTES;
+    }
+    return byteCount + values.size();
   }
 
   /** An arbitrary total order, which breaks ties between changes that have one version. */

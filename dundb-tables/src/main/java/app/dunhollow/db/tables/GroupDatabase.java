@@ -1,0 +1,294 @@
+package app.dunhollow.db.tables;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.core.state.ReplicatedState;
+import app.dunhollow.db.core.state.SnapshotInstaller;
+import app.dunhollow.db.core.state.SnapshotSource;
+import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.tables.capture.ChangeRecorder;
+import app.dunhollow.db.tables.capture.LocalTransaction;
+import app.dunhollow.db.tables.capture.VersionSource;
+import app.dunhollow.db.tables.merge.ConflictLog;
+import app.dunhollow.db.tables.merge.Merger;
+import app.dunhollow.db.tables.merge.TableChanges;
+import app.dunhollow.db.tables.merge.TableConflict;
+import app.dunhollow.db.tables.query.ReaderPool;
+import app.dunhollow.db.tables.row.RowKeys;
+import app.dunhollow.db.tables.row.RowState;
+import app.dunhollow.db.tables.row.Version;
+import app.dunhollow.db.tables.schema.Catalog;
+import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.sql.Names;
+import app.dunhollow.db.tables.sql.Parameters;
+import app.dunhollow.db.tables.sql.ParsedStatement;
+import app.dunhollow.db.tables.storage.DatabaseFormat;
+import app.dunhollow.db.tables.storage.RowCursor;
+import app.dunhollow.db.tables.storage.SqlConnection;
+import app.dunhollow.db.tables.storage.TableStore;
+import com.google.protobuf.ByteString;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The SQLite file of one group on a device: its tables, and the store of its log, which share one
+ * transaction and therefore one fsync.
+ *
+ * <p>Methods that read the committed state are thread-safe, and say so. All others require
+ * ownership of the group's executor.
+ */
+public final class GroupDatabase implements GroupStore, ReplicatedState, AutoCloseable {
+  private static final int MAX_PARSED_STATEMENTS = 512;
+  private static final int MAX_CACHED_SQL_LENGTH = 4 * 1024;
+  private static final String SELECT_PROPERTY =
+      "SELECT value FROM _dundb_properties WHERE name = ?";
+  private static final String IDEMPOTENCY_PREFIX = "idempotency:";
+
+  private final Environment environment;
+  private final SqlConnection connection;
+  private final TableStore store;
+  private final ChangeRecorder recorder;
+  private final VersionSource versions;
+  private final Merger merger;
+  private final ReaderPool readers;
+  private final Consumer<TableChanges> listener;
+  private final Map<String, ParsedStatement> parsedStatements = new ConcurrentHashMap<>();
+  private volatile Catalog committedCatalog;
+  private boolean uncommitted;
+
+  /**
+   * Opens or creates {@code file}.
+   *
+   * @param listener told after each {@link #commit} that changed something; must not throw or block
+   */
+  public GroupDatabase(
+      Path file,
+      GroupId groupId,
+      MachineId self,
+      Environment environment,
+      Consumer<TableChanges> listener) {
+    this.environment = environment;
+    this.listener = listener;
+    connection = new SqlConnection(file, false, environment);
+    try {
+      DatabaseFormat.initialize(connection);
+      store = new TableStore(groupId, connection);
+    } catch (RuntimeException e) {
+      connection.close();
+      throw e;
+    }
+    recorder = new ChangeRecorder(connection);
+    versions = new VersionSource(self, environment);
+    merger = new Merger(store, self, environment.clock());
+    readers = new ReaderPool(file, environment);
+    committedCatalog = store.getCatalog();
+  }
+
+  /** Validates and classifies {@code sql}, with a cache. Thread-safe. */
+  public ParsedStatement parseStatement(String sql) {
+    if (parsedStatements.size() > MAX_PARSED_STATEMENTS) {
+      parsedStatements.clear();
+    }
+    return sql.length() > MAX_CACHED_SQL_LENGTH
+        ? ParsedStatement.parse(sql)
+        : parsedStatements.computeIfAbsent(sql, ParsedStatement::parse);
+  }
+
+  /** Starts a read-only query on the committed state. Thread-safe. */
+  public RowCursor openCursor(String sql, List<? extends @Nullable Object> parameters) {
+    return readers.openCursor(parseStatement(sql), parameters);
+  }
+
+  /** Returns the committed schema. Thread-safe. */
+  public Catalog getCatalog() {
+    return committedCatalog;
+  }
+
+  /** Returns the committed name of the group. Thread-safe. */
+  public @Nullable String readGroupName() {
+    try (ReaderPool.PinnedReader reader = readers.pinState()) {
+      return (String) reader.connection().queryValue(SELECT_PROPERTY, "name");
+    }
+  }
+
+  /** Returns the committed conflicts. Thread-safe. */
+  public List<TableConflict> listConflicts() {
+    return readCommitted(
+        view ->
+            new ConflictLog(view.getConnection(), environment.clock())
+                .listConflicts(view.getCatalog()));
+  }
+
+  /** Returns the version of the latest committed change of a row, or null. Thread-safe. */
+  public @Nullable Version findLastChange(String tableName, List<?> primaryKey) {
+    return readCommitted(
+        view -> {
+          CatalogTable table = view.getCatalog().getTable(tableName);
+          List<Object> key = new ArrayList<>();
+          primaryKey.stream()
+              .filter(Objects::nonNull)
+              .forEach(value -> key.add(requireNonNull(Parameters.toValue(value))));
+          if (key.size() != primaryKey.size() || !table.acceptsKey(key)) {
+            throw new InvalidRequestException(
+                "The primary key of "
+                    + tableName
+                    + " needs one value of the declared type for each of "
+                    + table.getDefinition().keyIds());
+          }
+          RowState state = view.getRows(table.getId()).readState(RowKeys.encodeKey(key));
+          return state.equals(RowState.EMPTY)
+              ? null
+              : state.isVisible() ? state.getHighestVersion() : state.base().version();
+        });
+  }
+
+  public LocalTransaction beginTransaction() {
+    uncommitted = true;
+    return new LocalTransaction(store, recorder, versions, merger);
+  }
+
+  /** Returns the value that was stored with {@code idempotencyKey}, committed or not. */
+  public @Nullable ByteString findIdempotencyRecord(String idempotencyKey) {
+    return (ByteString)
+        connection.queryValue(
+            SELECT_PROPERTY, Parameters.toValue(IDEMPOTENCY_PREFIX + idempotencyKey));
+  }
+
+  /** Stores {@code value} in the open local transaction. */
+  public void saveIdempotencyRecord(String idempotencyKey, ByteString value) {
+    connection.execute(
+        "INSERT INTO _dundb_properties VALUES (?, ?)", IDEMPOTENCY_PREFIX + idempotencyKey, value);
+  }
+
+  public void dismissConflict(long conflictId) {
+    uncommitted = true;
+    merger.dismissConflict(conflictId);
+  }
+
+  /** Returns whether a failure has ended the open transaction, so that the next commit fails. */
+  public boolean isAborted() {
+    return connection.isAborted();
+  }
+
+  @Override
+  public void applyCommit(MachineId author, ByteString payload, boolean byAdmin) {
+    uncommitted = true;
+    merger.applyCommit(author, payload, byAdmin);
+  }
+
+  @Override
+  public SnapshotInstaller beginSnapshot(ByteString headerChunk) {
+    throw new UnsupportedOperationException("This release builds no snapshots");
+  }
+
+  @Override
+  public @Nullable SnapshotSource openSnapshot() {
+    return null;
+  }
+
+  @Override
+  public void clear() {
+    uncommitted = true;
+    for (List<Object> view :
+        connection.queryRows("SELECT name FROM sqlite_master WHERE type = 'view'")) {
+      connection.execute("DROP VIEW " + Names.quote((String) view.get(0)));
+    }
+    store
+        .getCatalog()
+        .getAllTables()
+        .forEach(table -> connection.execute("DROP TABLE " + Names.quote(table.getName())));
+    List.of("rows", "schema", "ids", "conflicts", "properties")
+        .forEach(table -> connection.execute("DELETE FROM " + Names.INTERNAL_PREFIX + table));
+    store.reload();
+  }
+
+  @Override
+  public @Nullable ByteString get(ByteString key) {
+    return (ByteString) connection.queryValue("SELECT value FROM _dundb_store WHERE key = ?", key);
+  }
+
+  @Override
+  public void scan(
+      ByteString startKey, ByteString endKey, BiPredicate<ByteString, ByteString> visitor) {
+    try (RowCursor cursor =
+        connection.query(
+            "SELECT key, value FROM _dundb_store WHERE key >= ? AND key < ? ORDER BY key",
+            startKey,
+            endKey)) {
+      @Nullable Object[] row = cursor.readValues();
+      while (row != null
+          && visitor.test(
+              (ByteString) requireNonNull(row[0]), (ByteString) requireNonNull(row[1]))) {
+        row = cursor.readValues();
+      }
+    }
+  }
+
+  @Override
+  public boolean hasUncommittedRows() {
+    return uncommitted || isAborted();
+  }
+
+  @Override
+  public void commit(SortedMap<ByteString, ByteString> changes) {
+    changes.forEach(
+        (key, value) -> {
+          if (value.isEmpty()) {
+            connection.execute("DELETE FROM _dundb_store WHERE key = ?", key);
+          } else {
+            connection.execute(
+                "INSERT INTO _dundb_store VALUES (?, ?) ON CONFLICT DO UPDATE SET value = excluded.value",
+                key,
+                value);
+          }
+        });
+    connection.commit();
+    uncommitted = false;
+    TableChanges tableChanges = merger.takeChanges(committedCatalog);
+    committedCatalog = store.getCatalog();
+    if (!tableChanges.isEmpty()) {
+      listener.accept(tableChanges);
+    }
+  }
+
+  @Override
+  public void rollback() {
+    connection.rollback();
+    try {
+      store.reload();
+    } catch (StorageException e) {
+      connection.markAborted();
+      throw e;
+    }
+    committedCatalog = store.getCatalog();
+    merger.takeChanges(committedCatalog);
+    uncommitted = false;
+  }
+
+  /** Closes the file, and discards whatever is not committed. */
+  @Override
+  public void close() {
+    readers.close();
+    connection.close();
+  }
+
+  private <T extends @Nullable Object> T readCommitted(Function<TableStore, T> action) {
+    try (ReaderPool.PinnedReader reader = readers.pinState()) {
+      return action.apply(new TableStore(store.getGroupId(), reader.connection()));
+    }
+  }
+}

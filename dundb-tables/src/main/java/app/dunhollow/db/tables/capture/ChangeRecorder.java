@@ -1,0 +1,130 @@
+package app.dunhollow.db.tables.capture;
+
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.error.DunDbException;
+import app.dunhollow.db.error.InvalidSqlException;
+import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.sql.Names;
+import app.dunhollow.db.tables.storage.SqlConnection;
+import com.google.protobuf.ByteString;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.sqlite.Function;
+import org.sqlite.core.Codes;
+
+/** The SQL functions through which the capture triggers report the effects of one statement. */
+public final class ChangeRecorder {
+  static final String MODE_FUNCTION = Names.INTERNAL_PREFIX + "mode";
+  static final String RECORD_FUNCTION = Names.INTERNAL_PREFIX + "record";
+
+  /** Results of the mode function. Triggers do nothing in mode 0, as during a merge. */
+  static final int MODE_ABORT = 1;
+
+  static final int MODE_IGNORE = 2;
+  static final int MODE_SEED = 3;
+
+  /** First arguments of the record function. CONTINUED values precede those of the next call. */
+  static final int CONTINUED = 0;
+
+  static final int INSERTED = 1;
+  static final int UPDATED = 2;
+  static final int DELETED = 3;
+  static final int REFERENCE_CHANGED = 4;
+
+  /** One call by a trigger; {@code subject} is the index of a table or a relation. */
+  record Event(int operation, int subject, List<@Nullable Object> values) {}
+
+  private int mode;
+  private List<Event> events = new ArrayList<>();
+  private List<@Nullable Object> values = new ArrayList<>();
+  private @Nullable DunDbException failure;
+  private long byteCount;
+  private long valueCount;
+
+  /** Registers the functions on {@code connection}. */
+  public ChangeRecorder(SqlConnection connection) {
+    connection.createFunction(
+        MODE_FUNCTION,
+        new Function() {
+          @Override
+          protected void xFunc() throws SQLException {
+            result(mode);
+          }
+        });
+    connection.createFunction(RECORD_FUNCTION, new RecordFunction());
+  }
+
+  /** Runs {@code statement} with the triggers in {@code newMode}, and adds to {@code newEvents}. */
+  <T> T recordStatement(int newMode, List<Event> newEvents, Supplier<T> statement) {
+    mode = newMode;
+    events = newEvents;
+    byteCount = 0;
+    valueCount = 0;
+    try {
+      return statement.get();
+    } catch (InvalidSqlException e) {
+      throw failure == null ? e : failure;
+    } finally {
+      mode = 0;
+      failure = null;
+      events = new ArrayList<>();
+      values.clear();
+    }
+  }
+
+  private final class RecordFunction extends Function {
+    private static final char REPLACEMENT_CHARACTER = 0xFFFD;
+
+    @Override
+    protected void xFunc() throws SQLException {
+      try {
+        int argumentCount = args();
+        for (int index = 2; index < argumentCount; index++) {
+          values.add(readArgument(index));
+        }
+        // These bound the memory of one statement. The payload's exact limits are checked later.
+        valueCount += argumentCount;
+        Limits.checkLimit(
+            "Size of the statement's changed rows in bytes", byteCount, Limits.MAX_COMMIT_BYTES);
+        Limits.checkLimit(
+            "Value count of the statement's changed rows",
+            valueCount,
+            2L * Limits.MAX_COMMIT_VALUES);
+        int operation = value_int(0);
+        if (operation != CONTINUED) {
+          events.add(new Event(operation, value_int(1), values));
+          values = new ArrayList<>();
+        }
+      } catch (DunDbException e) {
+        failure = e;
+        error(e.getMessage());
+      }
+    }
+
+    private @Nullable Object readArgument(int index) throws SQLException {
+      return switch (value_type(index)) {
+        case Codes.SQLITE_INTEGER -> value_long(index);
+        case Codes.SQLITE_FLOAT -> value_double(index);
+        case Codes.SQLITE_BLOB -> readBytes(index);
+        case Codes.SQLITE_TEXT -> {
+          String text = value_text(index);
+          byteCount += text.length();
+          if (text.indexOf(REPLACEMENT_CHARACTER) >= 0 && !readBytes(index).isValidUtf8()) {
+            throw new InvalidSqlException("A TEXT value is not valid UTF-8; store it as a BLOB");
+          }
+          yield text;
+        }
+        default -> null;
+      };
+    }
+
+    private ByteString readBytes(int index) throws SQLException {
+      byte[] bytes = value_blob(index);
+      byteCount += bytes == null ? 0 : bytes.length;
+      return bytes == null ? ByteString.EMPTY : Bytes.wrap(bytes);
+    }
+  }
+}

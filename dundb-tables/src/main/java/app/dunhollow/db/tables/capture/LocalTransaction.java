@@ -1,0 +1,311 @@
+package app.dunhollow.db.tables.capture;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.error.ConstraintViolationException;
+import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.error.InvalidSqlException;
+import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.merge.CommitPayload;
+import app.dunhollow.db.tables.merge.Merger;
+import app.dunhollow.db.tables.merge.PayloadEncoder;
+import app.dunhollow.db.tables.merge.RowUpdate;
+import app.dunhollow.db.tables.query.StatementResult;
+import app.dunhollow.db.tables.row.Base;
+import app.dunhollow.db.tables.row.RowState;
+import app.dunhollow.db.tables.row.Version;
+import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.schema.Definition;
+import app.dunhollow.db.tables.schema.Relation;
+import app.dunhollow.db.tables.schema.SchemaChange;
+import app.dunhollow.db.tables.schema.SchemaStatement;
+import app.dunhollow.db.tables.sql.Names;
+import app.dunhollow.db.tables.sql.Parameters;
+import app.dunhollow.db.tables.sql.ParsedStatement;
+import app.dunhollow.db.tables.storage.SqlConnection;
+import app.dunhollow.db.tables.storage.TableRows;
+import app.dunhollow.db.tables.storage.TableStore;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A local transaction: a savepoint inside the store's open SQLite transaction. It ends with {@link
+ * #finish} and then {@link #release}, or with {@link #rollback} at any time before the release. A
+ * statement that throws has no effect.
+ */
+public final class LocalTransaction {
+  /** The payload of a finished transaction, and whether only an admin may commit it. */
+  public record Output(ByteString payload, boolean needsAdmin) {}
+
+  private record ReferenceCheck(Relation relation, List<@Nullable Object> values) {}
+
+  private final TableStore store;
+  private final SqlConnection connection;
+  private final ChangeRecorder recorder;
+  private final VersionSource versions;
+  private final Merger merger;
+  private final TableStore.Savepoint savepoint;
+  private final PendingChanges pendingChanges = new PendingChanges();
+  private final List<SchemaChange> schemaChanges = new ArrayList<>();
+  private final List<RowUpdate> rowUpdates = new ArrayList<>();
+  private final Set<ReferenceCheck> deferredChecks = new LinkedHashSet<>();
+  private CaptureTriggers triggers;
+  private @Nullable String groupName;
+  private boolean ended;
+
+  public LocalTransaction(
+      TableStore store, ChangeRecorder recorder, VersionSource versions, Merger merger) {
+    this.store = store;
+    this.connection = store.getConnection();
+    this.recorder = recorder;
+    this.versions = versions;
+    this.merger = merger;
+    triggers = new CaptureTriggers(store);
+    savepoint = store.createSavepoint();
+  }
+
+  /** Runs one query, row change or schema change. */
+  public StatementResult execute(
+      ParsedStatement statement, List<? extends @Nullable Object> parameters) {
+    if (statement.kind() == ParsedStatement.Kind.QUERY) {
+      return StatementResult.readFrom(
+          connection.startUserStatement(statement.sql(), parameters), false);
+    }
+    if (statement.kind() == ParsedStatement.Kind.SCHEMA_CHANGE) {
+      SchemaStatement schemaStatement = SchemaStatement.parse(statement.sql());
+      if (!parameters.isEmpty()) {
+        throw new InvalidRequestException("A schema statement takes no parameters");
+      }
+      editSchema(editor -> editor.executeStatement(schemaStatement));
+      return StatementResult.EMPTY;
+    }
+    return runAtomically(
+        () -> {
+          List<ChangeRecorder.Event> events = new ArrayList<>();
+          StatementResult result =
+              runCaptured(
+                  statement,
+                  parameters,
+                  statement.ignoresViolations()
+                      ? ChangeRecorder.MODE_IGNORE
+                      : ChangeRecorder.MODE_ABORT,
+                  events);
+          checkReferences(events);
+          pendingChanges.addStatement(statement, events, triggers);
+          return result;
+        });
+  }
+
+  /** Adds the missing tables, columns, indexes and views of the CREATE {@code statements}. */
+  public void ensureSchema(List<String> statements) {
+    Limits.checkLimit(
+        "Statement count of the schema", statements.size(), Limits.MAX_SCHEMA_OBJECTS);
+    List<Definition> definitions = new ArrayList<>();
+    statements.forEach(sql -> definitions.add(SchemaStatement.parseDefinition(sql)));
+    editSchema(editor -> editor.ensureSchema(definitions));
+  }
+
+  /** Adds the rows of an INSERT as defaults, except those that were ever written or deleted. */
+  public void seed(ParsedStatement statement, List<? extends @Nullable Object> parameters) {
+    if (statement.kind() != ParsedStatement.Kind.INSERT) {
+      throw new InvalidSqlException("A seed consists of INSERT statements only");
+    }
+    savePendingRows();
+    List<ChangeRecorder.Event> events = new ArrayList<>();
+    long uuidCount = connection.getGeneratedUuidCount();
+    runAtomically(() -> prepareTriggers(statement));
+    TableStore.Savepoint trial = store.createSavepoint();
+    try {
+      runCaptured(statement, parameters, ChangeRecorder.MODE_SEED, events);
+    } finally {
+      trial.rollback();
+    }
+    if (connection.getGeneratedUuidCount() != uuidCount) {
+      throw new InvalidSqlException(
+          "A seed with uuid() would add new rows at every run; give each row a fixed primary key");
+    }
+    events.removeIf(event -> event.operation() != ChangeRecorder.INSERTED);
+    Limits.checkLimit(
+        "Changed row count of the transaction",
+        (long) rowUpdates.size() + events.size(),
+        Limits.MAX_COMMIT_ROWS);
+    rowUpdates.addAll(runAtomically(() -> writeSeedRows(events)));
+  }
+
+  /** Sets the name of a new group, in the founder's first transaction. */
+  public void setGroupName(String name) {
+    groupName = (String) requireNonNull(Parameters.toValue(name));
+    merger.mergeGroupName(name);
+  }
+
+  /** Returns the payload, or null if nothing changed. After an exception, roll back. */
+  public @Nullable Output finish() {
+    checkDeferredReferences();
+    savePendingRows();
+    store.updateDroppedTables();
+    rowUpdates.forEach(row -> merger.markChanged(row.tableId()));
+    CommitPayload payload = new CommitPayload(groupName, schemaChanges, rowUpdates);
+    return payload.isEmpty()
+        ? null
+        : new Output(
+            PayloadEncoder.encodePayload(payload, versions.getAuthor()), payload.needsAdmin());
+  }
+
+  /** Keeps the changes for the store's next commit, once the payload is in the log. */
+  public void release() {
+    ended = true;
+    savepoint.release();
+  }
+
+  /** Discards the changes. No effect after {@link #release}. */
+  public void rollback() {
+    if (!ended) {
+      ended = true;
+      savepoint.rollback();
+    }
+  }
+
+  private List<RowUpdate> writeSeedRows(List<ChangeRecorder.Event> inserts) {
+    Version version = versions.createVersion(Version.ZERO);
+    List<RowUpdate> updates = new ArrayList<>();
+    for (ChangeRecorder.Event event : inserts) {
+      CatalogTable table = triggers.getTable(event.subject());
+      ByteString key = PendingChanges.readKey(table, event);
+      TableRows rows = store.getRows(table.getId());
+      if (rows.readState(key).equals(RowState.EMPTY)) {
+        Map<String, @Nullable Object> values = new HashMap<>();
+        table
+            .getValueColumns()
+            .forEach(
+                column ->
+                    values.put(
+                        column.id(),
+                        event.values().get(table.getKeyColumns().size() + values.size())));
+        RowState state =
+            new RowState(
+                new Base(Base.Kind.SEED, Version.ZERO, version, Version.ZERO, values), Map.of());
+        rows.writeState(key, state, false);
+        updates.add(new RowUpdate(table.getId(), key, state, Set.of()));
+      }
+    }
+    return updates;
+  }
+
+  private CatalogTable prepareTriggers(ParsedStatement statement) {
+    if (!triggers.isCurrent()) {
+      triggers = new CaptureTriggers(store);
+    }
+    CatalogTable table = store.getCatalog().getTable(statement.table());
+    triggers.ensureTriggers(table);
+    return table;
+  }
+
+  private StatementResult runCaptured(
+      ParsedStatement statement,
+      List<? extends @Nullable Object> parameters,
+      int mode,
+      List<ChangeRecorder.Event> events) {
+    prepareTriggers(statement);
+    // Concurrent updates can merge into a larger row, so the limit applies to local writes only.
+    connection.setLengthLimit(Limits.MAX_ROW_BYTES);
+    try {
+      return recorder.recordStatement(
+          mode,
+          events,
+          () ->
+              StatementResult.readFrom(
+                  connection.startUserStatement(statement.sql(), parameters), true));
+    } finally {
+      connection.setLengthLimit(Integer.MAX_VALUE);
+    }
+  }
+
+  private void checkReferences(List<ChangeRecorder.Event> events) {
+    Set<ReferenceCheck> immediateChecks = new LinkedHashSet<>();
+    for (ChangeRecorder.Event event : events) {
+      if (event.operation() == ChangeRecorder.REFERENCE_CHANGED && !event.values().contains(null)) {
+        Relation relation = triggers.getRelation(event.subject());
+        (relation.foreignKey().deferred() ? deferredChecks : immediateChecks)
+            .add(new ReferenceCheck(relation, event.values()));
+      }
+    }
+    immediateChecks.forEach(this::checkReference);
+  }
+
+  private void checkDeferredReferences() {
+    deferredChecks.forEach(this::checkReference);
+    deferredChecks.clear();
+  }
+
+  private void checkReference(ReferenceCheck check) {
+    Relation relation = check.relation();
+    boolean hasParent =
+        relation.parent() != null
+            && hasRow(relation.parent(), relation.parentColumns(), check.values());
+    if (!hasParent && hasRow(relation.child(), relation.foreignKey().columns(), check.values())) {
+      throw new ConstraintViolationException(
+          "FOREIGN KEY constraint failed: "
+              + relation.child().getName()
+              + " references "
+              + relation.foreignKey().parentTable());
+    }
+  }
+
+  private boolean hasRow(CatalogTable table, List<String> columns, List<@Nullable Object> values) {
+    return connection.queryValue(
+            "SELECT 1 FROM "
+                + Names.quote(table.getName())
+                + " WHERE "
+                + Names.joinSql(columns, " AND ", column -> Names.quote(column) + " = ?")
+                + " LIMIT 1",
+            values.toArray())
+        != null;
+  }
+
+  private void editSchema(Consumer<SchemaEditor> edit) {
+    checkDeferredReferences();
+    savePendingRows();
+    SchemaEditor editor = new SchemaEditor(store, versions);
+    schemaChanges.addAll(
+        runAtomically(
+            () -> {
+              edit.accept(editor);
+              return editor.getChanges();
+            }));
+    rowUpdates.addAll(editor.getDeletedRows());
+  }
+
+  /** Brings the row metadata up to date, which a migration and a seed rely on. */
+  private void savePendingRows() {
+    try {
+      if (!pendingChanges.isEmpty()) {
+        pendingChanges.saveChanges(store, versions, rowUpdates);
+      }
+    } catch (StorageException e) {
+      connection.markAborted();
+      throw e;
+    }
+  }
+
+  private <T> T runAtomically(Supplier<T> action) {
+    TableStore.Savepoint statementSavepoint = store.createSavepoint();
+    T result;
+    try {
+      result = action.get();
+    } catch (RuntimeException | Error e) {
+      statementSavepoint.rollback();
+      throw e;
+    }
+    statementSavepoint.release();
+    return result;
+  }
+}

@@ -1,0 +1,100 @@
+package app.dunhollow.db.tables.capture;
+
+import app.dunhollow.db.tables.merge.RowUpdate;
+import app.dunhollow.db.tables.row.Base;
+import app.dunhollow.db.tables.row.Cell;
+import app.dunhollow.db.tables.row.RowState;
+import app.dunhollow.db.tables.row.Version;
+import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.storage.TableStore;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The net effect of a transaction's statements on one row, before it has a version. */
+final class PendingRow {
+  private final CatalogTable table;
+  private final ByteString key;
+  private final Set<String> updatedColumns = new HashSet<>();
+  private Base.Kind kind = Base.Kind.NONE;
+
+  /** The present value columns of the SQLite row; all null once it is deleted. */
+  private List<@Nullable Object> row = new ArrayList<>();
+
+  private RowState held = RowState.EMPTY;
+
+  PendingRow(CatalogTable table, ByteString key) {
+    this.table = table;
+    this.key = key;
+  }
+
+  /** Returns fingerprints of the visible versions of {@code columns} in {@code state}. */
+  static Set<Integer> listOverwritten(RowState state, Collection<String> columns) {
+    Set<Integer> fingerprints = new HashSet<>();
+    for (String column : columns) {
+      Cell cell = state.findVisibleCell(column);
+      if (cell != null) {
+        fingerprints.add(cell.version().computeFingerprint());
+      }
+    }
+    return fingerprints;
+  }
+
+  void recordInsert(List<@Nullable Object> values, boolean ifAbsent) {
+    kind = ifAbsent && kind == Base.Kind.NONE ? Base.Kind.INSERT_IF_ABSENT : Base.Kind.INSERT;
+    row = values;
+  }
+
+  void recordUpdate(List<@Nullable Object> values, Collection<String> columns) {
+    row = values;
+    updatedColumns.addAll(columns);
+  }
+
+  void recordDelete() {
+    kind = Base.Kind.DELETE;
+    row = Arrays.asList(new Object[table.getValueColumns().size()]);
+  }
+
+  /** Loads the row's versions. Its values are the new ones, which is all that the merge keeps. */
+  Version loadHighestVersion(TableStore store) {
+    held = store.getRows(table.getId()).readState(key, () -> row);
+    return held.getHighestVersion();
+  }
+
+  /** Stores the row's metadata at {@code version}, and returns the change for the payload. */
+  RowUpdate saveChange(TableStore store, Version version) {
+    Map<String, @Nullable Object> values = new HashMap<>();
+    Map<String, Cell> cells = new HashMap<>();
+    for (int index = 0; kind != Base.Kind.DELETE && index < row.size(); index++) {
+      String column = table.getValueColumns().get(index).id();
+      if (kind != Base.Kind.INSERT && updatedColumns.contains(column)) {
+        cells.put(column, new Cell(version, row.get(index)));
+      } else if (kind != Base.Kind.NONE) {
+        values.put(column, row.get(index));
+      }
+    }
+    Base base =
+        switch (kind) {
+          case INSERT -> Base.forInsert(version, values);
+          case DELETE -> Base.forDelete(version);
+          case INSERT_IF_ABSENT ->
+              new Base(kind, held.base().anchor(), version, held.getHighestVersion(), values);
+          default -> Base.NONE;
+        };
+    RowState change = new RowState(base, cells);
+    RowState merged = held.merge(change);
+    store.getRows(table.getId()).writeMetadata(key, merged, merged.isVisible());
+    return new RowUpdate(
+        table.getId(),
+        key,
+        change,
+        listOverwritten(held, kind == Base.Kind.NONE ? cells.keySet() : held.listColumns()));
+  }
+}

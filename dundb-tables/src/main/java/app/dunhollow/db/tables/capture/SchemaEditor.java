@@ -1,0 +1,226 @@
+package app.dunhollow.db.tables.capture;
+
+import app.dunhollow.db.error.InvalidSqlException;
+import app.dunhollow.db.error.UnsupportedSchemaException;
+import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.merge.RowUpdate;
+import app.dunhollow.db.tables.row.Base;
+import app.dunhollow.db.tables.row.RowState;
+import app.dunhollow.db.tables.row.Version;
+import app.dunhollow.db.tables.schema.Catalog;
+import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.schema.Column;
+import app.dunhollow.db.tables.schema.Definition;
+import app.dunhollow.db.tables.schema.ForeignKey;
+import app.dunhollow.db.tables.schema.SchemaChange;
+import app.dunhollow.db.tables.schema.SchemaStatement;
+import app.dunhollow.db.tables.sql.Names;
+import app.dunhollow.db.tables.storage.TableRows;
+import app.dunhollow.db.tables.storage.TableStore;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Turns local DDL into schema changes, and applies them. The caller undoes a failed call. */
+final class SchemaEditor {
+  private final TableStore store;
+  private final VersionSource versions;
+  private final List<SchemaChange> changes = new ArrayList<>();
+  private final List<RowUpdate> deletedRows = new ArrayList<>();
+  private Version lastVersion;
+
+  SchemaEditor(TableStore store, VersionSource versions) {
+    this.store = store;
+    this.versions = versions;
+    lastVersion = store.getCatalog().getHighestVersion();
+  }
+
+  List<SchemaChange> getChanges() {
+    return changes;
+  }
+
+  List<RowUpdate> getDeletedRows() {
+    return deletedRows;
+  }
+
+  void executeStatement(SchemaStatement statement) {
+    if (statement instanceof SchemaStatement.Create create) {
+      Definition existing = store.getCatalog().findDefinition(create.definition().name());
+      if (existing == null) {
+        createObject(create.definition());
+      } else if (!create.ifNotExists() || existing.kind() != create.definition().kind()) {
+        throw createNameCollision(existing);
+      }
+    } else if (statement instanceof SchemaStatement.AddColumn addColumn) {
+      CatalogTable table = store.getCatalog().getTable(addColumn.table());
+      addMissingColumns(table, addColumn.addColumn().apply(table.getDefinition()));
+    } else if (statement instanceof SchemaStatement.Drop drop) {
+      dropObject(drop);
+    }
+    applyChanges();
+  }
+
+  /** Adds what {@code definitions} has and the catalog lacks, except what was dropped. */
+  void ensureSchema(List<Definition> definitions) {
+    Catalog catalog = store.getCatalog();
+    Set<String> names = new HashSet<>();
+    for (Definition definition : definitions) {
+      Definition existing = catalog.findDefinition(definition.name());
+      if (!names.add(Names.normalize(definition.name()))
+          || (existing != null && existing.kind() != definition.kind())) {
+        throw createNameCollision(existing == null ? definition : existing);
+      }
+      if (existing == null
+          && !catalog.wasDropped(definition.name())
+          && !(definition instanceof Definition.Index index
+              && catalog.findTable(index.table()) == null
+              && catalog.wasDropped(index.table()))) {
+        createObject(definition);
+      } else if (existing != null && definition instanceof Definition.Table table) {
+        addMissingColumns(catalog.getTable(table.name()), table);
+      }
+    }
+    applyChanges();
+  }
+
+  private void createObject(Definition definition) {
+    addChange(
+        definition,
+        definition instanceof Definition.Table
+            ? store.getCatalog().getNextGeneration(definition.name())
+            : 0,
+        false);
+  }
+
+  private void addMissingColumns(CatalogTable table, Definition.Table expected) {
+    Definition.Table present = table.getDefinition();
+    List<Column> columns = new ArrayList<>(expected.columns());
+    columns.removeIf(column -> present.findColumn(column.id()) != null);
+    List<ForeignKey> foreignKeys = new ArrayList<>(expected.foreignKeys());
+    foreignKeys.removeIf(
+        foreignKey -> foreignKey.columns().stream().anyMatch(id -> present.findColumn(id) != null));
+    for (Column column : columns) {
+      if (!column.constantDefault()
+          || (column.notNull()
+              && (column.defaultSql().isEmpty() || column.defaultSql().equalsIgnoreCase("NULL")))) {
+        throw new UnsupportedSchemaException(
+            "Column "
+                + column.name()
+                + " cannot be added to "
+                + table.getName()
+                + ", because existing rows and older app versions have no value for it; give it a constant default, or allow NULL and give it none");
+      }
+    }
+    columns.addAll(0, expected.listKeyColumns());
+    Definition.Table addition =
+        new Definition.Table(present.name(), columns, expected.keyIds(), foreignKeys);
+    if (!CatalogTable.deriveGenesis(store.getGroupId(), addition, table.getGeneration())
+        .equals(table.getId())) {
+      // After a concurrent creation with another key, the expected table lives on under a suffix.
+      if (store
+              .getCatalog()
+              .findTableById(
+                  CatalogTable.deriveGenesis(store.getGroupId(), addition, table.getGeneration()))
+          != null) {
+        return;
+      }
+      throw new UnsupportedSchemaException(
+          "The primary key of "
+              + table.getName()
+              + " cannot change; create a table with another name");
+    }
+    if (columns.size() > expected.keyIds().size()) {
+      addChange(addition, table.getGeneration(), false);
+    }
+  }
+
+  private void dropObject(SchemaStatement.Drop drop) {
+    Definition definition = store.getCatalog().findDefinition(drop.name());
+    if (definition == null || definition.kind() != drop.kind()) {
+      if (drop.ifExists() && definition == null) {
+        return;
+      }
+      throw new InvalidSqlException(
+          "no such " + Names.normalize(drop.kind().name()) + ": " + drop.name());
+    }
+    CatalogTable table = store.getCatalog().findTable(drop.name());
+    if (table == null) {
+      addChange(definition, 0, true);
+      return;
+    }
+    Definition.Table present = table.getDefinition();
+    addChange(
+        new Definition.Table(present.name(), table.getKeyColumns(), present.keyIds(), List.of()),
+        table.getGeneration(),
+        true);
+    for (Definition other : store.getCatalog().getIndexesAndViews()) {
+      if (other instanceof Definition.Index index
+          && index.table().equals(Names.normalize(table.getName()))) {
+        addChange(index, 0, true);
+      }
+    }
+    deleteSeenRows(table);
+  }
+
+  /** Deletes each row at its own version, so that a later concurrent insert of it stays. */
+  private void deleteSeenRows(CatalogTable table) {
+    TableRows rows = store.getRows(table.getId());
+    rows.scanStates(
+        (key, state) -> {
+          if (state.isVisible()) {
+            Limits.checkLimit(
+                "Row count of a dropped table (delete rows in smaller transactions first)",
+                deletedRows.size() + 1L,
+                Limits.MAX_COMMIT_ROWS);
+            RowState tombstone = new RowState(Base.forDelete(state.getHighestVersion()), Map.of());
+            deletedRows.add(
+                new RowUpdate(
+                    table.getId(),
+                    key,
+                    tombstone,
+                    PendingRow.listOverwritten(state, state.listColumns())));
+          }
+        });
+    deletedRows.forEach(row -> rows.writeState(row.key(), row.change(), true));
+  }
+
+  private void addChange(Definition definition, int generation, boolean dropped) {
+    lastVersion = versions.createVersion(lastVersion);
+    // Parsing the normalized text gives exactly the definition that every peer will have.
+    SchemaChange change =
+        new SchemaChange(
+            lastVersion, SchemaStatement.parseDefinition(definition.toSql()), generation, dropped);
+    store.checkChange(change);
+    changes.add(change);
+  }
+
+  private void applyChanges() {
+    store.mergeSchema(changes);
+    Catalog catalog = store.getCatalog();
+    for (SchemaChange change : changes) {
+      Definition definition = change.definition();
+      if (change.dropped()) {
+        continue;
+      }
+      Limits.checkLimit(
+          "Count of tables, indexes and views",
+          (long) catalog.getVisibleTables().size() + catalog.getIndexesAndViews().size(),
+          Limits.MAX_SCHEMA_OBJECTS);
+      // A merge skips an index or view that does not compile; a local statement must report why.
+      if (definition.kind() != Definition.Kind.TABLE
+          && store
+                  .getConnection()
+                  .queryValue("SELECT 1 FROM sqlite_master WHERE name = ?", definition.name())
+              == null) {
+        store.getConnection().checkCompiles(definition.toSql());
+      }
+    }
+  }
+
+  private static InvalidSqlException createNameCollision(Definition existing) {
+    return new InvalidSqlException(
+        Names.normalize(existing.kind().name()) + " " + existing.name() + " already exists");
+  }
+}

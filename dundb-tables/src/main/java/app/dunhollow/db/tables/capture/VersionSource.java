@@ -1,0 +1,38 @@
+package app.dunhollow.db.tables.capture;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.runtime.Clock;
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.tables.row.Version;
+
+/**
+ * Creates this device's versions. The salt is drawn once per open, so that it compresses in a
+ * snapshot, and changes only when a timestamp could repeat.
+ */
+public final class VersionSource {
+  private final MachineId self;
+  private final Clock clock;
+  private long salt;
+  private long highestTimestamp;
+
+  public VersionSource(MachineId self, Environment environment) {
+    this.self = self;
+    this.clock = environment.clock();
+    this.salt = Integer.toUnsignedLong(environment.random().nextInt());
+  }
+
+  MachineId getAuthor() {
+    return self;
+  }
+
+  /** Returns a new version that is after {@code held} and at least the wall time. */
+  Version createVersion(Version held) {
+    long wallMillis = clock.getWallMillis();
+    if (held.createNext(wallMillis, self, salt).timestamp() <= highestTimestamp) {
+      salt++;
+    }
+    Version version = held.createNext(wallMillis, self, salt);
+    highestTimestamp = version.timestamp();
+    return version;
+  }
+}

@@ -1,0 +1,20 @@
+package app.dunhollow.db.tables.merge;
+
+import app.dunhollow.db.tables.schema.SchemaChange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The content of one commit. Only the founder's first commit has a {@code groupName}. */
+public record CommitPayload(
+    @Nullable String groupName, List<SchemaChange> schemaChanges, List<RowUpdate> rows) {
+  static final int PLAIN_FORMAT = 1;
+  static final int COMPRESSED_FORMAT = 2;
+
+  public boolean isEmpty() {
+    return groupName == null && schemaChanges.isEmpty() && rows.isEmpty();
+  }
+
+  public boolean needsAdmin() {
+    return groupName != null || schemaChanges.stream().anyMatch(SchemaChange::dropped);
+  }
+}

@@ -1,0 +1,92 @@
+package app.dunhollow.db.tables.merge;
+
+import app.dunhollow.db.core.runtime.Clock;
+import app.dunhollow.db.tables.row.BinaryReader;
+import app.dunhollow.db.tables.row.BinaryWriter;
+import app.dunhollow.db.tables.row.RowKeys;
+import app.dunhollow.db.tables.schema.Catalog;
+import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.schema.Relation;
+import app.dunhollow.db.tables.storage.SqlConnection;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Stores the conflicts of this device, and derives those that are conditions of the tables. */
+public final class ConflictLog {
+  private static final long MAX_LISTED_COUNT = 10_000;
+
+  private final SqlConnection connection;
+  private final Clock clock;
+
+  public ConflictLog(SqlConnection connection, Clock clock) {
+    this.connection = connection;
+    this.clock = clock;
+  }
+
+  /** Returns the oldest stored conflicts, then the conditions of the tables of {@code catalog}. */
+  public List<TableConflict> listConflicts(Catalog catalog) {
+    List<TableConflict> conflicts = new ArrayList<>();
+    for (List<Object> row :
+        connection.queryRows(
+            "SELECT * FROM _dundb_conflicts ORDER BY id LIMIT ?", MAX_LISTED_COUNT)) {
+      conflicts.add(
+          new TableConflict(
+              (Long) row.get(0),
+              TableConflict.Kind.valueOf((String) row.get(1)),
+              (String) row.get(2),
+              RowKeys.decodeKey((ByteString) row.get(3)),
+              new BinaryReader((ByteString) row.get(4)).readValues(),
+              (Long) row.get(5)));
+    }
+    for (CatalogTable table : catalog.getVisibleTables()) {
+      if (table.isDropped()) {
+        addCondition(conflicts, TableConflict.Kind.TABLE_DROPPED, table, List.of());
+      } else if (!table.getName().equals(table.getDefinition().name())) {
+        addCondition(conflicts, TableConflict.Kind.TABLE_RENAMED, table, List.of());
+      }
+    }
+    for (Relation relation : Relation.listRelations(catalog)) {
+      connection
+          .queryRows(relation.toOrphanSql() + " LIMIT ?", MAX_LISTED_COUNT)
+          .forEach(
+              key -> addCondition(conflicts, TableConflict.Kind.ORPHAN, relation.child(), key));
+    }
+    return conflicts;
+  }
+
+  public void dismissConflict(long id) {
+    connection.execute("DELETE FROM _dundb_conflicts WHERE id = ?", id);
+  }
+
+  void recordConflict(
+      TableConflict.Kind kind, String table, ByteString key, Map<String, @Nullable Object> values) {
+    BinaryWriter writer = new BinaryWriter();
+    writer.writeValues(values);
+    connection.execute(
+        "INSERT INTO _dundb_conflicts VALUES (NULL, ?, ?, ?, ?, ?)",
+        kind.name(),
+        table,
+        key,
+        writer.toByteString(),
+        clock.getWallMillis());
+  }
+
+  private void addCondition(
+      List<TableConflict> conflicts,
+      TableConflict.Kind kind,
+      CatalogTable table,
+      List<Object> key) {
+    conflicts.add(
+        new TableConflict(
+            -1L - conflicts.size(),
+            kind,
+            table.getName(),
+            key,
+            new HashMap<>(),
+            clock.getWallMillis()));
+  }
+}

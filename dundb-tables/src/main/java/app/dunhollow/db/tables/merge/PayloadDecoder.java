@@ -1,0 +1,159 @@
+package app.dunhollow.db.tables.merge;
+
+import static app.dunhollow.db.tables.row.MalformedDataException.checkData;
+
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.row.Base;
+import app.dunhollow.db.tables.row.BinaryReader;
+import app.dunhollow.db.tables.row.Cell;
+import app.dunhollow.db.tables.row.MalformedDataException;
+import app.dunhollow.db.tables.row.RowKeys;
+import app.dunhollow.db.tables.row.RowState;
+import app.dunhollow.db.tables.row.Version;
+import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.schema.SchemaChange;
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Reverses {@link PayloadEncoder}. Its verdict depends on the bytes alone. */
+public final class PayloadDecoder {
+  private final BinaryReader reader;
+  private final MachineId author;
+  private final List<ByteString> tableIds = new ArrayList<>();
+  private final List<String> columns = new ArrayList<>();
+  private final List<Version> versions = new ArrayList<>();
+  private int valueCount;
+
+  private PayloadDecoder(ByteString body, MachineId author) {
+    this.reader = new BinaryReader(body);
+    this.author = author;
+  }
+
+  /**
+   * Throws {@link MalformedDataException} unless {@code bytes} is a valid commit of {@code author}.
+   */
+  public static CommitPayload decodePayload(ByteString bytes, MachineId author) {
+    checkData(!bytes.isEmpty(), "the commit cannot be decrypted");
+    int format = bytes.byteAt(0);
+    checkData(
+        format == CommitPayload.PLAIN_FORMAT || format == CommitPayload.COMPRESSED_FORMAT,
+        "unknown payload format");
+    ByteString body = bytes.substring(1);
+    return new PayloadDecoder(
+            format == CommitPayload.PLAIN_FORMAT ? body : decompress(body.toByteArray()), author)
+        .readPayload();
+  }
+
+  private static ByteString decompress(byte[] compressed) {
+    long size = compressed.length == 0 ? -1 : Zstd.getFrameContentSize(compressed);
+    checkData(size > 0 && size <= Limits.MAX_COMMIT_BYTES, "invalid decompressed size");
+    try {
+      return Bytes.wrap(Zstd.decompress(compressed, (int) size));
+    } catch (ZstdException e) {
+      throw new MalformedDataException("invalid compressed data");
+    }
+  }
+
+  private CommitPayload readPayload() {
+    CommitPayload payload =
+        new CommitPayload(
+            reader.readValue() instanceof String name ? name : null,
+            new ArrayList<>(),
+            new ArrayList<>());
+    for (int remaining = reader.readIndex(Limits.MAX_SCHEMA_OBJECTS + 1);
+        remaining > 0;
+        remaining--) {
+      payload.schemaChanges().add(SchemaChange.readFrom(reader, author));
+    }
+    boolean dropsTables = payload.needsAdmin();
+    while (reader.hasRemaining()) {
+      checkData(payload.rows().size() < Limits.MAX_COMMIT_ROWS, "too many rows");
+      payload.rows().add(readRow(dropsTables));
+    }
+    return payload;
+  }
+
+  private RowUpdate readRow(boolean dropsTables) {
+    ByteString tableId =
+        readReference(tableIds, () -> Bytes.wrap(reader.readBytes().toByteArray()));
+    ByteString key = reader.readBytes();
+    checkData(
+        tableId.size() == CatalogTable.ID_LENGTH
+            && key.size() <= Limits.MAX_KEY_BYTES
+            && !RowKeys.decodeKey(key).isEmpty(),
+        "invalid table or key");
+    Base base = readBase(dropsTables);
+    Map<String, Cell> cells = new HashMap<>();
+    for (int remaining = readValueCount(); remaining > 0; remaining--) {
+      Version version = checkOwnVersion(readVersion());
+      cells.put(readReference(columns, reader::readText), new Cell(version, reader.readValue()));
+    }
+    Set<Integer> overwritten = new HashSet<>();
+    for (int remaining = readValueCount(); remaining > 0; remaining--) {
+      overwritten.add((int) reader.readFixed(Integer.BYTES));
+    }
+    return new RowUpdate(tableId, key, new RowState(base, cells), overwritten);
+  }
+
+  private Base readBase(boolean dropsTables) {
+    Base.Kind kind = Base.Kind.fromCode(reader.readIndex(Byte.MAX_VALUE));
+    if (kind == Base.Kind.NONE) {
+      return Base.NONE;
+    }
+    Version version =
+        kind == Base.Kind.DELETE && dropsTables ? readVersion() : checkOwnVersion(readVersion());
+    Map<String, @Nullable Object> values = new HashMap<>();
+    Base base = new Base(kind, version, version, version, values);
+    if (base.hasOwnAnchor()) {
+      base = new Base(kind, readVersion(), version, readVersion(), values);
+      checkData(
+          version.isAfter(base.floor()) && !base.anchor().isAfter(base.floor()),
+          "versions are out of order");
+    }
+    for (int remaining = base.hasRow() ? readValueCount() : 0; remaining > 0; remaining--) {
+      values.put(readReference(columns, reader::readText), reader.readValue());
+    }
+    return base;
+  }
+
+  private int readValueCount() {
+    int count = reader.readIndex(Limits.MAX_COMMIT_VALUES - valueCount + 1);
+    valueCount += count;
+    return count;
+  }
+
+  private Version checkOwnVersion(Version version) {
+    checkData(version.author().equals(author), "a change names another author");
+    return version;
+  }
+
+  private Version readVersion() {
+    return readReference(
+        versions,
+        () -> {
+          ByteString otherAuthor = reader.readBytes();
+          checkData(
+              otherAuthor.isEmpty() || otherAuthor.size() == MachineId.LENGTH, "invalid author");
+          return reader.readVersion(otherAuthor.isEmpty() ? author : new MachineId(otherAuthor));
+        });
+  }
+
+  private <T> T readReference(List<T> items, Supplier<T> readItem) {
+    int index = reader.readIndex(items.size() + 1);
+    if (index == items.size()) {
+      items.add(readItem.get());
+    }
+    return items.get(index);
+  }
+}

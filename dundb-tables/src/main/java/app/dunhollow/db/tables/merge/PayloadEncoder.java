@@ -1,0 +1,117 @@
+package app.dunhollow.db.tables.merge;
+
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.row.Base;
+import app.dunhollow.db.tables.row.BinaryWriter;
+import app.dunhollow.db.tables.row.Version;
+import com.github.luben.zstd.Zstd;
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Serializes a commit; see docs/format-tables.md. */
+public final class PayloadEncoder {
+  private static final int MIN_COMPRESSED_BYTES = 512;
+  private static final int COMPRESSION_LEVEL = 1;
+
+  private final BinaryWriter writer = new BinaryWriter();
+  private final MachineId author;
+  private final Map<ByteString, Integer> tableIds = new HashMap<>();
+  private final Map<String, Integer> columns = new HashMap<>();
+  private final Map<Version, Integer> versions = new HashMap<>();
+  private int valueCount;
+
+  private PayloadEncoder(MachineId author) {
+    this.author = author;
+  }
+
+  /** Throws {@link LimitExceededException} for any commit that a peer would refuse as too large. */
+  public static ByteString encodePayload(CommitPayload payload, MachineId author) {
+    ByteString body = new PayloadEncoder(author).encodeBody(payload);
+    ByteString compressed =
+        body.size() < MIN_COMPRESSED_BYTES
+            ? body
+            : Bytes.wrap(Zstd.compress(body.toByteArray(), COMPRESSION_LEVEL));
+    return compressed.size() < body.size()
+        ? Bytes.wrap(new byte[] {CommitPayload.COMPRESSED_FORMAT}).concat(compressed)
+        : Bytes.wrap(new byte[] {CommitPayload.PLAIN_FORMAT}).concat(body);
+  }
+
+  private ByteString encodeBody(CommitPayload payload) {
+    Limits.checkLimit(
+        "Changed row count of the transaction", payload.rows().size(), Limits.MAX_COMMIT_ROWS);
+    Limits.checkLimit(
+        "Schema change count of the transaction",
+        payload.schemaChanges().size(),
+        Limits.MAX_SCHEMA_OBJECTS);
+    writer.writeValue(payload.groupName());
+    writer.writeNumber(payload.schemaChanges().size());
+    payload.schemaChanges().forEach(change -> change.writeTo(writer));
+    payload.rows().forEach(this::writeRow);
+    Limits.checkLimit("Transaction size in bytes", writer.getSize(), Limits.MAX_COMMIT_BYTES);
+    Limits.checkLimit(
+        "Changed value count of the transaction", valueCount, Limits.MAX_COMMIT_VALUES);
+    return writer.toByteString();
+  }
+
+  private void writeRow(RowUpdate row) {
+    if (writeReference(tableIds, row.tableId())) {
+      writer.writeBytes(row.tableId());
+    }
+    writer.writeBytes(row.key());
+    Base base = row.change().base();
+    writer.writeNumber(base.kind().getCode());
+    if (base.kind() != Base.Kind.NONE) {
+      writeVersion(base.version());
+    }
+    if (base.hasOwnAnchor()) {
+      writeVersion(base.anchor());
+      writeVersion(base.floor());
+    }
+    if (base.hasRow()) {
+      writer.writeNumber(base.values().size());
+      for (Map.Entry<String, @Nullable Object> value : base.values().entrySet()) {
+        writeColumn(value.getKey(), value.getValue());
+      }
+    }
+    writer.writeNumber(row.change().cells().size());
+    row.change()
+        .cells()
+        .forEach(
+            (column, cell) -> {
+              writeVersion(cell.version());
+              writeColumn(column, cell.value());
+            });
+    writer.writeNumber(row.overwritten().size());
+    row.overwritten().forEach(fingerprint -> writer.writeFixed(fingerprint, Integer.BYTES));
+    valueCount += row.overwritten().size();
+  }
+
+  private void writeColumn(String column, @Nullable Object value) {
+    if (writeReference(columns, column)) {
+      writer.writeText(column);
+    }
+    writer.writeValue(value);
+    valueCount++;
+  }
+
+  private void writeVersion(Version version) {
+    if (writeReference(versions, version)) {
+      writer.writeBytes(
+          version.author().equals(author) ? ByteString.EMPTY : version.author().bytes());
+      writer.writeVersion(version);
+    }
+  }
+
+  /**
+   * Writes the index of {@code item}; returns true if it is new, so that its content must follow.
+   */
+  private <T> boolean writeReference(Map<T, Integer> indexes, T item) {
+    Integer index = indexes.putIfAbsent(item, indexes.size());
+    writer.writeNumber(index == null ? indexes.size() - 1 : index);
+    return index == null;
+  }
+}

@@ -1,0 +1,100 @@
+package app.dunhollow.db.tables.query;
+
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.error.InvalidSqlException;
+import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.sql.ParsedStatement;
+import app.dunhollow.db.tables.storage.RowCursor;
+import app.dunhollow.db.tables.storage.SqlConnection;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Read-only connections, opened on demand. A reader never waits for a writer or another reader. */
+public final class ReaderPool implements AutoCloseable {
+  private static final int MAX_IDLE_CONNECTIONS = 4;
+  private static final int MAX_OPEN_CONNECTIONS = 256;
+
+  private final Path file;
+  private final Environment environment;
+  private final Deque<SqlConnection> idleConnections = new ArrayDeque<>();
+  private int borrowedCount;
+  private boolean closed;
+
+  public ReaderPool(Path file, Environment environment) {
+    this.file = file;
+    this.environment = environment;
+  }
+
+  /** Starts a query on the committed state. */
+  public RowCursor openCursor(
+      ParsedStatement statement, List<? extends @Nullable Object> parameters) {
+    if (statement.kind() != ParsedStatement.Kind.QUERY) {
+      throw new InvalidSqlException("A query must be read-only; use execute for a write");
+    }
+    SqlConnection connection = borrowConnection();
+    try {
+      RowCursor cursor = connection.startUserStatement(statement.sql(), parameters);
+      cursor.setCloseAction(() -> returnConnection(connection));
+      return cursor;
+    } catch (RuntimeException e) {
+      returnConnection(connection);
+      throw e;
+    }
+  }
+
+  /** Pins the present committed state until the result is closed. */
+  public PinnedReader pinState() {
+    SqlConnection connection = borrowConnection();
+    try {
+      // SQLite keeps its read transaction while any statement of the connection is unfinished.
+      RowCursor pin = connection.query("SELECT 1 FROM sqlite_master");
+      pin.setCloseAction(() -> returnConnection(connection));
+      return new PinnedReader(connection, pin);
+    } catch (RuntimeException e) {
+      returnConnection(connection);
+      throw e;
+    }
+  }
+
+  /** A connection whose queries all see one state. */
+  public record PinnedReader(SqlConnection connection, RowCursor pin) implements AutoCloseable {
+    @Override
+    public void close() {
+      pin.close();
+    }
+  }
+
+  /** Closes the idle connections now, and the others when they return. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    idleConnections.forEach(SqlConnection::close);
+    idleConnections.clear();
+  }
+
+  private synchronized SqlConnection borrowConnection() {
+    if (closed) {
+      throw new IllegalStateException("The group is closed");
+    }
+    Limits.checkLimit("Open cursor count", borrowedCount + 1L, MAX_OPEN_CONNECTIONS);
+    SqlConnection connection = idleConnections.poll();
+    if (connection == null) {
+      connection = new SqlConnection(file, true, environment);
+      connection.setLengthLimit(Limits.MAX_RESULT_BYTES / 2);
+    }
+    borrowedCount++;
+    return connection;
+  }
+
+  private synchronized void returnConnection(SqlConnection connection) {
+    borrowedCount--;
+    if (closed || idleConnections.size() == MAX_IDLE_CONNECTIONS) {
+      connection.close();
+    } else {
+      idleConnections.push(connection);
+    }
+  }
+}

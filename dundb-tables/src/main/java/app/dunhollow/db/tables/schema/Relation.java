@@ -1,0 +1,72 @@
+package app.dunhollow.db.tables.schema;
+
+import app.dunhollow.db.tables.sql.Names;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** A foreign key with its tables. {@code parent} is null unless it has the referenced columns. */
+public record Relation(
+    CatalogTable child,
+    ForeignKey foreignKey,
+    @Nullable CatalogTable parent,
+    List<String> parentColumns) {
+  public static List<Relation> listRelations(Catalog catalog) {
+    List<Relation> relations = new ArrayList<>();
+    for (CatalogTable child : catalog.getVisibleTables()) {
+      for (ForeignKey foreignKey : child.getDefinition().foreignKeys()) {
+        CatalogTable parent = catalog.findTable(foreignKey.parentTable());
+        List<String> columns =
+            parent != null && foreignKey.parentColumns().isEmpty()
+                ? parent.getDefinition().keyIds()
+                : foreignKey.parentColumns();
+        boolean matches =
+            parent != null
+                && columns.size() == foreignKey.columns().size()
+                && hasColumns(parent, columns);
+        if (hasColumns(child, foreignKey.columns())) {
+          relations.add(new Relation(child, foreignKey, matches ? parent : null, columns));
+        }
+      }
+    }
+    return relations;
+  }
+
+  /** Returns a query for the keys of the rows of {@code child} that lack their parent. */
+  public String toOrphanSql() {
+    List<String> columns = foreignKey.columns();
+    String sql =
+        "SELECT "
+            + Names.quoteAll(child.getDefinition().keyIds())
+            + " FROM "
+            + Names.quote(child.getName())
+            + " AS child WHERE "
+            + Names.joinSql(columns, " AND ", column -> Names.quote(column) + " NOT NULL");
+    return parent == null
+        ? sql
+        : sql
+            + " AND NOT EXISTS (SELECT 1 FROM "
+            + Names.quote(parent.getName())
+            + " AS parent WHERE "
+            + joinPairs(
+                " AND ",
+                (childColumn, parentColumn) -> "parent." + parentColumn + " = child." + childColumn)
+            + ")";
+  }
+
+  /** Joins the SQL that {@code toSql} gives for each quoted child column and its parent column. */
+  public String joinPairs(String separator, BinaryOperator<String> toSql) {
+    List<String> parts = new ArrayList<>();
+    for (int index = 0; index < parentColumns.size(); index++) {
+      parts.add(
+          toSql.apply(
+              Names.quote(foreignKey.columns().get(index)), Names.quote(parentColumns.get(index))));
+    }
+    return String.join(separator, parts);
+  }
+
+  private static boolean hasColumns(CatalogTable table, List<String> ids) {
+    return ids.stream().allMatch(id -> table.getDefinition().findColumn(id) != null);
+  }
+}

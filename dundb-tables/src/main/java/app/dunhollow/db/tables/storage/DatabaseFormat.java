@@ -1,0 +1,38 @@
+package app.dunhollow.db.tables.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.error.StorageException;
+import java.util.List;
+
+/** Creates the internal tables of a group's file, and checks the version of an existing file. */
+public final class DatabaseFormat {
+  private static final long VERSION = 1;
+  private static final List<String> TABLES =
+      List.of(
+          "_dundb_store (key BLOB NOT NULL UNIQUE, value BLOB NOT NULL)",
+          "_dundb_ids (number INTEGER PRIMARY KEY, id BLOB NOT NULL)",
+          "_dundb_schema (author BLOB, change BLOB, PRIMARY KEY (author, change)) WITHOUT ROWID",
+          "_dundb_rows (table_number INTEGER, key BLOB, state BLOB, PRIMARY KEY (table_number, key)) WITHOUT ROWID",
+          "_dundb_conflicts (id INTEGER PRIMARY KEY AUTOINCREMENT, kind, table_name, key, lost_values, detected_at)",
+          "_dundb_properties (name TEXT PRIMARY KEY, value) WITHOUT ROWID");
+
+  private DatabaseFormat() {}
+
+  /** Prepares the file of {@code connection} for use. */
+  public static void initialize(SqlConnection connection) {
+    long version = (Long) requireNonNull(connection.queryValue("PRAGMA user_version"));
+    if (version == 0) {
+      TABLES.forEach(table -> connection.execute("CREATE TABLE " + table));
+      connection.execute("PRAGMA user_version = " + VERSION);
+      connection.commit();
+    } else if (version != VERSION) {
+      throw StorageException.forFailure(
+          "The group's file has format version "
+              + version
+              + ", but this release reads version "
+              + VERSION,
+          null);
+    }
+  }
+}

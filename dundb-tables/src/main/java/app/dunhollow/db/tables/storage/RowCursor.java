@@ -1,0 +1,157 @@
+package app.dunhollow.db.tables.storage;
+
+import app.dunhollow.db.error.DunDbException;
+import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.row.Values;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A running statement and its rows. Different threads may use it in turn. */
+public final class RowCursor implements AutoCloseable {
+  private final SqlConnection connection;
+  private final String sql;
+  private final boolean fromUser;
+  private @Nullable PreparedStatement statement;
+  private @Nullable ResultSet rows;
+  private int columnCount;
+  private long changedRowCount;
+  private Runnable closeAction = () -> {};
+
+  /** When SQLite first reported progress on the row that it is computing. */
+  private long rowStartMillis;
+
+  RowCursor(SqlConnection connection, String sql, @Nullable Object[] values, boolean fromUser) {
+    this.connection = connection;
+    this.sql = sql;
+    this.fromUser = fromUser;
+    try {
+      statement = connection.takeStatement(sql);
+      int parameterCount = statement.getParameterMetaData().getParameterCount();
+      if (parameterCount != values.length) {
+        statement.close();
+        throw new InvalidRequestException(
+            "The statement has "
+                + parameterCount
+                + " placeholders, but "
+                + values.length
+                + " parameters");
+      }
+      SqlConnection.bindValues(statement, values);
+      startStep();
+      if (statement.execute()) {
+        rows = statement.getResultSet();
+        columnCount = rows.getMetaData().getColumnCount();
+      } else {
+        changedRowCount = statement.getUpdateCount();
+      }
+    } catch (SQLException e) {
+      throw handleFailure(e);
+    } finally {
+      connection.setTimedCursor(null);
+    }
+  }
+
+  public void setCloseAction(Runnable action) {
+    closeAction = action;
+  }
+
+  /** Returns the column names. Call it before the first row is read. */
+  public List<String> readColumnNames() {
+    List<String> names = new ArrayList<>(columnCount);
+    try {
+      ResultSetMetaData metadata = rows == null ? null : rows.getMetaData();
+      for (int index = 1; metadata != null && index <= columnCount; index++) {
+        names.add(metadata.getColumnLabel(index));
+      }
+    } catch (SQLException e) {
+      throw handleFailure(e);
+    }
+    return names;
+  }
+
+  /** Returns the rows that a statement without a result changed. */
+  public long getChangedRowCount() {
+    return changedRowCount;
+  }
+
+  /** Returns the next row, or null at the end. A BLOB is a {@code byte[]}, an integer a Long. */
+  public @Nullable Object @Nullable [] readRow() {
+    try {
+      startStep();
+      if (rows == null || !rows.next()) {
+        return null;
+      }
+      @Nullable Object[] row = new Object[columnCount];
+      for (int index = 0; index < columnCount; index++) {
+        Object value = rows.getObject(index + 1);
+        row[index] = value instanceof byte[] ? value : Values.fromJdbc(value);
+      }
+      return row;
+    } catch (SQLException e) {
+      throw handleFailure(e);
+    } finally {
+      connection.setTimedCursor(null);
+    }
+  }
+
+  /** Returns the next row with the types of {@link Values}, or null at the end. */
+  public @Nullable Object @Nullable [] readValues() {
+    @Nullable Object[] row = readRow();
+    for (int index = 0; row != null && index < row.length; index++) {
+      row[index] = Values.fromJdbc(row[index]);
+    }
+    return row;
+  }
+
+  @Override
+  public void close() {
+    PreparedStatement finished = statement;
+    Runnable action = closeAction;
+    statement = null;
+    closeAction = () -> {};
+    try {
+      if (finished != null) {
+        if (rows != null) {
+          rows.close();
+        }
+        connection.returnStatement(sql, finished);
+      }
+    } catch (SQLException e) {
+      throw SqlErrors.toStorageException(e);
+    } finally {
+      rows = null;
+      action.run();
+    }
+  }
+
+  /** Returns whether the search for the present row has exceeded the time limit. */
+  boolean recordProgress(long nowMillis) {
+    rowStartMillis = Math.min(rowStartMillis, nowMillis);
+    return nowMillis - rowStartMillis > Limits.MAX_STATEMENT_MILLIS;
+  }
+
+  private void startStep() {
+    rowStartMillis = Long.MAX_VALUE;
+    connection.setTimedCursor(fromUser ? this : null);
+  }
+
+  /** The driver may have finalized the failed statement, so it does not return to the cache. */
+  private DunDbException handleFailure(SQLException failure) {
+    try {
+      if (statement != null) {
+        statement.close();
+      }
+    } catch (SQLException e) {
+      failure.addSuppressed(e);
+    }
+    statement = null;
+    rows = null;
+    return fromUser ? SqlErrors.translate(failure) : SqlErrors.toStorageException(failure);
+  }
+}

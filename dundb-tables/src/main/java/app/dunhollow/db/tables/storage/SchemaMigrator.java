@@ -1,0 +1,114 @@
+package app.dunhollow.db.tables.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.error.InvalidSqlException;
+import app.dunhollow.db.tables.schema.Affinity;
+import app.dunhollow.db.tables.schema.Catalog;
+import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.schema.Column;
+import app.dunhollow.db.tables.sql.Names;
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Changes the SQLite schema from one catalog to another. */
+final class SchemaMigrator {
+  private final SqlConnection connection;
+  private final IdDictionary ids;
+
+  SchemaMigrator(SqlConnection connection, IdDictionary ids) {
+    this.connection = connection;
+    this.ids = ids;
+  }
+
+  void migrate(Catalog oldCatalog, Catalog newCatalog) {
+    Set<String> missingSql = new LinkedHashSet<>();
+    newCatalog.getIndexesAndViews().forEach(definition -> missingSql.add(definition.toSql()));
+    String objectsSql =
+        "SELECT sql, type, name FROM sqlite_master WHERE type IN ('index', 'view') AND sql NOT NULL";
+    for (List<Object> object : connection.queryRows(objectsSql)) {
+      if (!missingSql.contains((String) object.get(0))) {
+        connection.execute("DROP " + object.get(1) + " " + Names.quote((String) object.get(2)));
+      }
+    }
+    // Tables can exchange names, so all that need a rebuild release their names first.
+    Map<ByteString, CatalogTable> replacedTables = new HashMap<>();
+    for (CatalogTable oldTable : oldCatalog.getAllTables()) {
+      if (!tryAddColumns(oldTable, requireNonNull(newCatalog.findTableById(oldTable.getId())))) {
+        CatalogTable renamed =
+            oldTable.withName(Names.INTERNAL_PREFIX + "old_" + replacedTables.size());
+        connection.execute(
+            "ALTER TABLE " + Names.quote(oldTable.getName()) + " RENAME TO " + renamed.getName());
+        replacedTables.put(oldTable.getId(), renamed);
+      }
+    }
+    for (CatalogTable table : newCatalog.getAllTables()) {
+      if (replacedTables.containsKey(table.getId())
+          || oldCatalog.findTableById(table.getId()) == null) {
+        buildTable(table, replacedTables.get(table.getId()));
+      }
+    }
+    connection.queryRows(objectsSql).forEach(object -> missingSql.remove((String) object.get(0)));
+    missingSql.forEach(this::createIfValid);
+  }
+
+  /** Appends columns without writing a row; returns false if the table differs in another way. */
+  private boolean tryAddColumns(CatalogTable oldTable, CatalogTable table) {
+    List<Column> oldColumns = oldTable.getDefinition().columns();
+    List<Column> columns = table.getDefinition().columns();
+    if (!oldTable.getName().equals(table.getName())
+        || !toStorageSql(oldColumns).equals(toStorageSql(columns.subList(0, oldColumns.size())))) {
+      return false;
+    }
+    List<Column> addedColumns = columns.subList(oldColumns.size(), columns.size());
+    for (Column column : addedColumns) {
+      // SQLite would show a number's source text in old rows, and its canonical text in new ones.
+      Object defaultValue = new TableRows(connection, ids, table.getId(), table).getDefault(column);
+      if (!column.constantDefault()
+          || (defaultValue instanceof Number
+              && (column.affinity() == Affinity.TEXT || column.affinity() == Affinity.BLOB))) {
+        return false;
+      }
+    }
+    addedColumns.forEach(
+        column ->
+            connection.execute(
+                "ALTER TABLE "
+                    + Names.quote(table.getName())
+                    + " ADD COLUMN "
+                    + column.toStorageSql()));
+    return true;
+  }
+
+  /** Creates {@code table} from the authored values, so its rows do not depend on arrival order. */
+  private void buildTable(CatalogTable table, @Nullable CatalogTable oldTable) {
+    connection.execute(table.toStorageSql());
+    if (ids.findNumber(table.getId()) >= 0) {
+      TableRows rows = new TableRows(connection, ids, table.getId(), table);
+      new TableRows(connection, ids, table.getId(), oldTable)
+          .scanStates((key, state) -> rows.writeState(key, state, false));
+    }
+    if (oldTable != null) {
+      connection.execute("DROP TABLE " + oldTable.getName());
+    }
+  }
+
+  private void createIfValid(String sql) {
+    try {
+      connection.checkCompiles(sql);
+    } catch (InvalidSqlException e) {
+      // An index can arrive before its column; the next migration tries it again.
+      return;
+    }
+    connection.execute(sql);
+  }
+
+  private static String toStorageSql(List<Column> columns) {
+    return Names.joinSql(columns, ", ", Column::toStorageSql);
+  }
+}

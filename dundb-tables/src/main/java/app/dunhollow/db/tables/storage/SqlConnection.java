@@ -1,0 +1,263 @@
+package app.dunhollow.db.tables.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.tables.row.Values;
+import app.dunhollow.db.tables.sql.Parameters;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.sqlite.ProgressHandler;
+import org.sqlite.SQLiteCommitListener;
+import org.sqlite.SQLiteConfig;
+import org.sqlite.SQLiteConnection;
+import org.sqlite.SQLiteLimits;
+import org.sqlite.SQLiteOpenMode;
+
+/** One SQLite connection with a statement cache. One thread uses it at a time. */
+public final class SqlConnection implements AutoCloseable {
+  private static final int MAX_CACHED_STATEMENTS = 400;
+  private static final int MAX_CACHED_SQL_LENGTH = 16 * 1024;
+  private static final int INSTRUCTIONS_PER_TIME_CHECK = 50_000;
+  private static final int BUSY_TIMEOUT_MILLIS = 30_000;
+
+  private final SQLiteConnection connection;
+  private final Environment environment;
+
+  /** The statements that are not in use, least recently used first. */
+  private final Map<String, PreparedStatement> idleStatements = new LinkedHashMap<>();
+
+  private @Nullable RowCursor timedCursor;
+  private boolean rolledBack;
+  private long generatedUuidCount;
+
+  /** Opens {@code file}. A writing connection is always inside a transaction. */
+  public SqlConnection(Path file, boolean readOnly, Environment environment) {
+    this.environment = environment;
+    SQLiteConfig config = new SQLiteConfig();
+    config.setReadOnly(readOnly);
+    config.setOpenMode(SQLiteOpenMode.NOMUTEX);
+    config.setGetGeneratedKeys(false);
+    config.setBusyTimeout(BUSY_TIMEOUT_MILLIS);
+    if (!readOnly) {
+      config.setJournalMode(SQLiteConfig.JournalMode.WAL);
+      config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
+      config.enableFullSync(true);
+      config.enableRecursiveTriggers(true);
+      config.setLegacyAlterTable(true);
+      config.setTempStore(SQLiteConfig.TempStore.MEMORY);
+    }
+    try {
+      connection = (SQLiteConnection) config.createConnection("jdbc:sqlite:" + file.toUri());
+      connection.setLimit(SQLiteLimits.SQLITE_LIMIT_ATTACHED, 0);
+      connection.setAutoCommit(readOnly);
+      registerCallbacks();
+    } catch (SQLException e) {
+      throw SqlErrors.toStorageException(e);
+    }
+  }
+
+  /** Runs an internal statement. Parameters are of the types of {@link Values}. */
+  public void execute(String sql, @Nullable Object... parameters) {
+    try {
+      PreparedStatement statement = takeStatement(sql);
+      try {
+        bindValues(statement, parameters);
+        statement.executeUpdate();
+      } catch (SQLException e) {
+        statement.close();
+        throw e;
+      }
+      returnStatement(sql, statement);
+    } catch (SQLException e) {
+      throw SqlErrors.toStorageException(e);
+    }
+  }
+
+  /** Opens a cursor on an internal query. */
+  public RowCursor query(String sql, @Nullable Object... parameters) {
+    return new RowCursor(this, sql, parameters, false);
+  }
+
+  /** Returns the first row of an internal query, or null. */
+  public @Nullable Object @Nullable [] queryRow(String sql, @Nullable Object... parameters) {
+    try (RowCursor cursor = query(sql, parameters)) {
+      return cursor.readValues();
+    }
+  }
+
+  /** Returns the first value of an internal query, or null. */
+  public @Nullable Object queryValue(String sql, @Nullable Object... parameters) {
+    @Nullable Object[] row = queryRow(sql, parameters);
+    return row == null ? null : row[0];
+  }
+
+  /** Returns all rows of an internal query that yields no NULL. */
+  public List<List<Object>> queryRows(String sql, @Nullable Object... parameters) {
+    List<List<Object>> rows = new ArrayList<>();
+    try (RowCursor cursor = query(sql, parameters)) {
+      for (@Nullable Object[] row = cursor.readValues(); row != null; row = cursor.readValues()) {
+        rows.add(List.of(row));
+      }
+    }
+    return rows;
+  }
+
+  /** Starts a statement from an application or a peer, under the limit on its running time. */
+  public RowCursor startUserStatement(String sql, List<? extends @Nullable Object> parameters) {
+    @Nullable Object[] values = new Object[parameters.size()];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = Parameters.toValue(parameters.get(index));
+    }
+    return new RowCursor(this, sql, values, true);
+  }
+
+  /** Throws unless SQLite can compile {@code sql}, which is not run. */
+  public void checkCompiles(String sql) {
+    try {
+      connection.prepareStatement(sql).close();
+    } catch (SQLException e) {
+      throw SqlErrors.translate(e);
+    }
+  }
+
+  /** Sets the size limit of a value or a row. */
+  public void setLengthLimit(int byteCount) {
+    try {
+      connection.setLimit(SQLiteLimits.SQLITE_LIMIT_LENGTH, byteCount);
+    } catch (SQLException e) {
+      throw SqlErrors.toStorageException(e);
+    }
+  }
+
+  public void createFunction(String name, org.sqlite.Function function) {
+    try {
+      org.sqlite.Function.create(connection, name, function);
+    } catch (SQLException e) {
+      throw SqlErrors.toStorageException(e);
+    }
+  }
+
+  public long getGeneratedUuidCount() {
+    return generatedUuidCount;
+  }
+
+  /** Returns whether the open transaction is lost, so that only {@link #rollback} may follow. */
+  public boolean isAborted() {
+    return rolledBack;
+  }
+
+  /** Prevents a commit of the open transaction, after a failure left it inconsistent. */
+  public void markAborted() {
+    rolledBack = true;
+  }
+
+  public void commit() {
+    execute("COMMIT");
+    execute("BEGIN");
+  }
+
+  public void rollback() {
+    try (Statement statement = connection.createStatement()) {
+      // SAVEPOINT opens a transaction if SQLite has already ended the previous one.
+      statement.executeUpdate("SAVEPOINT rollback_all; ROLLBACK; BEGIN");
+      rolledBack = false;
+    } catch (SQLException e) {
+      throw SqlErrors.toStorageException(e);
+    }
+  }
+
+  /** Closes the connection, which discards its open transaction. */
+  @Override
+  public void close() {
+    try {
+      connection.close();
+    } catch (SQLException e) {
+      throw SqlErrors.toStorageException(e);
+    }
+  }
+
+  PreparedStatement takeStatement(String sql) throws SQLException {
+    if (rolledBack) {
+      throw StorageException.forFailure(
+          "The transaction was rolled back after an earlier failure", null);
+    }
+    PreparedStatement statement = idleStatements.remove(sql);
+    return statement != null ? statement : connection.prepareStatement(sql);
+  }
+
+  void returnStatement(String sql, PreparedStatement statement) throws SQLException {
+    statement.clearParameters();
+    if (sql.length() > MAX_CACHED_SQL_LENGTH
+        || idleStatements.putIfAbsent(sql, statement) != null) {
+      statement.close();
+    } else if (idleStatements.size() > MAX_CACHED_STATEMENTS) {
+      requireNonNull(idleStatements.remove(idleStatements.keySet().iterator().next())).close();
+    }
+  }
+
+  /** Names the cursor whose running time SQLite's progress callback counts. */
+  void setTimedCursor(@Nullable RowCursor cursor) {
+    timedCursor = cursor;
+  }
+
+  static void bindValues(PreparedStatement statement, @Nullable Object[] values)
+      throws SQLException {
+    for (int index = 0; index < values.length; index++) {
+      statement.setObject(index + 1, Values.toJdbc(values[index]));
+    }
+  }
+
+  private void registerCallbacks() throws SQLException {
+    ProgressHandler.setHandler(
+        connection,
+        INSTRUCTIONS_PER_TIME_CHECK,
+        new ProgressHandler() {
+          @Override
+          protected int progress() {
+            return timedCursor != null
+                    && timedCursor.recordProgress(environment.clock().getMonotonicMillis())
+                ? 1
+                : 0;
+          }
+        });
+    if (!connection.getAutoCommit()) {
+      connection.addCommitListener(
+          new SQLiteCommitListener() {
+            @Override
+            public void onCommit() {}
+
+            @Override
+            public void onRollback() {
+              markAborted();
+            }
+          });
+    }
+    createFunction(
+        "uuid",
+        new org.sqlite.Function() {
+          @Override
+          protected void xFunc() throws SQLException {
+            generatedUuidCount++;
+            ByteBuffer bits =
+                Bytes.generateRandom(environment.random(), 2 * Long.BYTES).asReadOnlyByteBuffer();
+            result(
+                new UUID(
+                        (bits.getLong() & ~0xF000L) | 0x4000L,
+                        (bits.getLong() >>> 2) | Long.MIN_VALUE)
+                    .toString());
+          }
+        });
+  }
+}

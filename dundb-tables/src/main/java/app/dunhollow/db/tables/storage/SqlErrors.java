@@ -1,0 +1,51 @@
+package app.dunhollow.db.tables.storage;
+
+import app.dunhollow.db.error.ConstraintViolationException;
+import app.dunhollow.db.error.DunDbException;
+import app.dunhollow.db.error.InvalidSqlException;
+import app.dunhollow.db.error.LimitExceededException;
+import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.tables.Limits;
+import java.sql.SQLException;
+import org.sqlite.SQLiteErrorCode;
+
+/** Translates the driver's exceptions. */
+public final class SqlErrors {
+  private SqlErrors() {}
+
+  /** Translates the failure of a statement whose text came from an application or a peer. */
+  public static DunDbException translate(SQLException failure) {
+    String message = getDetail(failure);
+    return switch (getPrimaryCode(failure)) {
+      case SQLITE_CONSTRAINT, SQLITE_MISMATCH -> new ConstraintViolationException(message);
+      case SQLITE_TOOBIG ->
+          new LimitExceededException(
+              "A value or row is too large, limit " + Limits.MAX_ROW_BYTES + " bytes");
+      case SQLITE_INTERRUPT ->
+          new LimitExceededException(
+              "The statement ran too long, limit " + Limits.MAX_STATEMENT_MILLIS + " ms");
+      case SQLITE_ERROR, SQLITE_RANGE -> new InvalidSqlException(message);
+      default -> toStorageException(failure);
+    };
+  }
+
+  /** Translates the failure of an internal statement. */
+  public static StorageException toStorageException(SQLException failure) {
+    return getPrimaryCode(failure) == SQLiteErrorCode.SQLITE_FULL
+        ? StorageException.forFullDisk("The disk is full; the write was not stored", failure)
+        : StorageException.forFailure("SQLite failed: " + getDetail(failure), failure);
+  }
+
+  private static SQLiteErrorCode getPrimaryCode(SQLException failure) {
+    return SQLiteErrorCode.getErrorCode(failure.getErrorCode() & 0xFF);
+  }
+
+  /** The driver's message has the form "[CODE] generic text (SQLite's message)". */
+  private static String getDetail(SQLException failure) {
+    String message = String.valueOf(failure.getMessage());
+    int start = message.indexOf(" (");
+    return start >= 0 && message.endsWith(")")
+        ? message.substring(start + 2, message.length() - 1)
+        : message;
+  }
+}

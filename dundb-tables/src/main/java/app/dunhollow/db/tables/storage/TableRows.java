@@ -1,0 +1,170 @@
+package app.dunhollow.db.tables.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.tables.row.Cell;
+import app.dunhollow.db.tables.row.RowKeys;
+import app.dunhollow.db.tables.row.RowState;
+import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.schema.Column;
+import app.dunhollow.db.tables.sql.Names;
+import app.dunhollow.db.tables.sql.Token;
+import app.dunhollow.db.tables.sql.Tokenizer;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and writes the row states of one table history. A visible row is a plain row of the
+ * application's table; the rest of its state is one record in {@code _dundb_rows}.
+ */
+public final class TableRows {
+  private final SqlConnection connection;
+  private final IdDictionary ids;
+  private final RowMetadata metadata;
+  private final ByteString tableId;
+
+  /** Null while changes have arrived but the table's definition has not. */
+  private final @Nullable CatalogTable table;
+
+  private final List<Column> columns;
+  private final Map<String, @Nullable Object> defaults = new HashMap<>();
+  private final String selectSql;
+  private final String scanSql;
+  private final String replaceSql;
+  private final String deleteSql;
+
+  TableRows(
+      SqlConnection connection,
+      IdDictionary ids,
+      ByteString tableId,
+      @Nullable CatalogTable table) {
+    this.connection = connection;
+    this.ids = ids;
+    this.metadata = new RowMetadata(ids);
+    this.tableId = tableId;
+    this.table = table;
+    columns = table == null ? List.of() : table.getValueColumns();
+    String name = table == null ? "" : "main." + Names.quote(table.getName());
+    List<String> keyIds = table == null ? List.of() : table.getDefinition().keyIds();
+    List<String> columnIds = new ArrayList<>();
+    columns.forEach(column -> columnIds.add(column.id()));
+    columnIds.addAll(keyIds);
+    String condition = " WHERE " + Names.joinSql(keyIds, " AND ", id -> Names.quote(id) + " = ?");
+    String select = "SELECT " + Names.quoteAll(columnIds) + " FROM " + name;
+    selectSql = select + condition;
+    scanSql = select + " ORDER BY " + Names.quoteAll(keyIds);
+    replaceSql =
+        "REPLACE INTO "
+            + name
+            + " ("
+            + Names.quoteAll(columnIds)
+            + ") VALUES ("
+            + Names.joinSql(columnIds, ", ", id -> "?")
+            + ")";
+    deleteSql = "DELETE FROM " + name + condition;
+  }
+
+  public @Nullable CatalogTable getTable() {
+    return table;
+  }
+
+  /** Returns whether no change has ever named a row of this table. */
+  public boolean hasNoStates() {
+    return connection.queryValue(
+            "SELECT 1 FROM _dundb_rows WHERE table_number = ? LIMIT 1", ids.findNumber(tableId))
+        == null;
+  }
+
+  /** Returns the state of the row with {@code key}, from {@link RowKeys#encodeKey}. */
+  public RowState readState(ByteString key) {
+    return readState(
+        key,
+        () ->
+            Arrays.asList(
+                requireNonNull(connection.queryRow(selectSql, RowKeys.decodeKey(key).toArray()))));
+  }
+
+  /** Returns the stored versions of a row together with the value columns from {@code readRow}. */
+  public RowState readState(ByteString key, Supplier<List<@Nullable Object>> readRow) {
+    Object stored =
+        connection.queryValue(
+            "SELECT state FROM _dundb_rows WHERE table_number = ? AND key = ?",
+            ids.findNumber(tableId),
+            key);
+    return stored == null
+        ? RowState.EMPTY
+        : metadata.decodeState((ByteString) stored, columns, readRow);
+  }
+
+  /** Visits every state, tombstones too, in key order. */
+  public void scanStates(BiConsumer<ByteString, RowState> visitor) {
+    // In pages, because an open cursor would visit a state again after the visitor rewrote it.
+    String pageSql =
+        "SELECT key, state FROM _dundb_rows WHERE table_number = ? AND key > ? ORDER BY key LIMIT 256";
+    try (RowCursor rows = connection.query(table == null ? "SELECT 1" : scanSql)) {
+      ByteString key = ByteString.EMPTY;
+      List<List<Object>> page;
+      do {
+        page = connection.queryRows(pageSql, ids.findNumber(tableId), key);
+        for (List<Object> stored : page) {
+          key = (ByteString) stored.get(0);
+          visitor.accept(
+              key,
+              metadata.decodeState(
+                  (ByteString) stored.get(1),
+                  columns,
+                  () -> Arrays.asList(requireNonNull(rows.readValues()))));
+        }
+      } while (!page.isEmpty());
+    }
+  }
+
+  /** Stores {@code state} and its visible row; {@code wasVisible} describes the previous state. */
+  public void writeState(ByteString key, RowState state, boolean wasVisible) {
+    List<Object> keyValues = RowKeys.decodeKey(key);
+    boolean storable = table != null && table.acceptsKey(keyValues);
+    if (storable && state.isVisible()) {
+      List<@Nullable Object> row = new ArrayList<>(columns.size() + keyValues.size());
+      for (Column column : columns) {
+        Cell cell = state.findVisibleCell(column.id());
+        row.add(cell == null ? getDefault(column) : cell.value());
+      }
+      row.addAll(keyValues);
+      connection.execute(replaceSql, row.toArray());
+    } else if (storable && wasVisible) {
+      connection.execute(deleteSql, keyValues.toArray());
+    }
+    writeMetadata(key, state, storable && state.isVisible());
+  }
+
+  /** Stores the metadata of {@code state}, whose SQLite row, if {@code hasRow}, is up to date. */
+  public void writeMetadata(ByteString key, RowState state, boolean hasRow) {
+    connection.execute(
+        "INSERT INTO _dundb_rows VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET state = excluded.state",
+        ids.assignNumber(tableId),
+        key,
+        metadata.encodeState(state, hasRow ? columns : List.of()));
+  }
+
+  /** Returns what {@code column} shows in a row whose author did not know it. */
+  @Nullable Object getDefault(Column column) {
+    if (column.defaultSql().isEmpty() || !column.constantDefault()) {
+      return null;
+    }
+    if (!defaults.containsKey(column.id())) {
+      Token token = new Tokenizer(column.defaultSql()).readToken();
+      boolean bareWord = token.isIdentifier() && !token.matchesAny("NULL", "TRUE", "FALSE");
+      defaults.put(
+          column.id(),
+          bareWord ? token.value() : connection.queryValue("SELECT " + column.defaultSql()));
+    }
+    return defaults.get(column.id());
+  }
+}

@@ -1,0 +1,196 @@
+package app.dunhollow.db.tables.storage;
+
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.tables.row.BinaryReader;
+import app.dunhollow.db.tables.row.BinaryWriter;
+import app.dunhollow.db.tables.schema.Catalog;
+import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.schema.Definition;
+import app.dunhollow.db.tables.schema.SchemaChange;
+import app.dunhollow.db.tables.sql.Names;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The catalog and the rows as one connection sees them, with the caches that a rollback voids. */
+public final class TableStore {
+  private final GroupId groupId;
+  private final SqlConnection connection;
+  private final Map<ByteString, TableRows> rowsByTable = new HashMap<>();
+
+  /** The tables whose capture triggers exist. */
+  private final Set<ByteString> triggeredTables = new HashSet<>();
+
+  private IdDictionary ids;
+  private Catalog catalog;
+
+  public TableStore(GroupId groupId, SqlConnection connection) {
+    this.groupId = groupId;
+    this.connection = connection;
+    load();
+  }
+
+  public GroupId getGroupId() {
+    return groupId;
+  }
+
+  public SqlConnection getConnection() {
+    return connection;
+  }
+
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  /** Returns the rows of the history {@code tableId}, whether or not the catalog has it. */
+  public TableRows getRows(ByteString tableId) {
+    return rowsByTable.computeIfAbsent(
+        tableId, id -> new TableRows(connection, ids, id, catalog.findTableById(id)));
+  }
+
+  /** Returns every history that may have row states. */
+  public List<ByteString> listTableIds() {
+    List<ByteString> tableIds = new ArrayList<>();
+    for (int number = 0; number < ids.getSize(); number++) {
+      if (ids.getId(number).size() == CatalogTable.ID_LENGTH) {
+        tableIds.add(ids.getId(number));
+      }
+    }
+    return tableIds;
+  }
+
+  /** Returns true if the caller must now create the capture triggers of {@code table}. */
+  public boolean markTriggered(CatalogTable table) {
+    return triggeredTables.add(table.getId());
+  }
+
+  /** Throws {@link InvalidSqlException} unless SQLite accepts the table of {@code change}. */
+  public void checkChange(SchemaChange change) {
+    if (change.definition() instanceof Definition.Table table) {
+      connection.checkCompiles("CREATE TEMP" + table.toSql().substring("CREATE".length()));
+    }
+  }
+
+  /** Merges {@code changes}, which have passed {@link #checkChange}, and migrates the tables. */
+  public void mergeSchema(Collection<SchemaChange> changes) {
+    if (changes.isEmpty()) {
+      return;
+    }
+    Set<SchemaChange> merged = new HashSet<>(catalog.getChanges());
+    for (SchemaChange change : changes) {
+      if (merged.add(change)) {
+        BinaryWriter writer = new BinaryWriter();
+        change.writeTo(writer);
+        connection.execute(
+            "INSERT OR IGNORE INTO _dundb_schema VALUES (?, ?)",
+            change.version().author().bytes(),
+            writer.toByteString());
+      }
+    }
+    if (merged.size() > catalog.getChanges().size()) {
+      replaceCatalog(merged);
+      updateDroppedTables();
+    }
+  }
+
+  /** Shows each dropped table that has rows, and hides each that has none. */
+  public void updateDroppedTables() {
+    if (catalog.getAllTables().stream()
+        .anyMatch(table -> table.isDropped() && table.isHidden() == hasRows(table.getId()))) {
+      replaceCatalog(catalog.getChanges());
+    }
+  }
+
+  /** Starts a savepoint. Savepoints end in reverse order. */
+  public Savepoint createSavepoint() {
+    connection.execute("SAVEPOINT nested");
+    return new Savepoint();
+  }
+
+  /** Reloads the caches after a rollback. */
+  public void reload() {
+    dropTriggers();
+    load();
+  }
+
+  /** A point to which the open transaction can return. */
+  public final class Savepoint {
+    private final Catalog initialCatalog = catalog;
+    private final int initialIdCount = ids.getSize();
+    private final int initialTriggerCount = triggeredTables.size();
+
+    public void release() {
+      connection.execute("RELEASE nested");
+    }
+
+    /** Undoes all changes since this savepoint, and ends it. */
+    public void rollback() {
+      if (connection.isAborted()) {
+        return;
+      }
+      try {
+        connection.execute("ROLLBACK TO nested");
+        release();
+        if (catalog != initialCatalog
+            || ids.getSize() != initialIdCount
+            || triggeredTables.size() != initialTriggerCount) {
+          reload();
+        }
+      } catch (StorageException e) {
+        connection.markAborted();
+        throw e;
+      }
+    }
+  }
+
+  private void load() {
+    ids = new IdDictionary(connection);
+    rowsByTable.clear();
+    Set<SchemaChange> changes = new HashSet<>();
+    for (List<Object> row : connection.queryRows("SELECT author, change FROM _dundb_schema")) {
+      changes.add(
+          SchemaChange.readFrom(
+              new BinaryReader((ByteString) row.get(1)), new MachineId((ByteString) row.get(0))));
+    }
+    catalog =
+        new Catalog(
+            groupId,
+            changes,
+            id ->
+                connection.queryValue(
+                        "SELECT 1 FROM sqlite_master WHERE name = ?", Catalog.getHiddenName(id))
+                    == null);
+  }
+
+  private void replaceCatalog(Collection<SchemaChange> changes) {
+    Catalog oldCatalog = catalog;
+    catalog = new Catalog(groupId, changes, this::hasRows);
+    rowsByTable.clear();
+    if (!triggeredTables.isEmpty()) {
+      dropTriggers();
+    }
+    new SchemaMigrator(connection, ids).migrate(oldCatalog, catalog);
+  }
+
+  private boolean hasRows(ByteString tableId) {
+    CatalogTable table = catalog.findTableById(tableId);
+    return table != null
+        && connection.queryValue("SELECT 1 FROM " + Names.quote(table.getName()) + " LIMIT 1")
+            != null;
+  }
+
+  private void dropTriggers() {
+    triggeredTables.clear();
+    for (List<Object> row :
+        connection.queryRows("SELECT name FROM sqlite_temp_master WHERE type = 'trigger'")) {
+      connection.execute("DROP TRIGGER temp." + Names.quote((String) row.get(0)));
+    }
+  }
+}

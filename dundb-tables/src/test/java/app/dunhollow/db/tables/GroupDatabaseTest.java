@@ -1,0 +1,145 @@
+package app.dunhollow.db.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.core.runtime.VirtualScheduler;
+import app.dunhollow.db.error.ConstraintViolationException;
+import app.dunhollow.db.error.InvalidSqlException;
+import app.dunhollow.db.tables.merge.TableConflict;
+import app.dunhollow.db.tables.sql.ParsedStatement;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GroupDatabaseTest {
+  private static final String CHORES =
+      "CREATE TABLE chores (id TEXT PRIMARY KEY DEFAULT (uuid()), title TEXT NOT NULL, points INTEGER DEFAULT 1 CHECK (points >= 0))";
+
+  private final VirtualScheduler scheduler = new VirtualScheduler();
+  private TestDevice first;
+  private TestDevice second;
+
+  @BeforeEach
+  void openDevices(@TempDir Path directory) {
+    Environment environment = new Environment(scheduler, new Random(1), scheduler);
+    first = new TestDevice(directory, environment);
+    second = new TestDevice(directory, environment);
+  }
+
+  @AfterEach
+  void closeDevices() {
+    first.close();
+    second.close();
+  }
+
+  @Test
+  void concurrentCreationsShareOneHistory() {
+    first.execute(CHORES, "INSERT INTO chores VALUES ('a', 'dishes', 2)");
+    scheduler.advanceTime(1_000);
+    second.execute(
+        "CREATE TABLE Chores (id TEXT PRIMARY KEY, room, title TEXT)",
+        "INSERT INTO chores VALUES ('b', 'hall', 'sweep')");
+
+    assertSyncedRows("SELECT * FROM chores", "[[a, dishes, 2, null], [b, sweep, 1, hall]]");
+  }
+
+  @Test
+  void updatesMergeByCellAndTheLoserKeepsItsValueAsAConflict() {
+    first.execute(CHORES, "INSERT INTO chores (title) VALUES ('dishes')");
+    second.receiveFrom(first);
+    first.execute("UPDATE chores SET title = 'lost', points = 5");
+    scheduler.advanceTime(1_000);
+    second.execute("UPDATE chores SET title = 'won'");
+
+    assertSyncedRows("SELECT title, points, length(id) FROM chores", "[[won, 5, 36]]");
+    assertThat(first.database.listConflicts())
+        .singleElement()
+        .extracting(TableConflict::lostValues)
+        .isEqualTo(Map.of("title", "lost"));
+    assertThat(second.database.listConflicts()).isEmpty();
+  }
+
+  @Test
+  void constraintsApplyLocallyAndCascadesReplicate() {
+    first.execute(
+        CHORES,
+        "CREATE TABLE steps (id INTEGER PRIMARY KEY, chore TEXT REFERENCES chores ON DELETE CASCADE)",
+        "CREATE INDEX by_chore ON steps (chore)",
+        "INSERT INTO chores VALUES ('a', 'dishes', 2)",
+        "INSERT INTO steps VALUES (1, 'a')");
+    for (String sql :
+        List.of(
+            "UPDATE chores SET title = NULL",
+            "UPDATE chores SET points = -1",
+            "INSERT INTO steps VALUES (2, 'x')",
+            "INSERT INTO steps (chore) VALUES ('a')")) {
+      assertThatThrownBy(() -> first.execute(sql)).isInstanceOf(ConstraintViolationException.class);
+    }
+    second.receiveFrom(first);
+    first.execute("DELETE FROM chores");
+    second.execute("INSERT INTO steps VALUES (2, 'a') RETURNING id");
+
+    assertSyncedRows("SELECT * FROM steps", "[[2, a]]");
+    assertThat(second.database.listConflicts())
+        .extracting(TableConflict::kind)
+        .containsExactly(TableConflict.Kind.ORPHAN);
+  }
+
+  @Test
+  void replaceKeepsUnnamedColumnsAndSeedsReviveNothing() {
+    first.execute(
+        CHORES,
+        "INSERT INTO chores VALUES ('a', 'old', 7), ('b', 'old', 7)",
+        "ALTER TABLE chores ADD room TEXT DEFAULT 'hall'");
+    first.execute(
+        "REPLACE INTO chores (id, title) VALUES ('a', 'new')", "DELETE FROM chores WHERE id = 'b'");
+    scheduler.advanceTime(1_000);
+    second.runTransaction(
+        transaction -> {
+          transaction.ensureSchema(List.of(CHORES));
+          transaction.seed(
+              ParsedStatement.parse(
+                  "INSERT INTO chores VALUES ('a', 's', 0), ('b', 's', 0), ('c', 's', 0)"),
+              List.of());
+        });
+
+    assertSyncedRows("SELECT * FROM chores", "[[a, new, 7, hall], [c, s, 0, hall]]");
+  }
+
+  @Test
+  void dropHidesOnlyTheRowsThatItsAuthorSaw() {
+    second.execute(CHORES, "INSERT INTO chores VALUES ('b', 'concurrent', 1)");
+    first.execute(CHORES, "INSERT INTO chores VALUES ('a', 'seen', 1)");
+    first.execute("DROP TABLE chores");
+    assertThatThrownBy(() -> first.query("SELECT * FROM chores"))
+        .isInstanceOf(InvalidSqlException.class)
+        .hasMessage("no such table: chores");
+
+    assertSyncedRows("SELECT title FROM chores", "[[concurrent]]");
+  }
+
+  @Test
+  void rollbackDiscardsUncommittedSchemaAndRows() {
+    first.execute(CHORES, "INSERT INTO chores VALUES ('a', 'discarded', 1)");
+    second.database.applyCommit(first.id, first.commits.get(0).payload(), false);
+
+    second.database.rollback();
+
+    second.execute(CHORES, "INSERT INTO chores VALUES ('b', 'kept', 1)");
+    assertThat(second.query("SELECT title FROM chores")).isEqualTo("[[kept]]");
+  }
+
+  private void assertSyncedRows(String sql, String expectedRows) {
+    first.receiveFrom(second);
+    second.receiveFrom(first);
+    assertThat(first.query(sql)).isEqualTo(expectedRows);
+    assertThat(second.query(sql)).isEqualTo(expectedRows);
+  }
+}

@@ -1,0 +1,67 @@
+package app.dunhollow.db.tables;
+
+import app.dunhollow.db.core.crypto.Hashes;
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.tables.capture.LocalTransaction;
+import app.dunhollow.db.tables.query.StatementResult;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** A database that commits each transaction and keeps the payloads for other devices. */
+public final class TestDevice implements AutoCloseable {
+  private static final GroupId GROUP_ID = new GroupId(Hashes.computeHash("test group"));
+
+  public final MachineId id;
+  public final GroupDatabase database;
+  public final List<LocalTransaction.Output> commits = new ArrayList<>();
+
+  public TestDevice(Path directory, Environment environment) {
+    id = new MachineId(Bytes.generateRandom(environment.random(), MachineId.LENGTH));
+    database =
+        new GroupDatabase(directory.resolve(id + ".db"), GROUP_ID, id, environment, changes -> {});
+  }
+
+  public void runTransaction(Consumer<LocalTransaction> body) {
+    LocalTransaction transaction = database.beginTransaction();
+    try {
+      body.accept(transaction);
+      Optional.ofNullable(transaction.finish()).ifPresent(commits::add);
+      transaction.release();
+    } finally {
+      transaction.rollback();
+    }
+    database.commit(new TreeMap<>(Bytes.ORDER));
+  }
+
+  public void execute(String... statements) {
+    runTransaction(
+        transaction ->
+            List.of(statements)
+                .forEach(sql -> transaction.execute(database.parseStatement(sql), List.of())));
+  }
+
+  public void receiveFrom(TestDevice author) {
+    author.commits.forEach(
+        commit -> database.applyCommit(author.id, commit.payload(), commit.needsAdmin()));
+    database.commit(new TreeMap<>(Bytes.ORDER));
+  }
+
+  /** Returns the rows of {@code sql} as text. */
+  public String query(String sql) {
+    return Arrays.deepToString(
+        StatementResult.readFrom(database.openCursor(sql, List.of()), false).rows().toArray());
+  }
+
+  @Override
+  public void close() {
+    database.close();
+  }
+}
