@@ -38,7 +38,10 @@ final class MultiplexedConnection implements ConnectionListener {
   }
 
   /** An attempt takes 3.6 s at 900 ms of delay; the rest is for relays and a busy peer. */
-  private static final long CONFIRMATION_TIMEOUT_MILLIS = 10_000;
+  private static final long DIAL_TIMEOUT_MILLIS = 10_000;
+
+  /** One round trip at 900 ms, and the same tolerance for silence as afterward. */
+  private static final long CONFIRMATION_TIMEOUT_MILLIS = 4_250;
 
   private static final long IDLE_TIMEOUT_MILLIS = 15_000;
   private static final int MAX_STREAM_COUNT = 100_000;
@@ -204,8 +207,9 @@ final class MultiplexedConnection implements ConnectionListener {
       getWriter().sendFrame(LinkFrame.newBuilder());
     }
     if (state != State.CONFIRMED) {
-      if (getStateDurationMillis() > CONFIRMATION_TIMEOUT_MILLIS) {
-        close("Connection not confirmed within " + CONFIRMATION_TIMEOUT_MILLIS + " ms");
+      long timeoutMillis = isDialing() ? DIAL_TIMEOUT_MILLIS : CONFIRMATION_TIMEOUT_MILLIS;
+      if (getStateDurationMillis() > timeoutMillis) {
+        close("Connection not confirmed within " + timeoutMillis + " ms");
       }
     } else if (liveness.isTimedOut()) {
       link.setInitialSlackMillis(liveness.getSuccessorSlackMillis());

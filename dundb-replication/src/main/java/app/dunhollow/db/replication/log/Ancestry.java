@@ -67,6 +67,11 @@ public final class Ancestry {
     return null;
   }
 
+  public boolean hasSnapshotAfter(long position) {
+    return branches.stream()
+        .anyMatch(record -> record.getFromSnapshot() && record.getFirstPosition() > position);
+  }
+
   public boolean containsEntry(EntryId id) {
     return findEntry(id) != null;
   }

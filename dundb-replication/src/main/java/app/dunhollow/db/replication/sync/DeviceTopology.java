@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class DeviceTopology extends Topology {
   private static final long OTHER_HOSTS_DELAY_MILLIS = 500;
   private static final long MEMBERS_DELAY_MILLIS = 2_000;
+  private static final long SLOWEST_CONNECT_MILLIS = 4_000;
   private static final long STABLE_UPSTREAM_MILLIS = 10_000;
   private static final long SWITCH_DELAY_MILLIS = 1_000;
 
@@ -53,6 +55,7 @@ final class DeviceTopology extends Topology {
   private @Nullable Session upstream;
   private boolean hadUpstream;
   private long upstreamSinceMillis;
+  private long settledMillis;
   private long switchMillis = Long.MAX_VALUE;
   private List<MachineId> sample = List.of();
   private long sampleMillis;
@@ -61,51 +64,73 @@ final class DeviceTopology extends Topology {
     super(context);
     startMillis = context.getNowMillis();
     upstreamSinceMillis = startMillis;
+    settledMillis = startMillis;
   }
 
   @Override
   void update() {
     hosts = context.state.getMembership().getHosts();
-    Map<MachineId, Session> sessionsByPeer = indexSessions();
+    Map<PeerInstance, Session> sessionsByPeer = new LinkedHashMap<>();
+    context.sessions.stream()
+        .filter(Session::isTrusted)
+        .forEach(session -> sessionsByPeer.putIfAbsent(session.getPeerInstance(), session));
     selectUpstream(sessionsByPeer);
-    boolean settled =
-        upstream != null
-            && upstream.isPeerHost()
-            && upstream.getPeerRoute().getUnreachableHostsCount() == 0;
-    List<Endpoint> candidates = settled ? List.of() : listCandidates();
+    List<Endpoint> candidates = isSettled() ? List.of() : listCandidates();
     updateDials(
         candidates,
-        sessionsByPeer.keySet(),
-        peer -> peer.equals(candidates.get(0)) && outranks(peer.id(), getHub()));
+        indexSessions().keySet(),
+        peer -> peer.equals(candidates.get(0)) && outranks(peer.id(), getHub().id()));
     Set<MachineId> candidateIds = new HashSet<>();
     candidates.forEach(candidate -> candidateIds.add(candidate.id()));
     bridgeDeadlines.keySet().removeIf(session -> session.getChannel().isClosed());
     for (Session session : context.sessions) {
       if (session == upstream || !session.isTrusted()) {
-        session.setRoute(createRoute(true, true));
-      } else if (session == sessionsByPeer.get(session.getPeer()) && !isInSameTree(session)) {
+        session.setRoute(context.createRoute(true, true));
+      } else if (session == sessionsByPeer.get(session.getPeerInstance())
+          && !isInSameTree(session)) {
         long deadlineMillis =
             bridgeDeadlines.computeIfAbsent(
                 session, unused -> context.getNowMillis() + BRIDGE_DELAY_MILLIS);
         session.setRoute(
-            createRoute(
+            context.createRoute(
                 true,
                 session.getRoute().getActive()
                     || (opensBridge(session) && context.isDue(deadlineMillis))));
       } else {
         bridgeDeadlines.remove(session);
-        session.setRoute(createRoute(candidateIds.contains(session.getPeer()), false));
+        session.setRoute(context.createRoute(candidateIds.contains(session.getPeer()), false));
       }
     }
   }
 
-  private void selectUpstream(Map<MachineId, Session> sessionsByPeer) {
+  /**
+   * Returns whether the upstream is all that this device needs. A host that has just been dialed
+   * has yet to learn which hosts it reaches, so after a fault the other paths stay for a while.
+   */
+  private boolean isSettled() {
+    boolean sufficient =
+        upstream != null
+            && upstream.isPeerHost()
+            && upstream.getPeerRoute().getUnreachableHostsCount() == 0;
+    if (!sufficient) {
+      settledMillis =
+          hadUpstream || context.isDue(startMillis + SLOWEST_CONNECT_MILLIS)
+              ? Long.MAX_VALUE
+              : settledMillis;
+      return false;
+    }
+    settledMillis =
+        Math.min(settledMillis, context.getNowMillis() + RedundancyWindow.DURATION_MILLIS);
+    return context.isDue(settledMillis);
+  }
+
+  private void selectUpstream(Map<PeerInstance, Session> sessionsByPeer) {
     Session previous = upstream;
-    MachineId best = context.self;
-    for (MachineId peer : sessionsByPeer.keySet()) {
+    PeerInstance best = getSelf();
+    for (PeerInstance peer : sessionsByPeer.keySet()) {
       best = outranks(peer, best) ? peer : best;
     }
-    if (sessionsByPeer.get(best) != previous && isWaitingForBetterPeer(best)) {
+    if (sessionsByPeer.get(best) != previous && isWaitingForBetterPeer(best.id())) {
       return;
     }
     switchMillis = Long.MAX_VALUE;
@@ -113,10 +138,11 @@ final class DeviceTopology extends Topology {
     if (upstream != previous) {
       upstreamSinceMillis = context.getNowMillis();
     }
-    context.defaultRoute =
-        upstream == null
-            ? Route.getDefaultInstance()
-            : Route.newBuilder().setUpstream(best.bytes()).build();
+    Route.Builder route = Route.newBuilder().setInstance(getSelf().instance());
+    if (upstream != null) {
+      route.setUpstream(best.id().bytes()).setUpstreamInstance(best.instance());
+    }
+    context.defaultRoute = route.build();
     hadUpstream |= upstream != null;
     if (upstream != null
         && previous != null
@@ -143,20 +169,24 @@ final class DeviceTopology extends Topology {
   }
 
   /** Returns the upstream, or this device if it is the root of a tree. */
-  private MachineId getHub() {
-    return upstream == null ? context.self : upstream.getPeer();
+  private PeerInstance getHub() {
+    return upstream == null ? getSelf() : upstream.getPeerInstance();
+  }
+
+  private PeerInstance getSelf() {
+    return new PeerInstance(context.self, context.defaultRoute.getInstance());
   }
 
   /** Returns whether active sessions other than {@code session} already connect its two ends. */
   private boolean isInSameTree(Session session) {
-    MachineId peerHub = getPeerHub(session);
-    if (peerHub.equals(getHub()) || peerHub.equals(context.self)) {
+    PeerInstance peerHub = getPeerHub(session);
+    if (peerHub.equals(getHub()) || peerHub.equals(getSelf())) {
       return true;
     }
     return upstream != null
         && upstream.isPeerHost()
-        && context.state.getMembership().isHost(peerHub)
-        && !upstream.getPeerRoute().getUnreachableHostsList().contains(peerHub.bytes());
+        && context.state.getMembership().isHost(peerHub.id())
+        && !upstream.getPeerRoute().getUnreachableHostsList().contains(peerHub.id().bytes());
   }
 
   /** The end in the worse tree decides, because only it knows whether it is about to switch. */
@@ -164,11 +194,12 @@ final class DeviceTopology extends Topology {
     return session.isPeerHost() || outranks(getPeerHub(session), getHub());
   }
 
-  private static MachineId getPeerHub(Session session) {
+  private static PeerInstance getPeerHub(Session session) {
     ByteString peerUpstream = session.getPeerRoute().getUpstream();
     return peerUpstream.size() == MachineId.LENGTH
-        ? new MachineId(peerUpstream)
-        : session.getPeer();
+        ? new PeerInstance(
+            new MachineId(peerUpstream), session.getPeerRoute().getUpstreamInstance())
+        : session.getPeerInstance();
   }
 
   /** Returns the peers to connect to, best first. An app open normally dials only one host. */
@@ -214,6 +245,12 @@ final class DeviceTopology extends Topology {
   private boolean hasDialFailed(Endpoint peer) {
     OutgoingHandshake dial = context.dials.get(peer.id());
     return dial != null && dial.getChannel().hasDialFailed();
+  }
+
+  private boolean outranks(PeerInstance first, PeerInstance second) {
+    return first.id().equals(second.id())
+        ? first.instance() < second.instance()
+        : outranks(first.id(), second.id());
   }
 
   private boolean outranks(MachineId first, MachineId second) {

@@ -109,24 +109,34 @@ final class HostTopology extends Topology {
       unreachableMillis.clear();
     }
     updateDials(syncRequested ? otherHosts : List.of(), sessionsByPeer.keySet(), host -> true);
-    context.sessions.forEach(session -> updateRoute(session, sessionsByPeer));
+    context.sessions.forEach(this::updateRoute);
   }
 
-  private void updateRoute(Session session, Map<MachineId, Session> sessionsByPeer) {
-    boolean active = !session.isTrusted();
-    if (session.isPeerHost() && session == sessionsByPeer.get(session.getPeer())) {
-      // When two hosts dialed each other, the one with the greater id chooses the session.
-      boolean peerChooses =
-          context.self.compareTo(session.getPeer()) < 0
-              && context.sessions.stream()
-                  .anyMatch(
-                      other ->
-                          other != session
-                              && other.getPeer().equals(session.getPeer())
-                              && other.getPeerRoute().getActive());
-      active = !peerChooses && (syncRequested || !session.isCaughtUp());
-    }
-    session.setRoute(createRoute(false, active));
+  private void updateRoute(Session session) {
+    boolean active =
+        !session.isTrusted()
+            || (session.isPeerHost()
+                && !isRedundant(session)
+                && (syncRequested || !session.isCaughtUp()));
+    session.setRoute(context.createRoute(false, active));
+  }
+
+  /**
+   * When two hosts dialed each other, both keep the session that the greater id opened, once it has
+   * proved to work. The order of arrival cannot decide, because it differs between the two.
+   */
+  private boolean isRedundant(Session session) {
+    return !isOpenedByGreaterId(session)
+        && context.sessions.stream()
+            .anyMatch(
+                other ->
+                    other.getPeer().equals(session.getPeer())
+                        && isOpenedByGreaterId(other)
+                        && other.isCaughtUp());
+  }
+
+  private boolean isOpenedByGreaterId(Session session) {
+    return session.getChannel().isConnected() == (context.self.compareTo(session.getPeer()) > 0);
   }
 
   private boolean isUnreachable(MachineId host) {

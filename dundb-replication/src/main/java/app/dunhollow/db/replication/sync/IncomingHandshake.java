@@ -132,8 +132,7 @@ final class IncomingHandshake implements ChannelHandler {
 
   private void startSession(SessionState opening) {
     // A peer that is known only by its proof has to push its admission, so its session is active.
-    Route route =
-        context.isTrusted(channel.getPeer()) ? context.defaultRoute : Session.ACTIVE_ROUTE;
+    Route route = context.createRoute(false, !context.isTrusted(channel.getPeer()));
     new Session(context, channel, route, opening.getRoute()).answerOpeningState(opening);
   }
 

@@ -138,9 +138,22 @@ final class LogSender {
     return position == log.getEnd() && !snapshots.isBlockingLog();
   }
 
-  /** Returns an upper bound of the commit bytes that are still to be sent. */
+  /** Returns whether the peer has received the start of a snapshot and waits for the rest. */
+  boolean isInsideSnapshot() {
+    return staging || snapshots.isBlockingLog();
+  }
+
+  /** Returns an upper bound of the bytes that are still to be sent. */
   long estimateBacklogBytes() {
-    return log.getLastItem().getTotalCommitBytes() - log.getSummary(position).getTotalCommitBytes();
+    LogItem last = log.getLastItem();
+    LogItem sent = log.getSummary(position);
+    return last.getTotalCommitBytes()
+        - sent.getTotalCommitBytes()
+        + last.getTotalControlBytes()
+        - sent.getTotalControlBytes()
+        + (log.getAncestry().hasSnapshotAfter(position)
+            ? context.state.getSnapshots().countLogItemBytes()
+            : 0);
   }
 
   /**

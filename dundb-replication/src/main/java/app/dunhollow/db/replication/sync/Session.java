@@ -18,6 +18,10 @@ final class Session implements ChannelHandler {
   /** Older holdings would cause large resends, so an activated session waits for new ones. */
   private static final long MAX_HOLDINGS_AGE_MILLIS = 2_000;
 
+  /** A backlog up to this size is cheaper to resend than to wait a round trip for new holdings. */
+  private static final long MAX_BLIND_RESEND_BYTES = 128 * 1024;
+
+  /** The route of a joiner, which announces none until it has synced. */
   static final Route ACTIVE_ROUTE = Route.newBuilder().setNeeded(true).setActive(true).build();
 
   private final SyncContext context;
@@ -29,6 +33,7 @@ final class Session implements ChannelHandler {
   private final LogSender sender;
   private final LogReceiver receiver;
   private final CommitFilter filter;
+  private final RedundancyWindow redundancy;
   private final long startMillis;
 
   private Route route;
@@ -56,6 +61,7 @@ final class Session implements ChannelHandler {
     this.route = route;
     this.peerRoute = peerRoute;
     startMillis = context.getNowMillis();
+    redundancy = new RedundancyWindow(context);
     confirmations = new Confirmations(context, peer);
     snapshotSender = new SnapshotSender(channel);
     sender = new LogSender(context, channel, confirmations, snapshotSender);
@@ -70,6 +76,10 @@ final class Session implements ChannelHandler {
 
   MachineId getPeer() {
     return peer;
+  }
+
+  PeerInstance getPeerInstance() {
+    return new PeerInstance(peer, peerRoute.getInstance());
   }
 
   Channel getChannel() {
@@ -143,9 +153,10 @@ final class Session implements ChannelHandler {
       channel.close();
     } else if (!newRoute.equals(route)) {
       boolean activated = newRoute.getActive() && !route.getActive();
+      boolean reopened = hasOtherPaths(route, newRoute) && redundancy.reopen() && !sending;
       route = newRoute;
       updateSending();
-      sendState(activated ? describeHoldings(false) : null);
+      sendState(activated || reopened ? describeHoldings(false) : null);
     }
   }
 
@@ -196,6 +207,11 @@ final class Session implements ChannelHandler {
     if (sending && trusted && !paused) {
       sender.sendItems(Math.max(awaitedPosition, joinTargetPosition));
       snapshotSender.sendOptionalChunks();
+    } else if (trusted
+        && !paused
+        && hasPeerHoldings()
+        && (sender.isInsideSnapshot() || redundancy.tryReserve(sender))) {
+      sender.sendItems(0);
     }
     if (trusted) {
       sender.sendPositions();
@@ -236,6 +252,7 @@ final class Session implements ChannelHandler {
 
   private void handleState(SessionState state) {
     boolean wasActive = isActive();
+    boolean reopened = hasOtherPaths(peerRoute, state.getRoute()) && redundancy.reopen();
     peerRoute = state.getRoute();
     context.topologyChanged = true;
     if (state.hasHoldings()) {
@@ -243,7 +260,7 @@ final class Session implements ChannelHandler {
       applyHoldings(state.getHoldings());
     }
     updateSending();
-    if (isActive() && !wasActive) {
+    if ((isActive() || reopened) && !wasActive) {
       sendState(describeHoldings(false));
     }
   }
@@ -264,7 +281,21 @@ final class Session implements ChannelHandler {
   }
 
   private void updateSending() {
-    sending = isActive() && (sending || context.getNowMillis() < holdingsExpiryMillis);
+    sending =
+        isActive()
+            && (sending
+                || context.getNowMillis() < holdingsExpiryMillis
+                || (hasPeerHoldings() && sender.estimateBacklogBytes() <= MAX_BLIND_RESEND_BYTES));
+  }
+
+  private boolean hasPeerHoldings() {
+    return holdingsExpiryMillis != Long.MIN_VALUE;
+  }
+
+  private static boolean hasOtherPaths(Route previous, Route next) {
+    return !previous.getUpstream().equals(next.getUpstream())
+        || previous.getUpstreamInstance() != next.getUpstreamInstance()
+        || !previous.getUnreachableHostsList().equals(next.getUnreachableHostsList());
   }
 
   private Holdings.Builder describeHoldings(boolean complete) {

@@ -47,7 +47,7 @@ final class SyncContext {
   final LimitedAdmissions limitedAdmissions = new LimitedAdmissions(this);
 
   /** What this machine announces on a session that it does not need. */
-  Route defaultRoute = Route.getDefaultInstance();
+  Route defaultRoute;
 
   boolean topologyChanged = true;
   @Nullable ReplicaError lastError;
@@ -63,9 +63,19 @@ final class SyncContext {
     this.state = state;
     this.hostPolicy = hostPolicy;
     this.executor = executor;
+    defaultRoute =
+        Route.newBuilder()
+            .setInstance(hostPolicy == null ? machine.environment().random().nextLong() : 0)
+            .build();
     this.progress = new Progress(self, state);
     this.repair = new RecordRepair(state);
     this.quota = new HostQuota(state, hostPolicy);
+  }
+
+  Route createRoute(boolean needed, boolean active) {
+    return needed || active
+        ? defaultRoute.toBuilder().setNeeded(true).setActive(active).build()
+        : defaultRoute;
   }
 
   boolean isHost() {

@@ -2,7 +2,6 @@ package app.dunhollow.db.replication.sync;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
-import app.dunhollow.db.replication.proto.Route;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,14 +48,9 @@ abstract class Topology {
         context.postponeDial(peer.id(), MIN_DIAL_INTERVAL_MILLIS);
         context.dials.put(
             peer.id(),
-            new OutgoingHandshake(context, peer, createRoute(true, startsActive.test(peer))));
+            new OutgoingHandshake(
+                context, peer, context.createRoute(true, startsActive.test(peer))));
       }
     }
-  }
-
-  final Route createRoute(boolean needed, boolean active) {
-    return needed || active
-        ? context.defaultRoute.toBuilder().setNeeded(true).setActive(active).build()
-        : context.defaultRoute;
   }
 }

@@ -60,7 +60,8 @@ class FrameValidationTest extends LinkFixture {
 
   @Test
   void replayedFirstFrameIsNotAcceptedAndLeavesTheOriginalOpen() {
-    dialServer(encodeSegment(OPEN));
+    LinkFrame confirmation = LinkFrame.newBuilder().setRequestsSlowHeartbeats(true).build();
+    dialServer(encodeSegment(OPEN)).sendFrame(FrameCodec.encodeFrame(confirmation));
     dialServer(encodeSegment(OPEN));
 
     assertThat(server.accepted).map(RecordingListener::isClosed).containsExactly(false);
