@@ -24,6 +24,8 @@ import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.snapshot.SnapshotEncoder;
+import app.dunhollow.db.tables.snapshot.SnapshotMerger;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.Parameters;
 import app.dunhollow.db.tables.sql.ParsedStatement;
@@ -37,6 +39,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
@@ -68,6 +71,8 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   private final Consumer<TableChanges> listener;
   private final Map<String, ParsedStatement> parsedStatements = new ConcurrentHashMap<>();
   private volatile Catalog committedCatalog;
+  private volatile Set<String> installedTableNames = Set.of();
+  private @Nullable SnapshotMerger snapshotMerger;
   private boolean uncommitted;
 
   /**
@@ -192,7 +197,8 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
 
   @Override
   public SnapshotInstaller beginSnapshot(ByteString headerChunk) {
-    throw new UnsupportedOperationException("This release builds no snapshots");
+    snapshotMerger = new SnapshotMerger(store, merger, headerChunk, () -> uncommitted = true);
+    return snapshotMerger;
   }
 
   @Override
@@ -200,9 +206,24 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     return null;
   }
 
+  /** Pins a snapshot whose chunks each hold about {@code chunkValueBytes} of values. */
+  public SnapshotSource openSnapshot(int chunkValueBytes) {
+    return new SnapshotEncoder(store.getGroupId(), readers.pinState(), chunkValueBytes);
+  }
+
+  /**
+   * Returns the tables that the latest snapshot has completely delivered since this file was
+   * opened. Thread-safe.
+   */
+  public Set<String> getInstalledTableNames() {
+    return installedTableNames;
+  }
+
   @Override
   public void clear() {
     uncommitted = true;
+    snapshotMerger = null;
+    installedTableNames = Set.of();
     for (List<Object> view :
         connection.queryRows("SELECT name FROM sqlite_master WHERE type = 'view'")) {
       connection.execute("DROP VIEW " + Names.quote((String) view.get(0)));
@@ -260,6 +281,10 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     uncommitted = false;
     TableChanges tableChanges = merger.takeChanges(committedCatalog);
     committedCatalog = store.getCatalog();
+    if (snapshotMerger != null) {
+      installedTableNames = snapshotMerger.listCompleteTableNames();
+      snapshotMerger = snapshotMerger.hasEnded() ? null : snapshotMerger;
+    }
     if (!tableChanges.isEmpty()) {
       listener.accept(tableChanges);
     }
@@ -267,6 +292,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
 
   @Override
   public void rollback() {
+    snapshotMerger = null;
     connection.rollback();
     try {
       store.reload();

@@ -30,7 +30,8 @@ public final class Hashes {
     digest.update(part.asReadOnlyByteBuffer());
   }
 
-  private static MessageDigest createDigest() {
+  /** Returns a new SHA-256 instance. */
+  public static MessageDigest createDigest() {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {

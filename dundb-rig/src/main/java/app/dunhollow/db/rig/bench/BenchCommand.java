@@ -13,6 +13,6 @@ import picocli.CommandLine.Command;
       ReconnectBenchCommand.class,
       HealBenchCommand.class,
       HandshakeBenchCommand.class,
-      StorageBenchmarkCommand.class,
+      SnapshotBenchCommand.class, StorageBenchmarkCommand.class,
     })
 public final class BenchCommand {}

@@ -5,6 +5,7 @@ import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.Cell;
+import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
@@ -14,8 +15,10 @@ import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.storage.TableRows;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -118,6 +121,23 @@ public final class Merger {
           key,
           lostValues);
     }
+  }
+
+  /** Like {@link #mergeRow} for each of {@code rows}, which are distinct and in key order. */
+  public void mergeSortedRows(ByteString tableId, List<KeyedRow> rows, Predicate<Version> wasSeen) {
+    if (store.getRows(tableId).tryInsertStates(rows)) {
+      markChanged(tableId);
+    } else {
+      rows.forEach(row -> mergeRow(tableId, row.key(), row.state(), wasSeen));
+    }
+  }
+
+  public void reportInvalidSnapshot(String reason) {
+    recordConflict(
+        TableConflict.Kind.INVALID_COMMIT,
+        "",
+        ByteString.EMPTY,
+        Collections.singletonMap("reason", reason));
   }
 
   public void dismissConflict(long id) {

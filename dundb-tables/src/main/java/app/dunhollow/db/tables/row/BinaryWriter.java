@@ -2,6 +2,7 @@ package app.dunhollow.db.tables.row;
 
 import app.dunhollow.db.core.id.Bytes;
 import com.google.protobuf.ByteString;
+import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +84,12 @@ public final class BinaryWriter {
       writeBytes(Bytes.wrap(version.overflow().toByteArray()));
     }
     writeNumber(version.salt());
+  }
+
+  /** Passes the written bytes to {@code digest}, and empties this writer. */
+  public void drainTo(MessageDigest digest) {
+    digest.update(buffer, 0, size);
+    size = 0;
   }
 
   public ByteString toByteString() {

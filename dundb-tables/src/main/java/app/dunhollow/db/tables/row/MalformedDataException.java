@@ -8,6 +8,10 @@ public final class MalformedDataException extends RuntimeException {
     super(reason);
   }
 
+  public MalformedDataException(String reason, Throwable cause) {
+    super(reason, cause);
+  }
+
   public static void checkData(boolean condition, String reason) {
     if (!condition) {
       throw new MalformedDataException(reason);

@@ -68,8 +68,10 @@ final class SchemaMigrator {
     List<Column> addedColumns = columns.subList(oldColumns.size(), columns.size());
     for (Column column : addedColumns) {
       // SQLite would show a number's source text in old rows, and its canonical text in new ones.
-      Object defaultValue = new TableRows(connection, ids, table.getId(), table).getDefault(column);
+      TableRows rows = new TableRows(connection, ids, table.getId(), oldTable);
+      Object defaultValue = rows.getDefault(column);
       if (!column.constantDefault()
+          || rows.hasValueWithoutColumn(column.id())
           || (defaultValue instanceof Number
               && (column.affinity() == Affinity.TEXT || column.affinity() == Affinity.BLOB))) {
         return false;

@@ -3,6 +3,7 @@ package app.dunhollow.db.tables.storage;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.tables.row.Cell;
+import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.schema.CatalogTable;
@@ -37,6 +38,7 @@ public final class TableRows {
   private final Map<String, @Nullable Object> defaults = new HashMap<>();
   private final String selectSql;
   private final String scanSql;
+  private final String replaceTargetSql;
   private final String replaceSql;
   private final String deleteSql;
 
@@ -60,14 +62,8 @@ public final class TableRows {
     String select = "SELECT " + Names.quoteAll(columnIds) + " FROM " + name;
     selectSql = select + condition;
     scanSql = select + " ORDER BY " + Names.quoteAll(keyIds);
-    replaceSql =
-        "REPLACE INTO "
-            + name
-            + " ("
-            + Names.quoteAll(columnIds)
-            + ") VALUES ("
-            + Names.joinSql(columnIds, ", ", id -> "?")
-            + ")";
+    replaceTargetSql = "REPLACE INTO " + name + " (" + Names.quoteAll(columnIds) + ")";
+    replaceSql = replaceTargetSql + " VALUES (" + Names.joinSql(columnIds, ", ", id -> "?") + ")";
     deleteSql = "DELETE FROM " + name + condition;
   }
 
@@ -80,6 +76,26 @@ public final class TableRows {
     return connection.queryValue(
             "SELECT 1 FROM _dundb_rows WHERE table_number = ? LIMIT 1", ids.findNumber(tableId))
         == null;
+  }
+
+  /** Returns whether a row has a value for {@code columnId}, which the table does not have yet. */
+  boolean hasValueWithoutColumn(String columnId) {
+    BinaryWriter encodedId = new BinaryWriter();
+    encodedId.writeText(columnId);
+    try (RowCursor candidates =
+        connection.query(
+            "SELECT key FROM _dundb_rows WHERE table_number = ? AND instr(state, ?)",
+            ids.findNumber(tableId),
+            encodedId.toByteString())) {
+      for (@Nullable Object[] row = candidates.readValues();
+          row != null;
+          row = candidates.readValues()) {
+        if (readState((ByteString) requireNonNull(row[0])).findVisibleCell(columnId) != null) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns the state of the row with {@code key}, from {@link RowKeys#encodeKey}. */
@@ -131,13 +147,7 @@ public final class TableRows {
     List<Object> keyValues = RowKeys.decodeKey(key);
     boolean storable = table != null && table.acceptsKey(keyValues);
     if (storable && state.isVisible()) {
-      List<@Nullable Object> row = new ArrayList<>(columns.size() + keyValues.size());
-      for (Column column : columns) {
-        Cell cell = state.findVisibleCell(column.id());
-        row.add(cell == null ? getDefault(column) : cell.value());
-      }
-      row.addAll(keyValues);
-      connection.execute(replaceSql, row.toArray());
+      connection.execute(replaceSql, listVisibleValues(keyValues, state).toArray());
     } else if (storable && wasVisible) {
       connection.execute(deleteSql, keyValues.toArray());
     }
@@ -151,6 +161,46 @@ public final class TableRows {
         ids.assignNumber(tableId),
         key,
         metadata.encodeState(state, hasRow ? columns : List.of()));
+  }
+
+  /** Stores {@code rows}, which are in key order, unless a state exists in their key range. */
+  public boolean tryInsertStates(List<KeyedRow> rows) {
+    long tableNumber = ids.assignNumber(tableId);
+    if (connection.queryValue(
+            "SELECT 1 FROM _dundb_rows WHERE table_number = ? AND key BETWEEN ? AND ? LIMIT 1",
+            tableNumber,
+            rows.get(0).key(),
+            rows.get(rows.size() - 1).key())
+        != null) {
+      return false;
+    }
+    List<List<@Nullable Object>> visibleRows = new ArrayList<>(rows.size());
+    List<List<@Nullable Object>> metadataRows = new ArrayList<>(rows.size());
+    for (KeyedRow row : rows) {
+      boolean hasRow =
+          table != null && row.state().isVisible() && table.acceptsKey(row.keyValues());
+      if (hasRow) {
+        visibleRows.add(listVisibleValues(row.keyValues(), row.state()));
+      }
+      metadataRows.add(
+          Arrays.asList(
+              tableNumber,
+              row.key(),
+              metadata.encodeState(row.state(), hasRow ? columns : List.of())));
+    }
+    connection.insertRows(replaceTargetSql, visibleRows);
+    connection.insertRows("REPLACE INTO _dundb_rows", metadataRows);
+    return true;
+  }
+
+  private List<@Nullable Object> listVisibleValues(List<Object> keyValues, RowState state) {
+    List<@Nullable Object> row = new ArrayList<>(columns.size() + keyValues.size());
+    for (Column column : columns) {
+      Cell cell = state.findVisibleCell(column.id());
+      row.add(cell == null ? getDefault(column) : cell.value());
+    }
+    row.addAll(keyValues);
+    return row;
   }
 
   /** Returns what {@code column} shows in a row whose author did not know it. */

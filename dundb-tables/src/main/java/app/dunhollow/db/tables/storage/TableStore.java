@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The catalog and the rows as one connection sees them, with the caches that a rollback voids. */
 public final class TableStore {
@@ -64,6 +65,23 @@ public final class TableStore {
       }
     }
     return tableIds;
+  }
+
+  /** Returns a value that this device stores under {@code name}, or null. */
+  public @Nullable Object readProperty(String name) {
+    return connection.queryValue("SELECT value FROM _dundb_properties WHERE name = ?", name);
+  }
+
+  public void writeProperty(String name, Object value) {
+    connection.execute("REPLACE INTO _dundb_properties VALUES (?, ?)", name, value);
+  }
+
+  public void deleteProperty(String name) {
+    connection.execute("DELETE FROM _dundb_properties WHERE name = ?", name);
+  }
+
+  public @Nullable String readGroupName() {
+    return (String) readProperty("name");
   }
 
   /** Returns true if the caller must now create the capture triggers of {@code table}. */

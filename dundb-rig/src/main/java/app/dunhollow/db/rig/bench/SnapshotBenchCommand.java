@@ -1,0 +1,158 @@
+package app.dunhollow.db.rig.bench;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import com.google.protobuf.ByteString;
+import app.dunhollow.db.core.id.Bytes;
+import java.util.function.Consumer;
+import app.dunhollow.db.rig.dataset.Dataset;
+import app.dunhollow.db.rig.dataset.DatasetSummary;
+import app.dunhollow.db.rig.dataset.DatasetTable;
+import app.dunhollow.db.rig.cluster.Directories;
+import app.dunhollow.db.core.runtime.Environment;
+import java.nio.file.Files;
+import app.dunhollow.db.tables.GroupDatabase;
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.crypto.Hashes;
+import java.io.IOException;
+import app.dunhollow.db.core.crypto.Identity;
+import java.util.List;
+import app.dunhollow.db.tables.capture.LocalTransaction;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import java.util.Random;
+import app.dunhollow.db.tables.storage.RowCursor;
+import app.dunhollow.db.rig.dataset.RowDigest;
+import app.dunhollow.db.rig.dataset.RowOperation;
+import app.dunhollow.db.tables.snapshot.SnapshotEncoder;
+import app.dunhollow.db.core.state.SnapshotInstaller;
+import app.dunhollow.db.core.state.SnapshotSource;
+import java.util.TreeMap;
+import app.dunhollow.db.core.runtime.VirtualScheduler;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code dundb rig bench snapshot}: one snapshot in one process, without network or encryption. */
+@Command(
+    name = "snapshot",
+    showDefaultValues = true,
+    sortOptions = false,
+    description = "Measures the size of a snapshot, and the time to build and to install it.")
+final class SnapshotBenchCommand implements Callable<Integer> {
+  private static final GroupId GROUP_ID = new GroupId(Hashes.computeHash("snapshot benchmark"));
+
+  @Mixin DatasetOptions datasetOptions = new DatasetOptions();
+
+  @Option(names = "--seed", description = "Seed of the dataset.")
+  long seed = 1;
+
+  @Option(names = "--commit-interval-ms", description = "Mean virtual time between two commits.")
+  int commitIntervalMillis = 2;
+
+  @Option(names = "--chunk-bytes", description = "Uncompressed values per chunk.")
+  int chunkValueBytes = SnapshotEncoder.DEFAULT_CHUNK_VALUE_BYTES;
+
+  @Option(names = "--installs", description = "Installations, each into a new database.")
+  int installCount = 10;
+
+  private final VirtualScheduler clock = new VirtualScheduler();
+  private final Random random = new Random();
+
+  @Override
+  public Integer call() throws IOException {
+    random.setSeed(seed);
+    Dataset dataset = datasetOptions.createDataset(seed);
+    DatasetSummary expected = DatasetSummary.compute(dataset);
+    Path directory = Files.createTempDirectory("dundb-snapshot-");
+    try {
+      List<ByteString> chunks = buildSnapshot(dataset, directory.resolve("donor.db"));
+      long byteCount = chunks.stream().mapToLong(ByteString::size).sum();
+      System.out.printf(
+          "size: %d bytes in %d chunks, header %d bytes; %.1f bytes per row, floor %.1f%n",
+          byteCount, chunks.size(), chunks.get(0).size(), (double) byteCount / expected.rowCount(), (double) expected.floorByteCount() / expected.rowCount());
+      for (int index = 0; index < installCount; index++) {
+        Path file = directory.resolve("joiner.db");
+        try (GroupDatabase joiner = openDatabase(file)) {
+          printDuration("install", () -> installSnapshot(joiner, chunks));
+          if (!computeDigest(joiner, dataset).equals(expected.digest())) {
+            throw new IllegalStateException("Installation " + index + " has wrong rows");
+          }
+        }
+        Files.delete(file);
+      }
+    } finally {
+      Directories.deleteRecursively(directory);
+    }
+    return 0;
+  }
+
+  private List<ByteString> buildSnapshot(Dataset dataset, Path file) {
+    try (GroupDatabase donor = openDatabase(file)) {
+      runTransaction(donor, transaction -> transaction.ensureSchema(dataset.getSchema()));
+      dataset.forEachCommit(
+          operations ->
+              runTransaction(
+                  donor,
+                  transaction -> {
+                    for (RowOperation operation : operations) {
+                      transaction.execute(donor.parseStatement(operation.getSql()), operation.getParams());
+                    }
+                  }));
+      donor.commit(new TreeMap<>(Bytes.ORDER));
+      List<ByteString> chunks = new ArrayList<>();
+      try (SnapshotSource source = donor.openSnapshot(chunkValueBytes)) {
+        printDuration("build", () -> chunks.add(0, source.writeChunks(chunks::add)));
+      }
+      return chunks;
+    }
+  }
+
+  private void runTransaction(GroupDatabase database, Consumer<LocalTransaction> body) {
+    clock.advanceTime(Math.round(commitIntervalMillis * random.nextExponential()));
+    LocalTransaction transaction = database.beginTransaction();
+    body.accept(transaction);
+    transaction.finish();
+    transaction.release();
+  }
+
+  /** Commits after every chunk, as a joiner does when its link is the bottleneck. */
+  private static void installSnapshot(GroupDatabase joiner, List<ByteString> chunks) {
+    SnapshotInstaller installer = joiner.beginSnapshot(chunks.get(0));
+    for (int index = 1; index < chunks.size(); index++) {
+      joiner.commit(new TreeMap<>(Bytes.ORDER));
+      installer.installChunk(index, chunks.get(index));
+    }
+    if (!installer.finish()) {
+      throw new IllegalStateException("The snapshot is incomplete");
+    }
+    joiner.commit(new TreeMap<>(Bytes.ORDER));
+  }
+
+  private static String computeDigest(GroupDatabase database, Dataset dataset) {
+    RowDigest digest = new RowDigest();
+    for (DatasetTable table : dataset.getTables()) {
+      try (RowCursor cursor = database.openCursor(table.getSelectSql(), List.of())) {
+        for (@Nullable Object[] row = cursor.readRow(); row != null; row = cursor.readRow()) {
+          digest.addRow(table.name(), Arrays.asList(row));
+        }
+      }
+    }
+    return digest.toHex();
+  }
+
+  private GroupDatabase openDatabase(Path file) {
+    return new GroupDatabase(file, GROUP_ID, Identity.generate(random).getId(), new Environment(clock, random, clock), changes -> {});
+  }
+
+  private static void printDuration(String name, Runnable action) {
+    long startCpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    long startNanos = System.nanoTime();
+    action.run();
+    System.out.printf(
+        "%s: %.1f ms, %.1f ms of CPU%n",
+        name, (System.nanoTime() - startNanos) / 1e6, (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startCpuNanos) / 1e6);
+  }
+}

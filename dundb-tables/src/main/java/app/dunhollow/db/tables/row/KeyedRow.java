@@ -1,0 +1,7 @@
+package app.dunhollow.db.tables.row;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+
+/** A row's state with its primary key, both as values and as {@link RowKeys} encodes them. */
+public record KeyedRow(List<Object> keyValues, ByteString key, RowState state) {}

@@ -1,0 +1,40 @@
+package app.dunhollow.db.tables.snapshot;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.tables.row.Version;
+import app.dunhollow.db.tables.snapshot.format.Author;
+import app.dunhollow.db.tables.snapshot.format.HeaderBody;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Assigns the indexes by which chunks refer to the authors and column ids in the header. */
+final class HeaderIndexes {
+  private final HeaderBody.Builder header;
+  private final Map<MachineId, Integer> authorIndexes = new HashMap<>();
+  private final Map<String, Integer> columnIndexes = new HashMap<>();
+
+  HeaderIndexes(HeaderBody.Builder header) {
+    this.header = header;
+  }
+
+  int assignAuthorIndex(MachineId author) {
+    return authorIndexes.computeIfAbsent(
+        author,
+        key ->
+            header.addAuthors(Author.newBuilder().setMachineId(author.bytes())).getAuthorsCount()
+                - 1);
+  }
+
+  int assignColumnIndex(String columnId) {
+    return columnIndexes.computeIfAbsent(
+        columnId, key -> header.addColumnIds(columnId).getColumnIdsCount() - 1);
+  }
+
+  void raiseHighestTimestamp(Version version) {
+    int index = assignAuthorIndex(version.author());
+    Author author = header.getAuthors(index);
+    if (version.timestamp() > author.getHighestTimestamp()) {
+      header.setAuthors(index, author.toBuilder().setHighestTimestamp(version.timestamp()));
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package app.dunhollow.db.tables.snapshot;
+
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.state.SnapshotSource;
+import app.dunhollow.db.tables.query.ReaderPool;
+import app.dunhollow.db.tables.row.KeyedRow;
+import app.dunhollow.db.tables.row.RowKeys;
+import app.dunhollow.db.tables.snapshot.column.Vocabulary;
+import app.dunhollow.db.tables.snapshot.column.VocabularyBuilder;
+import app.dunhollow.db.tables.snapshot.format.HeaderBody;
+import app.dunhollow.db.tables.snapshot.format.TableManifest;
+import app.dunhollow.db.tables.storage.TableStore;
+import com.google.protobuf.ByteString;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/** Encodes the pinned state of a group's tables, as docs/format-snapshot.md specifies. */
+public final class SnapshotEncoder implements SnapshotSource {
+  /**
+   * About 1,000 typical rows, or 45 KB when encoded. A larger chunk is hardly smaller per row, and
+   * installing the last chunk is the only work that the download cannot overlap.
+   */
+  public static final int DEFAULT_CHUNK_VALUE_BYTES = 192 * 1024;
+
+  private final GroupId groupId;
+  private final ReaderPool.PinnedReader reader;
+  private final int chunkValueBytes;
+
+  /**
+   * Takes ownership of {@code reader}. A chunk ends once its values reach {@code chunkValueBytes}.
+   */
+  public SnapshotEncoder(GroupId groupId, ReaderPool.PinnedReader reader, int chunkValueBytes) {
+    this.groupId = groupId;
+    this.reader = reader;
+    this.chunkValueBytes = chunkValueBytes;
+  }
+
+  @Override
+  public ByteString writeChunks(Consumer<ByteString> sink) {
+    TableStore store = new TableStore(groupId, reader.connection());
+    Set<ByteString> tableIds = listTableIds(store);
+    VocabularyBuilder vocabularyBuilder = new VocabularyBuilder();
+    for (ByteString tableId : tableIds) {
+      scanRows(store, tableId, row -> ChunkWriter.forEachValue(row, vocabularyBuilder::addValue));
+    }
+    Vocabulary vocabulary = vocabularyBuilder.build();
+    HeaderBody.Builder header =
+        HeaderBody.newBuilder().setVocabulary(Bytes.wrap(vocabulary.toByteArray()));
+    HeaderIndexes indexes = new HeaderIndexes(header);
+    ChunkWriter chunks = new ChunkWriter(vocabulary, indexes, chunkValueBytes, sink);
+    for (ByteString tableId : tableIds) {
+      header.addTables(writeTable(store, tableId, chunks));
+    }
+    chunks.flushChunk();
+    header.setCatalog(SnapshotHeader.encodeCatalog(store.getCatalog().getChanges(), indexes));
+    Optional.ofNullable(store.readGroupName()).ifPresent(header::setGroupName);
+    return SnapshotHeader.encodeHeader(header.build());
+  }
+
+  @Override
+  public void close() {
+    reader.close();
+  }
+
+  /** Returns the tables of the catalog, and the histories whose definition has not arrived. */
+  private static Set<ByteString> listTableIds(TableStore store) {
+    Set<ByteString> tableIds = new TreeSet<>(Bytes.ORDER);
+    tableIds.addAll(store.listTableIds());
+    store.getCatalog().getAllTables().forEach(table -> tableIds.add(table.getId()));
+    return tableIds;
+  }
+
+  private static TableManifest writeTable(
+      TableStore store, ByteString tableId, ChunkWriter chunks) {
+    TableManifest.Builder manifest = TableManifest.newBuilder().setGenesis(tableId);
+    RowHasher hasher = new RowHasher();
+    scanRows(
+        store,
+        tableId,
+        row -> {
+          Set<String> columnIds = row.state().listColumns();
+          chunks.addRow(row, columnIds);
+          manifest
+              .setRowCount(manifest.getRowCount() + 1)
+              .setDigest(manifest.getDigest() + hasher.computeHash(row, columnIds));
+        });
+    chunks.closeSegment();
+    return manifest.build();
+  }
+
+  private static void scanRows(TableStore store, ByteString tableId, Consumer<KeyedRow> visitor) {
+    store
+        .getRows(tableId)
+        .scanStates(
+            (key, state) -> visitor.accept(new KeyedRow(RowKeys.decodeKey(key), key, state)));
+  }
+}

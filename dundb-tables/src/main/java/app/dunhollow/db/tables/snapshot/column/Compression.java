@@ -1,0 +1,42 @@
+package app.dunhollow.db.tables.snapshot.column;
+
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.tables.row.MalformedDataException;
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import com.google.protobuf.ByteString;
+
+/** Single Zstandard frames that state their content size. Empty content has an empty encoding. */
+public final class Compression {
+  /** A snapshot is built once and downloaded often; see journal/snapshot-encoding.md. */
+  private static final int LEVEL = 15;
+
+  /** Above this size, {@link #LEVEL} would need tens of megabytes of match tables. */
+  private static final int LARGE_CONTENT_BYTES = 512 * 1024;
+
+  private static final int LARGE_CONTENT_LEVEL = 3;
+
+  private Compression() {}
+
+  public static ByteString compressBytes(byte[] content) {
+    int level = content.length > LARGE_CONTENT_BYTES ? LARGE_CONTENT_LEVEL : LEVEL;
+    return content.length == 0 ? ByteString.EMPTY : Bytes.wrap(Zstd.compress(content, level));
+  }
+
+  /**
+   * Throws {@link MalformedDataException} if {@code frame} is invalid or exceeds {@code maxBytes}.
+   */
+  public static byte[] decompressBytes(ByteString frame, int maxBytes) {
+    byte[] input = frame.toByteArray();
+    if (input.length == 0) {
+      return input;
+    }
+    try {
+      int byteCount =
+          ColumnReader.checkLimit("Decompressed size", Zstd.getFrameContentSize(input), maxBytes);
+      return Zstd.decompress(input, byteCount);
+    } catch (ZstdException e) {
+      throw new MalformedDataException("Invalid Zstandard frame: " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,321 @@
+package app.dunhollow.db.tables.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.core.runtime.VirtualScheduler;
+import app.dunhollow.db.core.state.SnapshotInstaller;
+import app.dunhollow.db.core.state.SnapshotSource;
+import app.dunhollow.db.tables.GroupDatabase;
+import app.dunhollow.db.tables.TestDevice;
+import app.dunhollow.db.tables.merge.TableConflict;
+import app.dunhollow.db.tables.schema.Catalog;
+import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.snapshot.column.Compression;
+import app.dunhollow.db.tables.snapshot.format.HeaderChunk;
+import app.dunhollow.db.tables.sql.Names;
+import com.google.protobuf.ByteString;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class SnapshotTest {
+  private static final String NOTES =
+      "CREATE TABLE IF NOT EXISTS notes (id TEXT PRIMARY KEY, a TEXT, b REAL DEFAULT 1.5, c)";
+  private static final String LINKS =
+      "CREATE TABLE IF NOT EXISTS links (id INTEGER, part BLOB DEFAULT x'0001', a, b INTEGER, c, PRIMARY KEY (id, part))";
+  private static final String INSERT_NOTES =
+      "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < %d) INSERT INTO notes (id, a) SELECT 'k' || i, 'note ' || i FROM n";
+  private static final List<String> VALUES =
+      List.of(
+          "NULL",
+          "7",
+          "-9223372036854775807",
+          "0.1",
+          "1e300",
+          "'12'",
+          "''",
+          "'Buy milk,  eggs '",
+          "'牛乳 🥛'",
+          "x'00ff'",
+          "uuid()");
+
+  @TempDir Path directory;
+  private final VirtualScheduler scheduler = new VirtualScheduler();
+  private final Random random = new Random(1);
+  private final List<TestDevice> devices = new ArrayList<>();
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("dundb.snapshot.seeds", 15));
+  }
+
+  @AfterEach
+  void closeDevices() {
+    devices.forEach(TestDevice::close);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void snapshotsAndRemainingCommitsEqualAllCommits(int seed) {
+    random.setSeed(seed);
+    List<TestDevice> authors = List.of(createDevice(), createDevice(), createDevice());
+    TestDevice receiver = createDevice();
+    List<Runnable> deliveries = new ArrayList<>();
+    writeRandomHistory(authors);
+    for (TestDevice author : authors) {
+      int coveredCount = random.nextInt(4) == 0 ? 0 : author.commits.size();
+      if (coveredCount > 0) {
+        TestSnapshot snapshot = TestSnapshot.build(author, 1 + random.nextInt(600));
+        deliveries.add(() -> assertThat(snapshot.installInto(receiver)).isTrue());
+      }
+      deliveries.add(
+          () ->
+              author.commits.stream()
+                  .skip(coveredCount)
+                  .forEach(
+                      commit ->
+                          receiver.database.applyCommit(
+                              author.id, commit.payload(), commit.needsAdmin())));
+    }
+    writeRandomHistory(authors);
+    writeRandomHistory(List.of(receiver));
+    Collections.shuffle(deliveries, random);
+    deliveries.forEach(Runnable::run);
+    receiver.database.commit(new TreeMap<>(Bytes.ORDER));
+
+    TestDevice expected = createDevice();
+    devices.forEach(expected::receiveFrom);
+    assertEqualState(receiver, expected);
+  }
+
+  @Test
+  void installationResumesAtEveryChunk() {
+    TestDevice donor = createDonor(30);
+    List<ByteString> chunks = TestSnapshot.build(donor, 300).chunks();
+    assertThat(chunks).hasSizeGreaterThan(4);
+    for (int committedCount = 1; committedCount <= chunks.size(); committedCount++) {
+      TestDevice joiner = createDevice();
+      SnapshotInstaller interrupted = joiner.database.beginSnapshot(chunks.get(0));
+      installChunks(interrupted, chunks, 1, committedCount);
+      joiner.database.commit(new TreeMap<>(Bytes.ORDER));
+      installChunks(interrupted, chunks, committedCount, chunks.size());
+      joiner.database.rollback();
+
+      SnapshotInstaller resumed = joiner.database.beginSnapshot(chunks.get(0));
+      installChunks(resumed, chunks, committedCount, chunks.size());
+
+      assertThat(resumed.finish()).isTrue();
+      joiner.database.commit(new TreeMap<>(Bytes.ORDER));
+      assertEqualState(joiner, donor);
+    }
+  }
+
+  @Test
+  void snapshotWithoutOneOfItsChunksIsIncomplete() {
+    List<ByteString> chunks = TestSnapshot.build(createDonor(30), 300).chunks();
+    for (int missingIndex = 1; missingIndex < chunks.size(); missingIndex++) {
+      GroupDatabase database = createDevice().database;
+      installChunks(database.beginSnapshot(chunks.get(0)), chunks, 1, missingIndex);
+
+      SnapshotInstaller resumed = database.beginSnapshot(chunks.get(0));
+      installChunks(resumed, chunks, missingIndex + 1, chunks.size());
+
+      assertThat(resumed.finish()).isFalse();
+    }
+  }
+
+  @Test
+  void snapshotHoldsTheStateAtItsOpening() {
+    TestDevice donor = createDonor(5);
+    SnapshotSource source = donor.database.openSnapshot(300);
+    donor.execute("DELETE FROM notes", LINKS);
+    TestDevice joiner = createDevice();
+
+    assertThat(TestSnapshot.readChunks(source).installInto(joiner)).isTrue();
+
+    assertThat(joiner.query("SELECT count(*) FROM notes")).isEqualTo("[[5]]");
+    assertThat(joiner.database.getCatalog().findTable("links")).isNull();
+    assertThat(joiner.database.readGroupName()).isEqualTo("Family");
+  }
+
+  @Test
+  void lostLocalWriteIsAConflictUnlessTheSnapshotCoversIt() {
+    TestDevice member = createDonor(2);
+    TestDevice donor = createDevice();
+    donor.receiveFrom(member);
+    scheduler.advanceTime(10);
+    member.execute("UPDATE notes SET a = 'concurrent' WHERE id = 'k1'");
+    scheduler.advanceTime(10);
+    donor.execute("UPDATE notes SET a = 'later'");
+
+    assertThat(TestSnapshot.build(donor, 300).installInto(member)).isTrue();
+
+    assertThat(member.query("SELECT a FROM notes")).isEqualTo("[[later], [later]]");
+    assertThat(member.database.listConflicts())
+        .extracting(TableConflict::lostValues)
+        .containsExactly(Map.of("a", "concurrent"));
+  }
+
+  @Test
+  void rowsAreSplitAtTheFieldLimit() {
+    TestDevice donor = createDonor(1);
+    for (int index = 0; index < 100; index++) {
+      donor.execute("ALTER TABLE notes ADD COLUMN extra" + index);
+    }
+    donor.execute("DELETE FROM notes", INSERT_NOTES.formatted(700));
+    TestSnapshot snapshot = TestSnapshot.build(donor, Integer.MAX_VALUE);
+    TestDevice joiner = createDevice();
+
+    assertThat(snapshot.installInto(joiner)).isTrue();
+
+    assertThat(snapshot.chunks()).hasSize(3);
+    assertEqualState(joiner, donor);
+  }
+
+  @Test
+  void unknownFormatVersionIsReported() {
+    TestDevice joiner = createDevice();
+    ByteString header = HeaderChunk.newBuilder().setFormatVersion(2).build().toByteString();
+
+    assertThat(new TestSnapshot(List.of(header)).installInto(joiner)).isFalse();
+
+    assertThat(joiner.database.listConflicts().toString())
+        .contains("Format version is 2, expected 1");
+  }
+
+  @Test
+  void corruptChunkIsRefusedOrHasTheSameRows() {
+    TestDevice donor = createDonor(10);
+    writeRandomHistory(List.of(donor, createDevice()));
+    TestSnapshot snapshot = TestSnapshot.build(donor, 500);
+    TestDevice joiner = createDevice();
+    int refusedCount = 0;
+    for (int attempt = 0; attempt < 250; attempt++) {
+      int index = 1 + random.nextInt(snapshot.chunks().size() - 1);
+      if (snapshot.withChunk(index, flipBit(snapshot.chunks().get(index))).installInto(joiner)) {
+        assertThat(readTables(joiner)).isEqualTo(readTables(donor));
+      } else {
+        refusedCount++;
+      }
+      joiner.database.clear();
+    }
+    assertThat(refusedCount).isGreaterThan(200);
+  }
+
+  @Test
+  void corruptHeaderLeavesTheDatabaseUsable() {
+    TestDevice donor = createDonor(10);
+    TestSnapshot snapshot = TestSnapshot.build(donor, 500);
+    TestDevice joiner = createDevice();
+    for (int attempt = 0; attempt < 150; attempt++) {
+      byte[] body = flipBit(snapshot.decodeHeader().toByteString()).toByteArray();
+      HeaderChunk header =
+          HeaderChunk.newBuilder()
+              .setFormatVersion(1)
+              .setCompressedBody(Compression.compressBytes(body))
+              .build();
+      snapshot.withChunk(0, header.toByteString()).installInto(joiner);
+      joiner.database.clear();
+    }
+
+    assertThat(snapshot.installInto(joiner)).isTrue();
+    assertEqualState(joiner, donor);
+  }
+
+  private ByteString flipBit(ByteString input) {
+    byte[] bytes = input.toByteArray();
+    int index = random.nextInt(bytes.length);
+    bytes[index] = (byte) (bytes[index] ^ (1 << random.nextInt(Byte.SIZE)));
+    return Bytes.wrap(bytes);
+  }
+
+  /** Exchanges are not causally closed, so rows can precede their table, column or insert. */
+  private void writeRandomHistory(List<TestDevice> authors) {
+    for (int step = 0; step < 20 * authors.size(); step++) {
+      scheduler.advanceTime(random.nextInt(3));
+      TestDevice author = selectElement(authors);
+      if (random.nextInt(5) == 0) {
+        author.receiveFrom(selectElement(authors));
+      } else {
+        author.execute(generateStatement(author.database.getCatalog()));
+      }
+    }
+  }
+
+  private String generateStatement(Catalog catalog) {
+    String name = selectElement(List.of("notes", "links"));
+    CatalogTable table = catalog.findTable(name);
+    if (table == null) {
+      return name.equals("notes") ? NOTES : LINKS;
+    }
+    int key = random.nextInt(8);
+    String column = selectElement(table.getValueColumns()).name();
+    String value = selectElement(VALUES);
+    String target = " INTO %s (id, %s) VALUES (%d, %s)".formatted(name, column, key, value);
+    String newColumn = "extra" + random.nextInt(3);
+    return switch (random.nextInt(8)) {
+      case 0 -> "INSERT OR IGNORE" + target;
+      case 1 -> "REPLACE" + target;
+      case 2 ->
+          "INSERT INTO %s (id) SELECT %d WHERE NOT EXISTS (SELECT 1 FROM %1$s WHERE id = %2$d)"
+              .formatted(name, key);
+      case 3 ->
+          random.nextInt(8) == 0
+              ? "DROP TABLE " + name
+              : "DELETE FROM " + name + " WHERE id = " + key;
+      default ->
+          random.nextInt(10) == 0 && table.getDefinition().findColumn(newColumn) == null
+              ? "ALTER TABLE " + name + " ADD COLUMN " + newColumn + " TEXT DEFAULT 'none'"
+              : "UPDATE %s SET %s = %s WHERE id %% 4 = %d".formatted(name, column, value, key % 4);
+    };
+  }
+
+  private <T> T selectElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+
+  private static void installChunks(
+      SnapshotInstaller installer, List<ByteString> chunks, int startIndex, int endIndex) {
+    IntStream.range(startIndex, endIndex)
+        .forEach(index -> installer.installChunk(index, chunks.get(index)));
+  }
+
+  private static void assertEqualState(TestDevice actual, TestDevice expected) {
+    assertThat(actual.database.getCatalog().toSql())
+        .isEqualTo(expected.database.getCatalog().toSql());
+    assertThat(readTables(actual)).isEqualTo(readTables(expected));
+    // The encoding is deterministic, so this also compares versions, tombstones and hidden cells.
+    assertThat(TestSnapshot.build(actual, 100_000))
+        .isEqualTo(TestSnapshot.build(expected, 100_000));
+  }
+
+  private static List<String> readTables(TestDevice device) {
+    return device.database.getCatalog().getVisibleTables().stream()
+        .map(table -> device.query("SELECT * FROM " + Names.quote(table.getName()) + " ORDER BY 1"))
+        .toList();
+  }
+
+  private TestDevice createDonor(int rowCount) {
+    TestDevice donor = createDevice();
+    donor.runTransaction(transaction -> transaction.setGroupName("Family"));
+    donor.execute(NOTES, INSERT_NOTES.formatted(rowCount));
+    return donor;
+  }
+
+  private TestDevice createDevice() {
+    TestDevice device = new TestDevice(directory, new Environment(scheduler, random, scheduler));
+    devices.add(device);
+    return device;
+  }
+}

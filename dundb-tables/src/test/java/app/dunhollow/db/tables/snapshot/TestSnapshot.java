@@ -1,0 +1,47 @@
+package app.dunhollow.db.tables.snapshot;
+
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.state.SnapshotInstaller;
+import app.dunhollow.db.core.state.SnapshotSource;
+import app.dunhollow.db.tables.TestDevice;
+import app.dunhollow.db.tables.snapshot.format.HeaderBody;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+
+/** The chunks of a snapshot, header first. */
+record TestSnapshot(List<ByteString> chunks) {
+  static TestSnapshot build(TestDevice device, int chunkValueBytes) {
+    return readChunks(device.database.openSnapshot(chunkValueBytes));
+  }
+
+  static TestSnapshot readChunks(SnapshotSource source) {
+    try (source) {
+      List<ByteString> chunks = new ArrayList<>();
+      chunks.add(0, source.writeChunks(chunks::add));
+      return new TestSnapshot(chunks);
+    }
+  }
+
+  /** Installs and commits all chunks; returns whether the snapshot was complete. */
+  boolean installInto(TestDevice device) {
+    SnapshotInstaller installer = device.database.beginSnapshot(chunks.get(0));
+    for (int index = 1; index < chunks.size(); index++) {
+      installer.installChunk(index, chunks.get(index));
+    }
+    boolean complete = installer.finish();
+    device.database.commit(new TreeMap<>(Bytes.ORDER));
+    return complete;
+  }
+
+  HeaderBody decodeHeader() {
+    return SnapshotHeader.decodeHeader(chunks.get(0));
+  }
+
+  TestSnapshot withChunk(int index, ByteString chunk) {
+    List<ByteString> changedChunks = new ArrayList<>(chunks);
+    changedChunks.set(index, chunk);
+    return new TestSnapshot(changedChunks);
+  }
+}
