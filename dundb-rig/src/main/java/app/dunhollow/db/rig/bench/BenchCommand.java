@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
       ReconnectBenchCommand.class,
       HealBenchCommand.class,
       HandshakeBenchCommand.class,
-      SnapshotBenchCommand.class, StorageBenchmarkCommand.class,
+      SnapshotBenchCommand.class,
+      StorageBenchmarkCommand.class,
     })
 public final class BenchCommand {}

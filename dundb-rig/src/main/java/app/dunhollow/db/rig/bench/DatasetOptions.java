@@ -2,10 +2,10 @@ package app.dunhollow.db.rig.bench;
 
 import app.dunhollow.db.rig.dataset.Dataset;
 import app.dunhollow.db.rig.dataset.GeneratedDataset;
-import java.io.IOException;
 import app.dunhollow.db.rig.dataset.JsonLinesDataset;
-import org.jspecify.annotations.Nullable;
+import java.io.IOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that select a benchmark's {@link Dataset}. */
@@ -19,10 +19,15 @@ final class DatasetOptions {
   @Option(names = "--operations-per-row", description = "Length of the history per live row.")
   double operationsPerRow = GeneratedDataset.DEFAULT_OPERATIONS_PER_ROW;
 
-  @Option(names = "--dataset", paramLabel = "FILE", description = "Loads this history instead of generating one.")
+  @Option(
+      names = "--dataset",
+      paramLabel = "FILE",
+      description = "Loads this history instead of generating one.")
   @Nullable Path datasetFile;
 
   Dataset createDataset(long seed) throws IOException {
-    return datasetFile == null ? new GeneratedDataset(seed, rowCount, tableCount, operationsPerRow) : new JsonLinesDataset(datasetFile);
+    return datasetFile == null
+        ? new GeneratedDataset(seed, rowCount, tableCount, operationsPerRow)
+        : new JsonLinesDataset(datasetFile);
   }
 }

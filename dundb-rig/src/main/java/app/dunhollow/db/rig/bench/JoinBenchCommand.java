@@ -5,14 +5,10 @@ import static app.dunhollow.db.rig.cluster.TestbedOptions.requireAtLeast;
 import app.dunhollow.db.rig.cluster.Testbed;
 import app.dunhollow.db.rig.cluster.TestbedOptions;
 import app.dunhollow.db.rig.dataset.Dataset;
-import app.dunhollow.db.rig.dataset.GeneratedDataset;
-import app.dunhollow.db.rig.dataset.JsonLinesDataset;
 import app.dunhollow.db.rig.network.DelayRange;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -36,20 +32,7 @@ final class JoinBenchCommand implements Callable<Integer> {
     }
   }
 
-  @Option(names = "--rows", description = "Live rows in the group.")
-  int rowCount = 2_000;
-
-  @Option(names = "--tables", description = "Tables in the group.")
-  int tableCount = GeneratedDataset.DEFAULT_TABLE_COUNT;
-
-  @Option(names = "--operations-per-row", description = "Length of the history per live row.")
-  double operationsPerRow = GeneratedDataset.DEFAULT_OPERATIONS_PER_ROW;
-
-  @Option(
-      names = "--dataset",
-      paramLabel = "FILE",
-      description = "Loads this history instead of generating one.")
-  @Nullable Path datasetFile;
+  @Mixin DatasetOptions datasetOptions = new DatasetOptions();
 
   @Option(
       names = "--load-batch",
@@ -121,10 +104,7 @@ final class JoinBenchCommand implements Callable<Integer> {
     if (killHost && donor != Donor.HOSTS) {
       throw new IllegalArgumentException("--kill-host needs --donor hosts, but it is " + donor);
     }
-    Dataset dataset =
-        datasetFile == null
-            ? new GeneratedDataset(testbedOptions.getSeed(), rowCount, tableCount, operationsPerRow)
-            : new JsonLinesDataset(datasetFile);
+    Dataset dataset = datasetOptions.createDataset(testbedOptions.getSeed());
     try (Testbed testbed = new Testbed(testbedOptions)) {
       return new JoinBenchmark(this, testbed)
           .measureJoins(dataset)

@@ -48,7 +48,9 @@ record JoinReport(
           options.testbedOptions.getSeed(),
           summary.rowCount(),
           tableCount,
-          options.datasetFile == null ? options.operationsPerRow : null,
+          options.datasetOptions.datasetFile == null
+              ? options.datasetOptions.operationsPerRow
+              : null,
           summary.floorByteCount(),
           options.donor.toString(),
           options.delayRange.toString(),

@@ -1,36 +1,36 @@
 package app.dunhollow.db.rig.bench;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import com.google.protobuf.ByteString;
+import app.dunhollow.db.core.crypto.Hashes;
+import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.Bytes;
-import java.util.function.Consumer;
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.core.runtime.VirtualScheduler;
+import app.dunhollow.db.core.state.SnapshotInstaller;
+import app.dunhollow.db.core.state.SnapshotSource;
+import app.dunhollow.db.rig.cluster.Directories;
 import app.dunhollow.db.rig.dataset.Dataset;
 import app.dunhollow.db.rig.dataset.DatasetSummary;
 import app.dunhollow.db.rig.dataset.DatasetTable;
-import app.dunhollow.db.rig.cluster.Directories;
-import app.dunhollow.db.core.runtime.Environment;
-import java.nio.file.Files;
-import app.dunhollow.db.tables.GroupDatabase;
-import app.dunhollow.db.core.id.GroupId;
-import app.dunhollow.db.core.crypto.Hashes;
-import java.io.IOException;
-import app.dunhollow.db.core.crypto.Identity;
-import java.util.List;
-import app.dunhollow.db.tables.capture.LocalTransaction;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.util.Random;
-import app.dunhollow.db.tables.storage.RowCursor;
 import app.dunhollow.db.rig.dataset.RowDigest;
 import app.dunhollow.db.rig.dataset.RowOperation;
+import app.dunhollow.db.tables.GroupDatabase;
+import app.dunhollow.db.tables.capture.LocalTransaction;
 import app.dunhollow.db.tables.snapshot.SnapshotEncoder;
-import app.dunhollow.db.core.state.SnapshotInstaller;
-import app.dunhollow.db.core.state.SnapshotSource;
-import java.util.TreeMap;
-import app.dunhollow.db.core.runtime.VirtualScheduler;
+import app.dunhollow.db.tables.storage.RowCursor;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -72,7 +72,11 @@ final class SnapshotBenchCommand implements Callable<Integer> {
       long byteCount = chunks.stream().mapToLong(ByteString::size).sum();
       System.out.printf(
           "size: %d bytes in %d chunks, header %d bytes; %.1f bytes per row, floor %.1f%n",
-          byteCount, chunks.size(), chunks.get(0).size(), (double) byteCount / expected.rowCount(), (double) expected.floorByteCount() / expected.rowCount());
+          byteCount,
+          chunks.size(),
+          chunks.get(0).size(),
+          (double) byteCount / expected.rowCount(),
+          (double) expected.floorByteCount() / expected.rowCount());
       for (int index = 0; index < installCount; index++) {
         Path file = directory.resolve("joiner.db");
         try (GroupDatabase joiner = openDatabase(file)) {
@@ -84,7 +88,7 @@ final class SnapshotBenchCommand implements Callable<Integer> {
         Files.delete(file);
       }
     } finally {
-      Directories.deleteRecursively(directory);
+      Directories.deleteTree(directory);
     }
     return 0;
   }
@@ -98,7 +102,8 @@ final class SnapshotBenchCommand implements Callable<Integer> {
                   donor,
                   transaction -> {
                     for (RowOperation operation : operations) {
-                      transaction.execute(donor.parseStatement(operation.getSql()), operation.getParams());
+                      transaction.execute(
+                          donor.parseStatement(operation.getSql()), operation.getParams());
                     }
                   }));
       donor.commit(new TreeMap<>(Bytes.ORDER));
@@ -144,7 +149,12 @@ final class SnapshotBenchCommand implements Callable<Integer> {
   }
 
   private GroupDatabase openDatabase(Path file) {
-    return new GroupDatabase(file, GROUP_ID, Identity.generate(random).getId(), new Environment(clock, random, clock), changes -> {});
+    return new GroupDatabase(
+        file,
+        GROUP_ID,
+        Identity.generate(random).getId(),
+        new Environment(clock, random, clock),
+        changes -> {});
   }
 
   private static void printDuration(String name, Runnable action) {
@@ -153,6 +163,8 @@ final class SnapshotBenchCommand implements Callable<Integer> {
     action.run();
     System.out.printf(
         "%s: %.1f ms, %.1f ms of CPU%n",
-        name, (System.nanoTime() - startNanos) / 1e6, (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startCpuNanos) / 1e6);
+        name,
+        (System.nanoTime() - startNanos) / 1e6,
+        (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startCpuNanos) / 1e6);
   }
 }

@@ -2,6 +2,7 @@ package app.dunhollow.db.tables.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.RowKeys;
