@@ -38,6 +38,12 @@ public interface Device extends AutoCloseable {
   Group createGroup(String name, List<String> schema);
 
   /**
+   * Founds a group like {@link #createGroup}, with a recovery key whose holder outranks every
+   * admin. The key cannot be added later, because then a stolen device could replace it.
+   */
+  RecoverableGroup createRecoverableGroup(String name, List<String> schema);
+
+  /**
    * Founds a group that holds the tables, indexes, views and rows of a SQLite database.
    *
    * @throws app.dunhollow.db.error.UnsupportedSchemaException lists every definition that cannot be

@@ -1,8 +1,9 @@
 package app.dunhollow.db;
 
-import static java.util.Objects.requireNonNull;
-
+import app.dunhollow.db.internal.Arguments;
+import app.dunhollow.db.internal.DefaultDevice;
 import app.dunhollow.db.internal.DeviceOptions;
+import app.dunhollow.db.replication.fleet.FleetCredential;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
 
@@ -19,13 +20,19 @@ public final class DeviceBuilder {
 
   /** Adds a relay through which other members can reach this device. */
   public DeviceBuilder relay(String address) {
-    options.relays.add(address);
+    options.relays.add(Arguments.parseAddress(address));
     return this;
   }
 
   /** Accepts direct connections at {@code address}. Port 0 selects a free port. */
   public DeviceBuilder listen(String address) {
-    options.listenAddress = address;
+    options.listenAddress = Arguments.parseAddress(address);
+    return this;
+  }
+
+  /** Publishes {@code address} instead of the listen address, as behind a reverse proxy. */
+  public DeviceBuilder advertise(String address) {
+    options.advertisedAddresses.add(Arguments.parseAddress(address));
     return this;
   }
 
@@ -38,20 +45,36 @@ public final class DeviceBuilder {
     return this;
   }
 
-  /** Finds members on the local network by mDNS. Off by default; needs {@link #listen}. */
+  /**
+   * Finds members on the local network by mDNS. Listens on a free port unless {@link #listen} is
+   * set.
+   */
   public DeviceBuilder lanDiscovery(boolean enabled) {
     options.lanDiscovery = enabled;
     return this;
   }
 
-  /** Hosts the groups founded here on the fleet whose {@code client.json} has this content. */
-  public DeviceBuilder fleetCredential(String credentialJson) {
-    return fleetAuthorizer(deviceId -> credentialJson);
+  /**
+   * Hosts the groups founded here on a fleet.
+   *
+   * @param credential the {@code credential} field of the fleet's {@code client.json}, a secret
+   *     that authorizes any number of groups
+   */
+  public DeviceBuilder fleetCredential(String credential) {
+    options.fleet = Arguments.parseFleetCredential(credential);
+    return this;
   }
 
-  /** Asks {@code authorizer} for a credential each time that this device founds a group. */
-  public DeviceBuilder fleetAuthorizer(FleetAuthorizer authorizer) {
-    options.fleetAuthorizer = authorizer;
+  /**
+   * Hosts the groups founded here on a fleet, and asks {@code authorizer} for each of them.
+   *
+   * @param hostList the result of {@link FleetIssuer#getHostList}, which is not secret
+   */
+  public DeviceBuilder fleetAuthorizer(String hostList, FleetAuthorizer authorizer) {
+    options.fleet =
+        FleetCredential.forBackend(
+            Arguments.parseHostList(hostList),
+            groupId -> authorizer.authorizeGroup(groupId.toString()));
     return this;
   }
 
@@ -81,7 +104,6 @@ public final class DeviceBuilder {
    *     directory is in use, or the directory has an unknown format version
    */
   public Device open() {
-    requireNonNull(options.dataDirectory);
-    throw new UnsupportedOperationException("Device.open is not implemented yet");
+    return new DefaultDevice(options);
   }
 }

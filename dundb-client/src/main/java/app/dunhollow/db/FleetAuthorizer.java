@@ -7,8 +7,8 @@ package app.dunhollow.db;
 @FunctionalInterface
 public interface FleetAuthorizer {
   /**
-   * Returns a credential, in the format of {@code client.json}, with which {@code deviceId} can
-   * found a group. Called on the thread that creates the group; an exception cancels the creation.
+   * Returns the result of {@link FleetIssuer#authorizeGroup} for {@code groupId}. Called on the
+   * thread that creates the group; an exception cancels the creation.
    */
-  String authorizeGroup(String deviceId);
+  String authorizeGroup(String groupId);
 }

@@ -104,6 +104,12 @@ public interface Group {
   /** Runs a read-only statement and streams its rows in constant memory. Close the cursor. */
   Cursor openCursor(String sql, @Nullable Object... parameters);
 
+  /** Returns the names of the tables in alphabetical order; partial during a join. */
+  List<String> getTableNames();
+
+  /** Returns the CREATE statements of the tables, indexes and views; partial during a join. */
+  List<String> getSchema();
+
   /** Watches a query that has no parameters; see {@link #watchQuery(SqlStatement, Consumer)}. */
   default Subscription watchQuery(String sql, Consumer<QueryResult> listener) {
     return watchQuery(SqlStatement.of(sql), listener);
@@ -162,17 +168,22 @@ public interface Group {
   /** Removes one device. Needs an admin, unless the device belongs to the caller's member. */
   void removeDevice(String deviceId);
 
-  /**
-   * Creates the secret with which {@link #recoverAdmin} overrides every admin. Only the caller sees
-   * it, and should keep it offline.
-   */
-  String createRecoveryKey();
+  /** Entitles one of {@link Member#unconfirmedDeviceIds} to new keys. Needs an admin. */
+  void confirmDevice(String deviceId);
 
-  /** Makes this device's member the most senior admin, on the authority of {@code recoveryKey}. */
+  /**
+   * Makes this device the most senior admin, on the authority of {@link
+   * RecoverableGroup#recoveryKey}. A device that is not a member passes the key to {@link
+   * Device#joinGroup} instead.
+   */
   void recoverAdmin(String recoveryKey);
 
-  /** Hosts this group on the fleet of {@code credentialJson} from now on. Needs an admin. */
-  void changeFleet(String credentialJson);
+  /**
+   * Hosts this group on another fleet from now on. Needs an admin.
+   *
+   * @param credential see {@link DeviceBuilder#fleetCredential}; null for the device's own fleet
+   */
+  void changeFleet(@Nullable String credential);
 
   /**
    * Ends the membership of this device's member. The local data stays readable until {@link

@@ -9,4 +9,9 @@ import org.jspecify.annotations.Nullable;
 public interface Transaction {
   /** Runs one statement: a change of rows or of the schema, or a query. */
   QueryResult execute(String sql, @Nullable Object... parameters);
+
+  /** Runs {@code statement}; see {@link #execute(String, Object...)}. */
+  default QueryResult execute(SqlStatement statement) {
+    return execute(statement.sql(), statement.parameters().toArray());
+  }
 }

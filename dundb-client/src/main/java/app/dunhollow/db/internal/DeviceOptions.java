@@ -1,7 +1,8 @@
 package app.dunhollow.db.internal;
 
 import app.dunhollow.db.DeviceKeyStore;
-import app.dunhollow.db.FleetAuthorizer;
+import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.replication.fleet.FleetCredential;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,11 +12,12 @@ import org.jspecify.annotations.Nullable;
 /** The values that a {@link app.dunhollow.db.DeviceBuilder} has collected. */
 public final class DeviceOptions {
   public final Path dataDirectory;
-  public final List<String> relays = new ArrayList<>();
-  public @Nullable String listenAddress;
+  public final List<Address> relays = new ArrayList<>();
+  public final List<Address> advertisedAddresses = new ArrayList<>();
+  public @Nullable Address listenAddress;
   public @Nullable String proxyUri;
   public boolean lanDiscovery;
-  public @Nullable FleetAuthorizer fleetAuthorizer;
+  public @Nullable FleetCredential fleet;
   public @Nullable DeviceKeyStore keyStore;
   public @Nullable Executor listenerExecutor;
   public @Nullable ThreadPools threadPools;

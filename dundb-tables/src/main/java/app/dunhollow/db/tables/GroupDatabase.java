@@ -184,6 +184,11 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     merger.dismissConflict(conflictId);
   }
 
+  /** Makes the next commit fail, after a failure has left the rows and the log inconsistent. */
+  public void markAborted() {
+    connection.markAborted();
+  }
+
   /** Returns whether a failure has ended the open transaction, so that the next commit fails. */
   public boolean isAborted() {
     return connection.isAborted();
@@ -312,7 +317,8 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     connection.close();
   }
 
-  private <T extends @Nullable Object> T readCommitted(Function<TableStore, T> action) {
+  /** Calls {@code action} with one committed state. Thread-safe. */
+  public <T extends @Nullable Object> T readCommitted(Function<TableStore, T> action) {
     try (ReaderPool.PinnedReader reader = readers.pinState()) {
       return action.apply(new TableStore(store.getGroupId(), reader.connection()));
     }

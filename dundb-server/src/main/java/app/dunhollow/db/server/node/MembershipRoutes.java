@@ -29,8 +29,6 @@ final class MembershipRoutes {
     router.addRoute(
         "DELETE", GROUP_PATH + "/devices/{device_id}", WRITE, MembershipRoutes::removeDevice);
     router.addRoute("POST", GROUP_PATH + "/leave", WRITE, MembershipRoutes::leaveGroup);
-    router.addRoute(
-        "POST", GROUP_PATH + "/recovery-key", WRITE, MembershipRoutes::createRecoveryKey);
     router.addRoute("POST", GROUP_PATH + "/recovery", WRITE, MembershipRoutes::recoverAdmin);
   }
 
@@ -86,11 +84,6 @@ final class MembershipRoutes {
   private static Response leaveGroup(ApiRequest request) {
     request.getGroup().leave();
     return Response.ofNoContent();
-  }
-
-  private static Response createRecoveryKey(ApiRequest request) {
-    return Responses.createJson(
-        HttpResponseStatus.CREATED, Map.of("recovery_key", request.getGroup().createRecoveryKey()));
   }
 
   private static Response recoverAdmin(ApiRequest request) {

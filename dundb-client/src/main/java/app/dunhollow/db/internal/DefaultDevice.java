@@ -1,0 +1,200 @@
+package app.dunhollow.db.internal;
+
+import app.dunhollow.db.Device;
+import app.dunhollow.db.Group;
+import app.dunhollow.db.RecoverableGroup;
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.core.runtime.Clock;
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.error.NotFoundException;
+import app.dunhollow.db.internal.events.CallbackExecutors;
+import app.dunhollow.db.internal.files.DataDirectory;
+import app.dunhollow.db.internal.files.DeviceKeys;
+import app.dunhollow.db.internal.files.GroupFiles;
+import app.dunhollow.db.internal.transfer.DatabaseImporter;
+import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.ReplicaRouter;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.invitation.RecoveryKey;
+import app.dunhollow.db.replication.membership.Founding;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Implements {@link Device}: owns the directory, the threads, the network and the groups. */
+public final class DefaultDevice implements Device {
+  private static final int DIRECTORY_FORMAT_VERSION = 1;
+
+  /** Releases the resources, latest first. */
+  private final Deque<Runnable> closeActions = new ArrayDeque<>();
+
+  private final Machine machine;
+  private final CallbackExecutors executors;
+  private final DeviceNetwork network;
+  private final GroupRegistry registry;
+
+  public DefaultDevice(DeviceOptions options) {
+    try {
+      DataDirectory directory =
+          DataDirectory.open(options.dataDirectory, "device", DIRECTORY_FORMAT_VERSION);
+      closeActions.push(directory::close);
+      ThreadPools threadPools = options.threadPools;
+      if (threadPools == null) {
+        threadPools = new ThreadPools();
+        closeActions.push(threadPools::close);
+      }
+      executors = CallbackExecutors.create(threadPools::executeCallback, options.listenerExecutor);
+      Environment environment =
+          new Environment(Clock.SYSTEM, new SecureRandom(), threadPools.getScheduler());
+      Identity identity =
+          DeviceKeys.loadIdentity(directory.getPath(), options.keyStore, environment.random());
+      network = new DeviceNetwork(options, identity, environment);
+      closeActions.push(network::close);
+      machine = new Machine(identity, environment, network.getPeerNetwork());
+      GroupFiles files = new GroupFiles(directory.getPath().resolve("groups"));
+      registry = new GroupRegistry(machine, files, executors, options.fleet);
+      closeActions.push(registry::close);
+      registry.resumeGroups();
+      machine.network().acceptStreams(new ReplicaRouter(registry::findReplica));
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  @Override
+  public String getId() {
+    return machine.identity().getId().toString();
+  }
+
+  @Override
+  public List<String> getAddresses() {
+    List<String> uris = new ArrayList<>();
+    machine.network().getLocalAddresses().forEach(address -> uris.add(address.uri()));
+    return List.copyOf(uris);
+  }
+
+  @Override
+  public Group createGroup(String name, List<String> schema) {
+    return registry.foundGroup(createFounding(null), name, schema, null);
+  }
+
+  @Override
+  public RecoverableGroup createRecoverableGroup(String name, List<String> schema) {
+    RecoveryKey key = RecoveryKey.generate(machine.environment().random());
+    Founding founding = createFounding(key.getPublicKey());
+    String keyText = key.toInvitation(founding).encode();
+    return new RecoverableGroup(registry.foundGroup(founding, name, schema, null), keyText);
+  }
+
+  @Override
+  public Group importGroup(String name, Path sqliteFile) {
+    try (DatabaseImporter importer = new DatabaseImporter(sqliteFile, machine.environment())) {
+      List<String> schema = importer.readSchema();
+      return registry.foundGroup(createFounding(null), name, schema, importer::copyRows);
+    }
+  }
+
+  @Override
+  public Group joinGroup(String invitation) {
+    return registry.joinGroup(Invitation.parse(invitation));
+  }
+
+  @Override
+  public List<Group> getGroups() {
+    return List.copyOf(registry.getGroups());
+  }
+
+  @Override
+  public Group getGroup(String groupId) {
+    Group group;
+    try {
+      group = registry.findGroup(GroupId.parse(groupId));
+    } catch (IllegalArgumentException e) {
+      throw new NotFoundException("groupId is not the id of a group", e);
+    }
+    if (group == null) {
+      throw new NotFoundException("This device has no such group: groupId=" + groupId);
+    }
+    return group;
+  }
+
+  @Override
+  public void setForeground(boolean foreground) {
+    network.setForeground(foreground);
+  }
+
+  @Override
+  public boolean syncOnce(Duration timeout) {
+    return syncOnceAsync(timeout).join();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> syncOnceAsync(Duration timeout) {
+    registry.checkOpen();
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    Cancellable foregroundRequest = network.requestForeground();
+    Cancellable timer =
+        machine
+            .environment()
+            .scheduler()
+            .schedule(
+                Arguments.toMillis(timeout),
+                () -> executors.background().execute(() -> result.complete(false)));
+    CompletableFuture<?>[] waits =
+        registry.getGroups().stream()
+            .map(DefaultGroup::whenSynced)
+            .toArray(CompletableFuture<?>[]::new);
+    var unusedSync =
+        CompletableFuture.allOf(waits)
+            .handle((ignored, failure) -> result.complete(failure == null));
+    var unusedCleanup =
+        result.whenComplete(
+            (synced, failure) -> {
+              timer.cancel();
+              foregroundRequest.cancel();
+              Arrays.asList(waits).forEach(wait -> wait.cancel(false));
+            });
+    return result;
+  }
+
+  @Override
+  public void notifyNetworkChanged() {
+    network.notifyNetworkChanged();
+  }
+
+  @Override
+  public synchronized void close() {
+    while (!closeActions.isEmpty()) {
+      closeActions.element().run();
+      closeActions.pop();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "Device[" + getId() + "]";
+  }
+
+  private Founding createFounding(@Nullable MachineId recoveryKey) {
+    return Arguments.parseArgument(
+        "fleet",
+        () ->
+            Founding.create(
+                machine.identity(),
+                machine.network().getLocalAddresses(),
+                registry.getFleet(),
+                recoveryKey,
+                machine.environment().random()));
+  }
+}

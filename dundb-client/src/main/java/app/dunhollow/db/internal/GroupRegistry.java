@@ -1,0 +1,203 @@
+package app.dunhollow.db.internal;
+
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.error.DunDbException;
+import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.internal.engine.GroupEngine;
+import app.dunhollow.db.internal.events.CallbackExecutors;
+import app.dunhollow.db.internal.files.GroupFiles;
+import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.Replica;
+import app.dunhollow.db.replication.fleet.FleetCredential;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.membership.Founding;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Creates, resumes and erases the groups of one device. */
+final class GroupRegistry {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupRegistry.class);
+
+  private final Machine machine;
+  private final GroupFiles files;
+  private final CallbackExecutors executors;
+  private final @Nullable FleetCredential fleet;
+
+  /** Changed only under this object's lock, which is never held while waiting for a transaction. */
+  private final Map<GroupId, DefaultGroup> groups = new ConcurrentHashMap<>();
+
+  /** The groups whose files are unreadable. They do not keep the other groups from working. */
+  private final Map<GroupId, DunDbException> openFailures = new ConcurrentHashMap<>();
+
+  private boolean closed;
+
+  GroupRegistry(
+      Machine machine,
+      GroupFiles files,
+      CallbackExecutors executors,
+      @Nullable FleetCredential fleet) {
+    this.machine = machine;
+    this.files = files;
+    this.executors = executors;
+    this.fleet = fleet;
+  }
+
+  synchronized void resumeGroups() {
+    for (GroupId groupId : files.recoverGroups()) {
+      try {
+        resumeGroup(groupId);
+      } catch (DunDbException e) {
+        String message = "Cannot open " + files.getDatabaseFile(groupId) + ": " + e.getMessage();
+        LOG.error(message);
+        openFailures.put(groupId, StorageException.forFailure(message, e));
+      }
+    }
+  }
+
+  /**
+   * Founds a group, which becomes visible only when it is whole.
+   *
+   * @param importRows runs after the first commit, and may make any number of further commits
+   */
+  DefaultGroup foundGroup(
+      Founding founding,
+      String name,
+      List<String> schema,
+      @Nullable Consumer<GroupEngine> importRows) {
+    checkOpen();
+    if (importRows != null) {
+      files.markIncomplete(founding.getGroupId());
+    }
+    return addGroup(
+        founding.getGroupId(),
+        engine -> {
+          engine.foundGroup(founding, name, schema);
+          if (importRows != null) {
+            importRows.accept(engine);
+          }
+        });
+  }
+
+  DefaultGroup joinGroup(Invitation invitation) {
+    DefaultGroup group;
+    synchronized (this) {
+      checkOpen();
+      group = findGroup(invitation.getGroupId());
+      if (group == null) {
+        return addGroup(invitation.getGroupId(), engine -> engine.joinGroup(invitation));
+      }
+    }
+    group.getEngine().joinGroup(invitation);
+    return group;
+  }
+
+  void forgetGroup(DefaultGroup group, boolean discardUnreplicated) {
+    if (!discardUnreplicated) {
+      group.getEngine().closeIfReplicated();
+    }
+    group.close();
+    GroupId groupId = group.getEngine().getGroupId();
+    synchronized (this) {
+      checkOpen();
+      if (groups.remove(groupId, group)) {
+        files.deleteGroup(groupId);
+      }
+    }
+  }
+
+  List<DefaultGroup> getGroups() {
+    List<DefaultGroup> sortedGroups = new ArrayList<>(groups.values());
+    sortedGroups.sort(Comparator.comparing(DefaultGroup::getId));
+    return sortedGroups;
+  }
+
+  @Nullable DefaultGroup findGroup(GroupId groupId) {
+    DunDbException failure = openFailures.get(groupId);
+    if (failure != null) {
+      throw failure;
+    }
+    return groups.get(groupId);
+  }
+
+  @Nullable Replica findReplica(GroupId groupId) {
+    DefaultGroup group = groups.get(groupId);
+    return group == null ? null : group.getEngine().getReplica();
+  }
+
+  @Nullable FleetCredential getFleet() {
+    return fleet;
+  }
+
+  void close() {
+    groups.values().forEach(group -> group.getEngine().getLock().checkNotOwner());
+    synchronized (this) {
+      closed = true;
+    }
+    for (DefaultGroup group : groups.values()) {
+      try {
+        group.close();
+      } catch (StorageException e) {
+        LOG.warn("Cannot close {}", group, e);
+      }
+    }
+  }
+
+  private void resumeGroup(GroupId groupId) {
+    DefaultGroup group = openGroup(groupId);
+    try {
+      if (group.getEngine().resumeGroup()) {
+        groups.put(groupId, group);
+        return;
+      }
+    } catch (RuntimeException e) {
+      group.close();
+      throw e;
+    }
+    group.close();
+    files.deleteGroup(groupId);
+  }
+
+  private DefaultGroup addGroup(GroupId groupId, Consumer<GroupEngine> initializer) {
+    DefaultGroup group = null;
+    try {
+      group = openGroup(groupId);
+      initializer.accept(group.getEngine());
+      // A joiner is already dialing, so this fsync overlaps its first round trip.
+      files.markComplete(groupId);
+      synchronized (this) {
+        checkOpen();
+        groups.put(groupId, group);
+      }
+      return group;
+    } catch (RuntimeException e) {
+      if (group != null) {
+        group.close();
+      }
+      files.deleteGroup(groupId);
+      throw e;
+    }
+  }
+
+  private DefaultGroup openGroup(GroupId groupId) {
+    return new DefaultGroup(
+        this,
+        executors,
+        listener ->
+            new GroupEngine(
+                machine, groupId, files.getDatabaseFile(groupId), store -> store, listener));
+  }
+
+  synchronized void checkOpen() {
+    if (closed) {
+      throw new InvalidRequestException("The device is closed");
+    }
+  }
+}

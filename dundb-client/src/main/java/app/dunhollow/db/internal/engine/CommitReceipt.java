@@ -1,0 +1,23 @@
+package app.dunhollow.db.internal.engine;
+
+import com.google.protobuf.ByteString;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/**
+ * The outcome of a transaction that is on disk.
+ *
+ * @param hash the id of its log entry; empty if it changed nothing
+ * @param position see {@link ReplicaStatus#replicatedPosition}; the maximum if it is unknown
+ * @param duplicate whether {@code hash} is that of an earlier commit with the same idempotency key
+ */
+public record CommitReceipt(ByteString hash, long position, boolean duplicate) {
+  /** Blocks until the flush has ended, also if interrupted, so that the outcome is known. */
+  public static CommitReceipt awaitReceipt(CompletableFuture<CommitReceipt> future) {
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package app.dunhollow.db.internal.engine;
+
+import app.dunhollow.db.QueryResult;
+import app.dunhollow.db.SqlStatement;
+import app.dunhollow.db.Transaction;
+import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.error.PermissionDeniedException;
+import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.replication.LocalCommit;
+import app.dunhollow.db.replication.Replica;
+import app.dunhollow.db.tables.GroupDatabase;
+import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.capture.LocalTransaction;
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A write transaction on its caller's thread. It owns the group's executor until it ends. */
+public final class EngineTransaction implements Transaction, AutoCloseable {
+  private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 1_024;
+
+  private final GroupDatabase database;
+  private final Replica replica;
+  private final GroupLock lock;
+  private final LocalTransaction transaction;
+  private @Nullable String idempotencyKey;
+  private @Nullable ByteString earlierHash;
+  private boolean ended;
+
+  EngineTransaction(GroupDatabase database, Replica replica, GroupLock lock) {
+    this.database = database;
+    this.replica = replica;
+    this.lock = lock;
+    try {
+      transaction = database.beginTransaction();
+    } catch (StorageException e) {
+      throw replica.discardUnflushed(e);
+    }
+  }
+
+  @Override
+  public synchronized QueryResult execute(String sql, @Nullable Object... parameters) {
+    checkNotEnded();
+    return GroupReader.toQueryResult(
+        transaction.execute(database.parseStatement(sql), Arrays.asList(parameters)));
+  }
+
+  public synchronized void ensureSchema(List<String> schema) {
+    checkNotEnded();
+    transaction.ensureSchema(schema);
+  }
+
+  public synchronized void seedRows(SqlStatement insert) {
+    checkNotEnded();
+    transaction.seed(database.parseStatement(insert.sql()), insert.parameters());
+  }
+
+  /** Ends the transaction, and returns after its changes are on disk. */
+  public void commit() {
+    CommitReceipt.awaitReceipt(commitAsync());
+  }
+
+  @Override
+  public synchronized void close() {
+    if (ended) {
+      return;
+    }
+    ended = true;
+    try {
+      transaction.rollback();
+      if (database.isAborted()) {
+        // SQLite has also rolled back the rows of other commits that are waiting for the flush.
+        replica.discardUnflushed(
+            StorageException.forFailure(
+                "A failed statement rolled back the pending commits", null));
+      }
+    } catch (StorageException e) {
+      replica.discardUnflushed(e);
+    } finally {
+      lock.release();
+    }
+  }
+
+  /**
+   * Returns false if an earlier commit has {@code key}; this transaction then repeats its result.
+   */
+  synchronized boolean claimIdempotencyKey(String key) {
+    Limits.checkLimit("Length of the idempotency key", key.length(), MAX_IDEMPOTENCY_KEY_LENGTH);
+    idempotencyKey = key;
+    earlierHash = database.findIdempotencyRecord(key);
+    return earlierHash == null;
+  }
+
+  /**
+   * Ends the transaction. If other threads are waiting to write, it leaves the flush to the last of
+   * them, or to the flush task that queues behind them, which bounds the batch. A transaction
+   * without changes also waits for the flush, because it may have read those of an earlier one.
+   */
+  synchronized CompletableFuture<CommitReceipt> commitAsync() {
+    checkNotEnded();
+    try {
+      CommitReceipt receipt = appendToLog();
+      if (replica.getExecutor().hasWaitingThreads()) {
+        return replica.whenFlushed().thenApply(flushed -> receipt);
+      }
+      replica.flush();
+      return CompletableFuture.completedFuture(receipt);
+    } finally {
+      close();
+    }
+  }
+
+  private CommitReceipt appendToLog() {
+    if (earlierHash != null) {
+      transaction.rollback();
+      return new CommitReceipt(earlierHash, Long.MAX_VALUE, true);
+    }
+    LocalTransaction.Output output = transaction.finish();
+    try {
+      LocalCommit commit =
+          output == null
+              ? new LocalCommit(ByteString.EMPTY, 0)
+              : replica.appendCommit(output.payload(), output.needsAdmin());
+      if (idempotencyKey != null) {
+        database.saveIdempotencyRecord(idempotencyKey, commit.hash());
+      }
+      transaction.release();
+      return new CommitReceipt(commit.hash(), commit.position(), false);
+    } catch (PermissionDeniedException e) {
+      // Refused before anything was appended.
+      throw e;
+    } catch (RuntimeException | Error e) {
+      // The log may hold the entry without its rows, so neither may reach the disk.
+      database.markAborted();
+      throw e;
+    }
+  }
+
+  private void checkNotEnded() {
+    if (ended) {
+      throw new InvalidRequestException("The transaction has ended");
+    }
+  }
+}

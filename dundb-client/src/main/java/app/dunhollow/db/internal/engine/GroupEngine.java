@@ -1,0 +1,254 @@
+package app.dunhollow.db.internal.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.ChangeEvent;
+import app.dunhollow.db.GroupState;
+import app.dunhollow.db.GroupStatus;
+import app.dunhollow.db.SyncError;
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.replication.JoinState;
+import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.Replica;
+import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.ReplicaListener;
+import app.dunhollow.db.replication.ReplicaStatus;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.membership.Founding;
+import app.dunhollow.db.tables.GroupDatabase;
+import app.dunhollow.db.tables.capture.LocalTransaction;
+import app.dunhollow.db.tables.merge.TableChanges;
+import com.google.protobuf.ByteString;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group on one device: a {@link Replica} joined with its {@link GroupDatabase}. Time, threads,
+ * network and storage are injected, and no method blocks unless another thread owns the group's
+ * executor, so the simulator runs this class unchanged. Thread-safe.
+ */
+public final class GroupEngine {
+  private static final ByteString END_KEY = Bytes.wrap(new byte[] {(byte) 0xFF});
+
+  private final Machine machine;
+  private final GroupId groupId;
+  private final GroupDatabase database;
+  private final Replica replica;
+  private final GroupLock lock;
+  private final GroupReader reader;
+  private final MembershipOperations membership;
+
+  /**
+   * Opens or creates {@code file}. Continue with {@link #resumeGroup}, {@link #foundGroup} or
+   * {@link #joinGroup}.
+   *
+   * @param wrapStore lets a simulation inject storage faults
+   */
+  public GroupEngine(
+      Machine machine,
+      GroupId groupId,
+      Path file,
+      UnaryOperator<GroupStore> wrapStore,
+      EngineListener listener) {
+    this.machine = machine;
+    this.groupId = groupId;
+    database =
+        new GroupDatabase(
+            file,
+            groupId,
+            machine.identity().getId(),
+            machine.environment(),
+            changes -> listener.onChange().accept(toChangeEvent(changes)));
+    ReplicaListener replicaListener =
+        new ReplicaListener() {
+          @Override
+          public void onStatusChanged(ReplicaStatus status) {
+            listener.onStatusChanged().run();
+          }
+
+          @Override
+          public void onMembershipChanged() {
+            getMembership().invalidateCache();
+            listener.onChange().accept(new ChangeEvent(Set.of(), false, true, false));
+          }
+        };
+    replica =
+        Replica.forDevice(machine, groupId, wrapStore.apply(database), database, replicaListener);
+    lock = new GroupLock(groupId, replica.getExecutor());
+    membership = new MembershipOperations(machine, replica, lock);
+    reader = new GroupReader(database, replica, lock, membership);
+  }
+
+  /** Returns whether the gate is still closed in {@code state}. */
+  static boolean isJoining(JoinState state) {
+    return state == JoinState.CONNECTING
+        || state == JoinState.AWAITING_FOUNDING_RECORD
+        || state == JoinState.FETCHING_HISTORIES;
+  }
+
+  /** Starts to sync. Returns false if a crash came before the group's first commit. */
+  public boolean resumeGroup() {
+    return lock.callExclusively(
+        () -> {
+          AtomicBoolean hasRecord = new AtomicBoolean();
+          database.scan(ByteString.EMPTY, END_KEY, (key, value) -> hasRecord.getAndSet(true));
+          if (hasRecord.get()) {
+            replica.open();
+          }
+          return hasRecord.get();
+        });
+  }
+
+  /** Stores the founding record, the name and the schema in one commit. Close after a failure. */
+  public void foundGroup(Founding founding, String name, List<String> schema) {
+    lock.runExclusively(
+        () -> {
+          LocalTransaction transaction = database.beginTransaction();
+          transaction.setGroupName(name);
+          transaction.ensureSchema(schema);
+          ByteString payload = requireNonNull(transaction.finish()).payload();
+          transaction.release();
+          replica.found(founding, payload);
+        });
+  }
+
+  /** Stores the pending join and starts it. Idempotent. */
+  public void joinGroup(Invitation invitation) {
+    lock.runExclusively(() -> replica.join(invitation));
+  }
+
+  /** Begins a transaction, which owns the group's executor until it ends. */
+  public EngineTransaction beginTransaction() {
+    lock.acquire();
+    try {
+      replica.checkWritable();
+      return new EngineTransaction(database, replica, lock);
+    } catch (RuntimeException | Error e) {
+      lock.release();
+      throw e;
+    }
+  }
+
+  /**
+   * Runs {@code body} unless {@code idempotencyKey} is known, and returns the acknowledgement. The
+   * future is already complete unless another thread is waiting to write.
+   */
+  public CompletableFuture<CommitReceipt> runTransaction(
+      @Nullable String idempotencyKey, Consumer<? super EngineTransaction> body) {
+    try (EngineTransaction transaction = beginTransaction()) {
+      if (idempotencyKey == null || transaction.claimIdempotencyKey(idempotencyKey)) {
+        body.accept(transaction);
+      }
+      return transaction.commitAsync();
+    }
+  }
+
+  public void dismissConflict(long conflictId) {
+    lock.runExclusively(
+        () -> {
+          try {
+            database.dismissConflict(conflictId);
+          } catch (StorageException e) {
+            throw replica.discardUnflushed(e);
+          }
+          replica.flush();
+        });
+  }
+
+  public GroupStatus getStatus() {
+    ReplicaStatus status = replica.getStatus();
+    boolean synced = !isJoining(status.state()) && status.state() != JoinState.REJECTED;
+    int tableCount = database.getCatalog().getVisibleTables().size();
+    Long syncedAtMillis =
+        status.caughtUp()
+            ? Long.valueOf(machine.environment().clock().getWallMillis())
+            : status.lastSyncedAtMillis();
+    ReplicaError error = status.lastError();
+    return new GroupStatus(
+        groupId.toString(),
+        machine.identity().getId().toString(),
+        status.memberId(),
+        GroupState.valueOf(status.state().name()),
+        synced || tableCount > 0 ? tableCount : null,
+        synced ? tableCount : 0,
+        status.bytesReceived(),
+        status.bytesTotal(),
+        status.connectedPeerCount(),
+        status.caughtUp(),
+        syncedAtMillis == null ? null : Instant.ofEpochMilli(syncedAtMillis),
+        status.unreplicatedCommitCount(),
+        status.replicated(),
+        error == null ? null : new SyncError(error.code(), error.message()));
+  }
+
+  public GroupId getGroupId() {
+    return groupId;
+  }
+
+  public Replica getReplica() {
+    return replica;
+  }
+
+  public GroupLock getLock() {
+    return lock;
+  }
+
+  public GroupReader getReader() {
+    return reader;
+  }
+
+  public MembershipOperations getMembership() {
+    return membership;
+  }
+
+  /** Closes the group, unless it has commits that no other machine has stored. */
+  public void closeIfReplicated() {
+    lock.runExclusively(
+        () -> {
+          replica.flush();
+          long commitCount = replica.getStatus().unreplicatedCommitCount();
+          if (commitCount > 0) {
+            throw new InvalidRequestException(
+                "Only this device has "
+                    + commitCount
+                    + " of its commits; wait for their replication, or set discardUnreplicated");
+          }
+          releaseResources();
+        });
+  }
+
+  /** Waits for the open transaction, stops syncing and closes the file. Idempotent. */
+  public void close() {
+    if (lock.acquireIfOpen()) {
+      try {
+        releaseResources();
+      } finally {
+        lock.release();
+      }
+    }
+  }
+
+  private void releaseResources() {
+    lock.markClosed();
+    try (database) {
+      replica.close();
+      reader.closeCursors();
+    }
+  }
+
+  private static ChangeEvent toChangeEvent(TableChanges changes) {
+    return new ChangeEvent(
+        changes.tableNames(), changes.schemaChanged(), false, changes.conflictsChanged());
+  }
+}

@@ -1,0 +1,192 @@
+package app.dunhollow.db.internal.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.Conflict;
+import app.dunhollow.db.Cursor;
+import app.dunhollow.db.Member;
+import app.dunhollow.db.QueryResult;
+import app.dunhollow.db.Row;
+import app.dunhollow.db.RowChange;
+import app.dunhollow.db.SqlStatement;
+import app.dunhollow.db.error.InvalidSqlException;
+import app.dunhollow.db.error.NotYetSyncedException;
+import app.dunhollow.db.replication.JoinState;
+import app.dunhollow.db.replication.Replica;
+import app.dunhollow.db.tables.GroupDatabase;
+import app.dunhollow.db.tables.merge.TableConflict;
+import app.dunhollow.db.tables.query.StatementResult;
+import app.dunhollow.db.tables.row.Values;
+import app.dunhollow.db.tables.row.Version;
+import app.dunhollow.db.tables.schema.Catalog;
+import app.dunhollow.db.tables.sql.ParsedStatement;
+import app.dunhollow.db.tables.storage.RowCursor;
+import app.dunhollow.db.tables.storage.TableStore;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the committed state of one group. Thread-safe; queries never use the group's executor. */
+public final class GroupReader {
+  private final GroupDatabase database;
+  private final Replica replica;
+  private final GroupLock lock;
+  private final MembershipOperations membership;
+  private final Set<OpenCursor> openCursors = ConcurrentHashMap.newKeySet();
+
+  GroupReader(
+      GroupDatabase database, Replica replica, GroupLock lock, MembershipOperations membership) {
+    this.database = database;
+    this.replica = replica;
+    this.lock = lock;
+    this.membership = membership;
+  }
+
+  /** Returns whether {@code failure} names a table or a column that a later commit may add. */
+  public static boolean isMissingDefinition(InvalidSqlException failure) {
+    return failure.getMessage().startsWith("no such table")
+        || failure.getMessage().startsWith("no such column");
+  }
+
+  static QueryResult toQueryResult(StatementResult result) {
+    List<String> columns = List.copyOf(result.columns());
+    List<Row> rows = new ArrayList<>(result.rows().size());
+    for (@Nullable Object[] values : result.rows()) {
+      rows.add(new Row(columns, values));
+    }
+    return new QueryResult(columns, rows, result.changedRowCount());
+  }
+
+  public QueryResult runQuery(SqlStatement query) {
+    return toQueryResult(StatementResult.readFrom(startQuery(query), false));
+  }
+
+  public Cursor openCursor(SqlStatement query) {
+    OpenCursor cursor = new OpenCursor(startQuery(query));
+    openCursors.add(cursor);
+    return cursor;
+  }
+
+  public boolean isQuery(String sql) {
+    return database.parseStatement(sql).kind() == ParsedStatement.Kind.QUERY;
+  }
+
+  public Catalog getCatalog() {
+    return getOpenDatabase().getCatalog();
+  }
+
+  public List<String> getTableNames() {
+    Set<String> names = new TreeSet<>();
+    getCatalog().getVisibleTables().forEach(table -> names.add(table.getName()));
+    return List.copyOf(names);
+  }
+
+  public List<String> getSchema() {
+    return List.copyOf(getCatalog().toSql());
+  }
+
+  public @Nullable String getGroupName() {
+    return getOpenDatabase().readGroupName();
+  }
+
+  public List<Conflict> getConflicts() {
+    List<Conflict> conflicts = new ArrayList<>();
+    getOpenDatabase().listConflicts().forEach(conflict -> conflicts.add(toConflict(conflict)));
+    return List.copyOf(conflicts);
+  }
+
+  public Optional<RowChange> getLastChange(String table, List<Object> primaryKey) {
+    Version version = getOpenDatabase().findLastChange(table, primaryKey);
+    if (version == null) {
+      return Optional.empty();
+    }
+    String deviceId = version.author().toString();
+    String memberId =
+        membership.getMembers().stream()
+            .filter(member -> member.deviceIds().contains(deviceId))
+            .map(Member::id)
+            .findAny()
+            .orElse(null);
+    return Optional.of(
+        new RowChange(deviceId, memberId, Instant.ofEpochMilli(version.timestamp())));
+  }
+
+  /** Calls {@code action} with one committed state of the schema and all rows. */
+  public <T> T readCommitted(Function<TableStore, T> action) {
+    return getOpenDatabase().readCommitted(action);
+  }
+
+  void closeCursors() {
+    openCursors.forEach(OpenCursor::close);
+  }
+
+  private RowCursor startQuery(SqlStatement query) {
+    // Read first: the table may arrive, and the gate open, directly after the query has failed.
+    JoinState state = replica.getStatus().state();
+    try {
+      return getOpenDatabase().openCursor(query.sql(), query.parameters());
+    } catch (InvalidSqlException e) {
+      if (GroupEngine.isJoining(state) && isMissingDefinition(e)) {
+        throw new NotYetSyncedException(
+            "Query rejected, not yet synced: state=" + state + ", " + e.getMessage(), e);
+      }
+      throw e;
+    }
+  }
+
+  private GroupDatabase getOpenDatabase() {
+    lock.checkOpen();
+    return database;
+  }
+
+  private static Conflict toConflict(TableConflict conflict) {
+    List<Object> primaryKey = new ArrayList<>();
+    conflict.primaryKey().forEach(value -> primaryKey.add(requireNonNull(Values.toJdbc(value))));
+    Map<String, @Nullable Object> lostValues = new LinkedHashMap<>();
+    conflict.lostValues().forEach((column, value) -> lostValues.put(column, Values.toJdbc(value)));
+    return new Conflict(
+        conflict.id(),
+        conflict.kind().name(),
+        conflict.table(),
+        primaryKey,
+        lostValues,
+        Instant.ofEpochMilli(conflict.detectedAtMillis()));
+  }
+
+  /** Synchronized, because the thread that closes the group also closes its cursors. */
+  private final class OpenCursor implements Cursor {
+    private final RowCursor rows;
+    private final List<String> columns;
+
+    OpenCursor(RowCursor rows) {
+      this.rows = rows;
+      columns = List.copyOf(rows.readColumnNames());
+    }
+
+    @Override
+    public List<String> getColumns() {
+      return columns;
+    }
+
+    @Override
+    public synchronized @Nullable Row readRow() {
+      lock.checkOpen();
+      @Nullable Object[] values = rows.readRow();
+      return values == null ? null : new Row(columns, values);
+    }
+
+    @Override
+    public synchronized void close() {
+      openCursors.remove(this);
+      rows.close();
+    }
+  }
+}

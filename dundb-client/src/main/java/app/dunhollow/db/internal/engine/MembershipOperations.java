@@ -1,0 +1,166 @@
+package app.dunhollow.db.internal.engine;
+
+import app.dunhollow.db.InvitationInfo;
+import app.dunhollow.db.InvitationOptions;
+import app.dunhollow.db.IssuedInvitation;
+import app.dunhollow.db.Member;
+import app.dunhollow.db.Role;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.error.NotYetSyncedException;
+import app.dunhollow.db.internal.Arguments;
+import app.dunhollow.db.replication.JoinState;
+import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.Replica;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.membership.InvitationView;
+import app.dunhollow.db.replication.membership.MemberView;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.membership.MembershipEditor;
+import com.google.protobuf.ByteString;
+import java.time.Instant;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and changes the membership of one group. A change is on disk when its method returns. */
+public final class MembershipOperations {
+  private final Replica replica;
+  private final GroupLock lock;
+  private final Machine machine;
+  private final MachineId self;
+
+  /** Lets readers skip the group's executor until the membership changes. */
+  private volatile @Nullable List<Member> cachedMembers;
+
+  MembershipOperations(Machine machine, Replica replica, GroupLock lock) {
+    this.replica = replica;
+    this.lock = lock;
+    this.machine = machine;
+    self = machine.identity().getId();
+  }
+
+  /** Returns the members; the list is empty until the founding record has arrived. */
+  public List<Member> getMembers() {
+    List<Member> members = cachedMembers;
+    return members != null ? members : readMembership(this::loadMembers);
+  }
+
+  public List<InvitationInfo> getInvitations() {
+    return readMembership(
+        membership -> mapList(membership.getInvitations(), MembershipOperations::toInvitationInfo));
+  }
+
+  public IssuedInvitation createInvitation(InvitationOptions options) {
+    var terms =
+        new app.dunhollow.db.replication.invitation.InvitationOptions(
+            toMembershipRole(options.role()),
+            Arguments.toMillis(options.expiresIn()),
+            options.maxUses() == null ? 0 : options.maxUses(),
+            options.linkDevice());
+    return updateReplica(
+        () -> {
+          var issued =
+              app.dunhollow.db.replication.invitation.IssuedInvitation.create(
+                  replica.getMembership(),
+                  self,
+                  listOwnAddresses(),
+                  replica.getKeyRing().getHeadKeys(),
+                  terms,
+                  machine.environment());
+          replica.appendControl(issued.controlRecord());
+          return new IssuedInvitation(issued.invitationId(), issued.invitation().encode());
+        });
+  }
+
+  public void changeRole(String memberId, Role role) {
+    editMembership(editor -> editor.createRoleChange(memberId, toMembershipRole(role)));
+  }
+
+  public void recoverAdmin(Invitation recoveryKey) {
+    updateReplica(
+        () ->
+            replica.appendControl(recoveryKey.createRecoveryRecord(replica.getMembership(), self)));
+  }
+
+  /** Appends the control record that {@code createRecord} returns. */
+  public void editMembership(Function<MembershipEditor, ByteString> createRecord) {
+    updateReplica(
+        () ->
+            replica.appendControl(
+                createRecord.apply(new MembershipEditor(replica.getMembership(), self))));
+  }
+
+  void invalidateCache() {
+    cachedMembers = null;
+  }
+
+  private <T> T updateReplica(Supplier<T> update) {
+    return lock.callExclusively(
+        () -> {
+          JoinState state = replica.getStatus().state();
+          if (state != JoinState.READ_ONLY) {
+            replica.checkWritable();
+          }
+          T result = update.get();
+          replica.flush();
+          return result;
+        });
+  }
+
+  /** The recorded addresses include the relays that this device learned from its invitation. */
+  private List<Address> listOwnAddresses() {
+    Set<Address> addresses = new LinkedHashSet<>(machine.network().getLocalAddresses());
+    Endpoint recorded = replica.getMembership().getDevice(self);
+    if (recorded != null) {
+      addresses.addAll(recorded.addresses());
+    }
+    return List.copyOf(addresses);
+  }
+
+  private List<Member> loadMembers(Membership membership) {
+    List<Member> members = mapList(membership.getMembers(), MembershipOperations::toMember);
+    cachedMembers = members;
+    return members;
+  }
+
+  private <T> List<T> readMembership(Function<Membership, List<T>> reader) {
+    try {
+      return lock.readExclusively(() -> reader.apply(replica.getMembership()));
+    } catch (NotYetSyncedException e) {
+      return List.of();
+    }
+  }
+
+  private static Member toMember(MemberView view) {
+    return new Member(
+        view.memberId(),
+        Role.valueOf(view.role().name()),
+        mapList(view.devices(), MachineId::toString),
+        mapList(view.unconfirmedDevices(), MachineId::toString));
+  }
+
+  private static InvitationInfo toInvitationInfo(InvitationView view) {
+    return new InvitationInfo(
+        view.invitationId(),
+        Role.valueOf(view.role().name()),
+        Instant.ofEpochMilli(view.expiresAtMillis()),
+        view.maxUses() == 0 ? null : view.maxUses(),
+        view.useCount(),
+        view.linkDevice(),
+        view.revoked());
+  }
+
+  private static app.dunhollow.db.replication.membership.Role toMembershipRole(Role role) {
+    return app.dunhollow.db.replication.membership.Role.valueOf(role.name());
+  }
+
+  private static <T, R> List<R> mapList(List<T> elements, Function<T, R> mapper) {
+    return List.copyOf(elements.stream().map(mapper).collect(Collectors.toList()));
+  }
+}

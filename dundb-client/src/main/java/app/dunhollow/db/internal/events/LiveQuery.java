@@ -1,0 +1,71 @@
+package app.dunhollow.db.internal.events;
+
+import app.dunhollow.db.ChangeEvent;
+import app.dunhollow.db.Cursor;
+import app.dunhollow.db.QueryResult;
+import app.dunhollow.db.SqlStatement;
+import app.dunhollow.db.error.InvalidSqlException;
+import app.dunhollow.db.error.NotYetSyncedException;
+import app.dunhollow.db.internal.engine.GroupReader;
+import app.dunhollow.db.tables.sql.Names;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A query and its latest result. One thread uses it at a time. */
+public final class LiveQuery {
+  private final GroupReader reader;
+  private final SqlStatement query;
+  private final String searchText;
+  private @Nullable QueryResult latestResult;
+
+  /** Throws if {@code query} is invalid for a reason that no later commit can remove. */
+  public LiveQuery(GroupReader reader, SqlStatement query) {
+    this.reader = reader;
+    this.query = query;
+    searchText = toSearchText(query.sql());
+    readIfDefined(() -> reader.openCursor(query)).ifPresent(Cursor::close);
+  }
+
+  /** Returns the result after {@code event}, if there is one and it differs from the latest. */
+  Optional<QueryResult> refreshResult(ChangeEvent event) {
+    if (!event.schemaChanged() && !mayReadAny(event.tables())) {
+      return Optional.empty();
+    }
+    Optional<QueryResult> result =
+        readIfDefined(() -> reader.runQuery(query)).filter(rows -> !rows.equals(latestResult));
+    latestResult = result.orElse(latestResult);
+    return result;
+  }
+
+  /** A query can read only the tables that it names, unless it names a view. */
+  private boolean mayReadAny(Set<String> tables) {
+    return !tables.isEmpty()
+        && (tables.stream().anyMatch(this::containsName)
+            || reader.getCatalog().getIndexesAndViews().stream()
+                .anyMatch(definition -> containsName(definition.name())));
+  }
+
+  private boolean containsName(String name) {
+    return searchText.contains(toSearchText(name));
+  }
+
+  /** Removes what can differ between two spellings of one identifier. */
+  private static String toSearchText(String text) {
+    return Names.normalize(text).replaceAll("[\"'`]", "");
+  }
+
+  private static <T> Optional<T> readIfDefined(Supplier<T> read) {
+    try {
+      return Optional.of(read.get());
+    } catch (NotYetSyncedException e) {
+      return Optional.empty();
+    } catch (InvalidSqlException e) {
+      if (GroupReader.isMissingDefinition(e)) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package app.dunhollow.db.internal.transfer;
+
+import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.internal.files.PrivateFiles;
+import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.storage.RowCursor;
+import app.dunhollow.db.tables.storage.SqlConnection;
+import app.dunhollow.db.tables.storage.SqlErrors;
+import app.dunhollow.db.tables.storage.TableStore;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+import org.sqlite.SQLiteConfig;
+
+/** Writes one committed state of a group as a plain SQLite database, in one transaction. */
+public final class DatabaseExporter {
+  private DatabaseExporter() {}
+
+  /** Creates {@code file}, and deletes it again after a failure. Returns {@code file}. */
+  public static Path exportDatabase(TableStore source, Path file) {
+    try {
+      PrivateFiles.createFile(file);
+      try {
+        copyDatabase(source, file);
+      } catch (SQLException | RuntimeException e) {
+        Files.deleteIfExists(file);
+        throw e;
+      }
+      return file;
+    } catch (FileAlreadyExistsException e) {
+      throw new InvalidRequestException("Cannot export to " + file + ": it exists", e);
+    } catch (IOException e) {
+      throw new InvalidRequestException("Cannot export to " + file + ": " + e, e);
+    } catch (SQLException e) {
+      throw SqlErrors.toStorageException(e);
+    }
+  }
+
+  private static void copyDatabase(TableStore source, Path file) throws SQLException {
+    try (Connection target = new SQLiteConfig().createConnection("jdbc:sqlite:" + file.toUri())) {
+      // Constraints apply to local writes only, so merged rows need not satisfy them.
+      executeStatement(target, "PRAGMA ignore_check_constraints = ON");
+      target.setAutoCommit(false);
+      for (String sql : source.getCatalog().toSql()) {
+        executeStatement(target, sql);
+      }
+      for (CatalogTable table : source.getCatalog().getVisibleTables()) {
+        copyTable(source.getConnection(), table.getName(), target);
+      }
+      target.commit();
+    }
+  }
+
+  private static void copyTable(SqlConnection source, String table, Connection target)
+      throws SQLException {
+    try (RowCursor rows = TableCopies.openRows(source, table);
+        PreparedStatement insert =
+            target.prepareStatement(TableCopies.createInsertSql(table, rows))) {
+      for (@Nullable Object[] values = rows.readRow(); values != null; values = rows.readRow()) {
+        for (int index = 0; index < values.length; index++) {
+          insert.setObject(index + 1, values[index]);
+        }
+        insert.executeUpdate();
+      }
+    }
+  }
+
+  private static void executeStatement(Connection target, String sql) throws SQLException {
+    try (PreparedStatement statement = target.prepareStatement(sql)) {
+      statement.execute();
+    }
+  }
+}

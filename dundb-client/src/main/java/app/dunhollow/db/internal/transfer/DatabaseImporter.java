@@ -1,0 +1,106 @@
+package app.dunhollow.db.internal.transfer;
+
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.error.DunDbException;
+import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.error.UnsupportedSchemaException;
+import app.dunhollow.db.internal.engine.EngineTransaction;
+import app.dunhollow.db.internal.engine.GroupEngine;
+import app.dunhollow.db.tables.row.Values;
+import app.dunhollow.db.tables.schema.SchemaStatement;
+import app.dunhollow.db.tables.storage.RowCursor;
+import app.dunhollow.db.tables.storage.SqlConnection;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Copies a plain SQLite database into a new group, from one consistent state. */
+public final class DatabaseImporter implements AutoCloseable {
+  /**
+   * Counts every value as at least this size, which also bounds the rows and values of a commit.
+   */
+  private static final int VALUE_OVERHEAD_BYTES = 64;
+
+  private static final int COMMIT_BYTES = 4 * 1024 * 1024;
+  private static final String SELECT_DEFINITIONS =
+      "SELECT type, name, sql FROM sqlite_master"
+          + " WHERE sql NOTNULL AND name NOT GLOB 'sqlite_*' ORDER BY type <> 'table', rowid";
+
+  private final SqlConnection source;
+  private final List<List<Object>> definitions;
+
+  /** Opens {@code file} read-only; throws {@link InvalidRequestException} if it is no database. */
+  public DatabaseImporter(Path file, Environment environment) {
+    SqlConnection connection = null;
+    try {
+      connection = new SqlConnection(file, true, environment);
+      connection.execute("BEGIN");
+      definitions = connection.queryRows(SELECT_DEFINITIONS);
+    } catch (StorageException e) {
+      if (connection != null) {
+        connection.close();
+      }
+      throw new InvalidRequestException("Cannot import " + file + ": " + e.getMessage(), e);
+    }
+    source = connection;
+  }
+
+  /** Returns the CREATE statements, or throws an exception that lists every unsupported one. */
+  public List<String> readSchema() {
+    List<String> schema = new ArrayList<>();
+    List<String> problems = new ArrayList<>();
+    for (List<Object> definition : definitions) {
+      try {
+        SchemaStatement.parseDefinition((String) definition.get(2));
+        schema.add((String) definition.get(2));
+      } catch (DunDbException e) {
+        problems.add(definition.get(0) + " " + definition.get(1) + ": " + e.getMessage());
+      }
+    }
+    if (!problems.isEmpty()) {
+      throw new UnsupportedSchemaException(
+          "Nothing was imported, because of these definitions:\n" + String.join("\n", problems));
+    }
+    return schema;
+  }
+
+  /** Inserts all rows, in commits of bounded size. */
+  public void copyRows(GroupEngine engine) {
+    for (String table : engine.getReader().getTableNames()) {
+      try (RowCursor rows = TableCopies.openRows(source, table)) {
+        String insertSql = TableCopies.createInsertSql(table, rows);
+        boolean hasMoreRows = true;
+        while (hasMoreRows) {
+          try (EngineTransaction transaction = engine.beginTransaction()) {
+            hasMoreRows = copyBatch(rows, insertSql, transaction);
+            transaction.commit();
+          }
+        }
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    source.close();
+  }
+
+  /** Returns false after the last row. */
+  private static boolean copyBatch(
+      RowCursor rows, String insertSql, EngineTransaction transaction) {
+    long byteCount = 0;
+    while (byteCount < COMMIT_BYTES) {
+      @Nullable Object[] values = rows.readRow();
+      if (values == null) {
+        return false;
+      }
+      transaction.execute(insertSql, values);
+      byteCount +=
+          Values.estimateSize(Arrays.asList(values)) + (long) values.length * VALUE_OVERHEAD_BYTES;
+    }
+    return true;
+  }
+}

@@ -1,0 +1,208 @@
+package app.dunhollow.db.jdbc;
+
+import app.dunhollow.db.Cursor;
+import app.dunhollow.db.SqlStatement;
+import app.dunhollow.db.Transaction;
+import app.dunhollow.db.internal.engine.CommitReceipt;
+import app.dunhollow.db.internal.engine.EngineTransaction;
+import app.dunhollow.db.internal.engine.GroupEngine;
+import app.dunhollow.db.replication.JoinState;
+import app.dunhollow.db.tables.sql.Names;
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A JDBC connection. With auto-commit off, the first statement begins a write transaction, so that
+ * no other commit comes between a read and the write that depends on it. A connection that is
+ * read-only, or whose device cannot write, reads the latest committed state in each query instead.
+ */
+final class JdbcConnection extends JdbcObject<Connection> {
+  private final GroupEngine engine;
+  private final Set<JdbcStatement<?>> openStatements = new HashSet<>();
+  private @Nullable EngineTransaction transaction;
+  private boolean autoCommit = true;
+  private boolean readOnly;
+
+  JdbcConnection(GroupEngine engine) {
+    super(Connection.class);
+    this.engine = engine;
+  }
+
+  public Statement createStatement() {
+    return registerStatement(new JdbcStatement<>(Statement.class, this));
+  }
+
+  public Statement createStatement(int resultSetType, int concurrency) throws SQLException {
+    checkResultSetKind(resultSetType, concurrency);
+    return createStatement();
+  }
+
+  public PreparedStatement prepareStatement(String sql) {
+    return registerStatement(new JdbcPreparedStatement(this, sql, false));
+  }
+
+  public PreparedStatement prepareStatement(String sql, int resultSetType, int concurrency)
+      throws SQLException {
+    checkResultSetKind(resultSetType, concurrency);
+    return prepareStatement(sql);
+  }
+
+  public PreparedStatement prepareStatement(String sql, int generatedKeys) throws SQLException {
+    if (generatedKeys != Statement.NO_GENERATED_KEYS) {
+      throw new SQLFeatureNotSupportedException(
+          "Name the generated key columns, or use a RETURNING clause");
+    }
+    return prepareStatement(sql);
+  }
+
+  public PreparedStatement prepareStatement(String sql, String[] keyColumns) {
+    String columns = Arrays.stream(keyColumns).map(Names::quote).collect(Collectors.joining(", "));
+    String returningSql = sql.replaceFirst(";\\s*$", "") + "\nRETURNING " + columns;
+    return registerStatement(new JdbcPreparedStatement(this, returningSql, true));
+  }
+
+  public boolean getAutoCommit() {
+    return autoCommit;
+  }
+
+  public void setAutoCommit(boolean autoCommit) {
+    if (autoCommit) {
+      commit();
+    }
+    this.autoCommit = autoCommit;
+  }
+
+  public void commit() {
+    try (EngineTransaction ending = transaction) {
+      transaction = null;
+      if (ending != null) {
+        ending.commit();
+      }
+    }
+  }
+
+  public void rollback() {
+    EngineTransaction ending = transaction;
+    transaction = null;
+    if (ending != null) {
+      ending.close();
+    }
+  }
+
+  public boolean isReadOnly() {
+    return readOnly;
+  }
+
+  public void setReadOnly(boolean readOnly) throws SQLException {
+    if (transaction != null) {
+      throw new SQLException("Cannot change the read-only mode within a transaction");
+    }
+    this.readOnly = readOnly;
+  }
+
+  public int getTransactionIsolation() {
+    return canWrite() ? Connection.TRANSACTION_SERIALIZABLE : Connection.TRANSACTION_READ_COMMITTED;
+  }
+
+  public void setTransactionIsolation(int level) throws SQLException {
+    if (level > getTransactionIsolation()) {
+      throw new SQLFeatureNotSupportedException(
+          "Isolation level " + level + " exceeds the maximum " + getTransactionIsolation());
+    }
+  }
+
+  public DatabaseMetaData getMetaData() {
+    return new JdbcDatabaseMetaData(this, engine).getProxy();
+  }
+
+  public boolean isValid(int timeoutSeconds) {
+    return !isClosed();
+  }
+
+  public String nativeSQL(String sql) {
+    return sql;
+  }
+
+  public int getHoldability() {
+    return ResultSet.HOLD_CURSORS_OVER_COMMIT;
+  }
+
+  public @Nullable String getCatalog() {
+    return null;
+  }
+
+  public @Nullable String getSchema() {
+    return null;
+  }
+
+  public @Nullable SQLWarning getWarnings() {
+    return null;
+  }
+
+  public void clearWarnings() {}
+
+  /** Streams {@code statement} if it is a query outside of a transaction; else returns null. */
+  @Nullable Cursor tryOpenCursor(SqlStatement statement) {
+    boolean inTransaction = transaction != null || (!autoCommit && canWrite());
+    if (inTransaction || !engine.getReader().isQuery(statement.sql())) {
+      return null;
+    }
+    return engine.getReader().openCursor(statement);
+  }
+
+  /** Runs {@code body} in the open transaction, or with auto-commit in a new one. */
+  void runInTransaction(Consumer<Transaction> body) throws SQLException {
+    if (readOnly) {
+      throw new SQLException("Cannot write through a read-only connection", "25006");
+    }
+    if (autoCommit) {
+      CommitReceipt.awaitReceipt(engine.runTransaction(null, body));
+      return;
+    }
+    if (transaction == null) {
+      transaction = engine.beginTransaction();
+    }
+    body.accept(transaction);
+  }
+
+  void unregisterStatement(JdbcStatement<?> statement) {
+    openStatements.remove(statement);
+  }
+
+  @Override
+  void releaseResources() {
+    try {
+      rollback();
+    } finally {
+      new ArrayList<>(openStatements).forEach(JdbcStatement::close);
+    }
+  }
+
+  private boolean canWrite() {
+    return !readOnly && engine.getReplica().getStatus().state() == JoinState.WRITABLE;
+  }
+
+  private <T extends Statement> T registerStatement(JdbcStatement<T> statement) {
+    openStatements.add(statement);
+    return statement.getProxy();
+  }
+
+  private static void checkResultSetKind(int type, int concurrency) throws SQLException {
+    if (type != ResultSet.TYPE_FORWARD_ONLY || concurrency != ResultSet.CONCUR_READ_ONLY) {
+      throw new SQLFeatureNotSupportedException("Result sets are forward-only and read-only");
+    }
+  }
+}

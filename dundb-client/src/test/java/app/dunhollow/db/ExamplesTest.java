@@ -1,0 +1,85 @@
+package app.dunhollow.db;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Compiles and runs the programs of the tutorial and of the examples directory. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ExamplesTest {
+  private static final Path REPOSITORY = Path.of("..").toAbsolutePath();
+
+  @TempDir Path directory;
+  private final List<Process> processes = new ArrayList<>();
+
+  @AfterEach
+  void stopProcesses() throws InterruptedException {
+    for (Process process : processes) {
+      process.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void tutorialPrintsItsDocumentedOutput() throws Exception {
+    String page = Files.readString(REPOSITORY.resolve("docs/tutorial.md"));
+    Path source = Files.writeString(directory.resolve("Tutorial.java"), findBlock(page, "java"));
+
+    Process process = startProgram(source.toString());
+
+    assertThat(process.getInputStream()).hasContent(findBlock(page, "text"));
+    assertThat(process.waitFor()).isZero();
+  }
+
+  @Test
+  void twoChoresAppsShareTheirList() throws Exception {
+    String source =
+        REPOSITORY.resolve("examples/chores/src/main/java/example/Chores.java").toString();
+    Process alice = startProgram(source, "alice", "127.0.0.1:0");
+    sendLine(alice, "add Cook");
+    sendLine(alice, "invite");
+    Process bob = startProgram(source, "bob", "127.0.0.1:0", readUntil(alice, "Invitation: "));
+    assertThat(readUntil(bob, "To do: ")).isEqualTo("Cook");
+
+    sendLine(bob, "add Sweep");
+
+    assertThat(readUntil(alice, "To do: Cook, ")).isEqualTo("Sweep");
+  }
+
+  private Process startProgram(String... arguments) throws IOException {
+    Process process = JavaProcesses.startProcess(directory, arguments);
+    processes.add(process);
+    return process;
+  }
+
+  private static void sendLine(Process process, String line) throws IOException {
+    process.outputWriter().append(line).append('\n').flush();
+  }
+
+  /** Returns the rest of the next output line that starts with {@code prefix}. */
+  private static String readUntil(Process process, String prefix) {
+    BufferedReader output = process.inputReader();
+    return output
+        .lines()
+        .filter(line -> line.startsWith(prefix))
+        .findFirst()
+        .orElseThrow()
+        .substring(prefix.length());
+  }
+
+  private static String findBlock(String page, String language) {
+    Matcher block = Pattern.compile("```" + language + "\n(.*?)```", Pattern.DOTALL).matcher(page);
+    assertThat(block.find()).isTrue();
+    return block.group(1);
+  }
+}

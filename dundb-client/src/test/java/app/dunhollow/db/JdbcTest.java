@@ -1,0 +1,192 @@
+package app.dunhollow.db;
+
+import static app.dunhollow.db.TestDevices.INSERT_CHORE;
+import static app.dunhollow.db.TestDevices.SELECT_TITLES;
+import static app.dunhollow.db.TestDevices.queryColumn;
+import static app.dunhollow.db.TestDevices.waitForTitles;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.sql.BatchUpdateException;
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLDataException;
+import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
+import java.sql.SQLIntegrityConstraintViolationException;
+import java.sql.SQLTransientException;
+import java.sql.Statement;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jdbi.v3.core.Handle;
+import org.jdbi.v3.core.Jdbi;
+import org.jooq.DSLContext;
+import org.jooq.SQLDialect;
+import org.jooq.impl.DSL;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+class JdbcTest {
+  @TempDir Path directory;
+  @RegisterExtension final TestDevices devices = new TestDevices(() -> directory);
+
+  @Test
+  void jdbiTransactionsAndBatchesReplicate() throws Exception {
+    Group founder = devices.foundGroup();
+    Jdbi jdbi =
+        Jdbi.create(devices.joinGroup("joiner", founder.createInvitation()).getDataSource());
+
+    jdbi.useTransaction(
+        handle -> {
+          assertThat(handle.prepareBatch(INSERT_CHORE).add("Cook").add("Sweep").execute())
+              .containsExactly(1, 1);
+          assertThat(handle.select(SELECT_TITLES).mapTo(String.class).list()).hasSize(2);
+        });
+    assertThatThrownBy(
+            () ->
+                jdbi.useTransaction(
+                    handle -> {
+                      handle.execute("DELETE FROM chores");
+                      handle.execute(INSERT_CHORE, (Object) null);
+                    }))
+        .hasCauseInstanceOf(SQLIntegrityConstraintViolationException.class);
+    jdbi.useHandle(handle -> handle.execute(INSERT_CHORE, "Wash"));
+
+    waitForTitles(founder, "Cook", "Sweep", "Wash");
+  }
+
+  @Test
+  void jdbiReadsGeneratedKeysAndEveryValueType() {
+    try (Handle handle = Jdbi.open(devices.foundGroup().getDataSource())) {
+      String id =
+          handle
+              .createUpdate(INSERT_CHORE)
+              .bind(0, "Cook")
+              .executeAndReturnGeneratedKeys("id")
+              .mapTo(String.class)
+              .one();
+      assertThat(handle.select("SELECT * FROM chores").mapToMap().one())
+          .isEqualTo(Map.of("id", id, "title", "Cook", "done", 0L));
+      List<Object> values =
+          List.of(
+              Long.MIN_VALUE,
+              7,
+              0.1,
+              true,
+              "Füße 🐈",
+              new byte[] {0, -1},
+              Instant.ofEpochMilli(1_800_000_000_123L),
+              LocalDate.of(2027, 1, 8));
+      for (Object value : values) {
+        assertThat((Object) handle.select("SELECT ?", value).mapTo(value.getClass()).one())
+            .isEqualTo(value);
+      }
+    }
+  }
+
+  @Test
+  void jooqDetectsTheDialectAndRunsItsSql() throws SQLException {
+    try (Connection connection = devices.foundGroup().getDataSource().getConnection()) {
+      DSLContext sql = DSL.using(connection);
+      assertThat(sql.dialect()).isEqualTo(SQLDialect.SQLITE);
+      var title = DSL.field("title", String.class);
+      sql.transaction(
+          scope -> scope.dsl().insertInto(DSL.table("chores")).set(title, "Cook").execute());
+      assertThat(sql.select(title).from("chores").fetch(title)).containsExactly("Cook");
+      assertThat(sql.fetchOne("SELECT title, done, NULL FROM chores").intoList())
+          .containsExactly("Cook", 0L, null);
+    }
+  }
+
+  @Test
+  void unsyncedDeviceThrowsTransientExceptions() throws SQLException {
+    String invitation = devices.foundGroup().createInvitation().text();
+    devices.getDevice("founder").close();
+    Group joiner = devices.openDevice("joiner").joinGroup(invitation);
+    try (Connection connection = joiner.getDataSource().getConnection()) {
+      for (String sql : List.of("DELETE FROM chores", SELECT_TITLES)) {
+        assertThatThrownBy(() -> connection.createStatement().execute(sql))
+            .isInstanceOf(SQLTransientException.class)
+            .hasMessageContaining("NOT_YET_SYNCED");
+      }
+    }
+  }
+
+  @Test
+  void failedBatchAndUncommittedCloseChangeNothing() throws SQLException {
+    Group group = devices.foundGroup();
+    try (Connection connection = group.getDataSource().getConnection()) {
+      PreparedStatement insert = connection.prepareStatement(INSERT_CHORE);
+      for (String title : Arrays.asList("Cook", null)) {
+        insert.setString(1, title);
+        insert.addBatch();
+      }
+      assertThatThrownBy(insert::executeBatch).isInstanceOf(BatchUpdateException.class);
+      connection.setAutoCommit(false);
+      insert.setString(1, "Sweep");
+      assertThat(insert.executeUpdate()).isEqualTo(1);
+    }
+    group.execute(INSERT_CHORE, "Wash");
+    assertThat(queryColumn(group, SELECT_TITLES)).containsExactly("Wash");
+  }
+
+  @Test
+  void readerCanQueryWithinATransaction() {
+    Group founder = devices.foundGroup();
+    founder.execute(INSERT_CHORE, "Cook");
+    Group reader =
+        devices.joinGroup(
+            "reader", founder.createInvitation(InvitationOptions.DEFAULT.withRole(Role.READER)));
+    String title =
+        Jdbi.create(reader.getDataSource())
+            .inTransaction(handle -> handle.select(SELECT_TITLES).mapTo(String.class).one());
+    assertThat(title).isEqualTo("Cook");
+  }
+
+  @Test
+  void refusesTruncationUnsupportedCallsAndUseAfterClose() throws SQLException {
+    Connection connection = devices.foundGroup().getDataSource().getConnection();
+    Statement statement = connection.createStatement();
+    ResultSet result = statement.executeQuery("SELECT 1 << 40, NULL");
+    assertThat(result.next()).isTrue();
+    assertThatThrownBy(() -> result.getInt(1)).isInstanceOf(SQLDataException.class);
+    assertThat(result.getInt(2)).isZero();
+    assertThat(result.wasNull()).isTrue();
+    assertThatThrownBy(result::previous).isInstanceOf(SQLFeatureNotSupportedException.class);
+    connection.close();
+    assertThatThrownBy(result::next).hasMessage("The ResultSet is closed");
+  }
+
+  @Test
+  void metadataDescribesOnlyTheAppsTables() throws SQLException {
+    try (Connection connection = devices.foundGroup().getDataSource().getConnection()) {
+      DatabaseMetaData metadata = connection.getMetaData();
+      assertThat(readColumn(metadata.getTables(null, null, "%", null), "TABLE_NAME"))
+          .containsExactly("chores");
+      assertThat(readColumn(metadata.getColumns(null, null, "chores", null), "COLUMN_NAME"))
+          .containsExactly("id", "title", "done");
+      assertThat(readColumn(metadata.getColumns(null, null, "ch%", "title"), "IS_NULLABLE"))
+          .containsExactly("NO");
+      assertThat(readColumn(metadata.getPrimaryKeys(null, null, "chores"), "COLUMN_NAME"))
+          .containsExactly("id");
+    }
+  }
+
+  private static List<String> readColumn(ResultSet result, String label) throws SQLException {
+    try (result) {
+      List<String> values = new ArrayList<>();
+      while (result.next()) {
+        values.add(result.getString(label));
+      }
+      return values;
+    }
+  }
+}

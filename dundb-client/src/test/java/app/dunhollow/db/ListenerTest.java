@@ -1,0 +1,113 @@
+package app.dunhollow.db;
+
+import static app.dunhollow.db.TestDevices.INSERT_CHORE;
+import static app.dunhollow.db.TestDevices.SCHEMA;
+import static app.dunhollow.db.TestDevices.SELECT_TITLES;
+import static app.dunhollow.db.TestDevices.TIMEOUT;
+import static app.dunhollow.db.TestDevices.getFirstColumn;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import app.dunhollow.db.error.InvalidSqlException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+class ListenerTest {
+  @TempDir Path directory;
+  @RegisterExtension final TestDevices devices = new TestDevices(() -> directory);
+
+  private final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+
+  @Test
+  void liveQuerySeesTheFirstRowOfATableThatDidNotExist() throws Exception {
+    Group founder = devices.openDevice("founder").createGroup("Home", List.of());
+    Group joiner = devices.openDevice("joiner").joinGroup(founder.createInvitation().text());
+    joiner.watchQuery(SELECT_TITLES, result -> events.add(getFirstColumn(result)));
+
+    founder.executeBatch(
+        null, List.of(SqlStatement.of(SCHEMA.get(0)), SqlStatement.of(INSERT_CHORE, "Cook")));
+
+    assertThat(takeEvent()).isEqualTo(List.of("Cook"));
+  }
+
+  @Test
+  void liveQueryOfAViewReportsOnlyDifferentResults() throws Exception {
+    Group group = devices.foundGroup();
+    group.execute("CREATE VIEW open_chores AS SELECT title FROM chores WHERE NOT done");
+    group.watchQuery("SELECT * FROM open_chores", result -> events.add(getFirstColumn(result)));
+    assertThat(takeEvent()).isEqualTo(List.of());
+
+    group.execute("INSERT INTO chores (title, done) VALUES ('Cook', 1)");
+    group.execute(INSERT_CHORE, "Sweep");
+
+    assertThat(takeEvent()).isEqualTo(List.of("Sweep"));
+    assertThatThrownBy(() -> group.watchQuery("SELECT FROM", events::add))
+        .isInstanceOf(InvalidSqlException.class);
+  }
+
+  @Test
+  void blockedAndThrowingListenersDelayNothingEvenOnADirectExecutor() throws Exception {
+    Group founder =
+        devices
+            .openDevice("founder", builder -> builder.listenerExecutor(Runnable::run))
+            .createGroup("Home", SCHEMA);
+    CompletableFuture<Void> unblocked = new CompletableFuture<>();
+    founder.watchStatus(status -> unblocked.join());
+    founder.watchQuery(SELECT_TITLES, result -> unblocked.join());
+    try {
+      Group joiner = devices.joinGroup("joiner", founder.createInvitation());
+      founder.watchChanges(
+          event -> {
+            if (events.addAll(event.tables())) {
+              throw new IllegalStateException("Expected by the test");
+            }
+          });
+      for (String title : List.of("Cook", "Sweep")) {
+        assertThat(joiner.execute(INSERT_CHORE, title).whenReplicated()).succeedsWithin(TIMEOUT);
+        assertThat(takeEvent()).isEqualTo("chores");
+      }
+    } finally {
+      unblocked.complete(null);
+    }
+  }
+
+  @Test
+  void listenerRunsOnTheAppsExecutorAndCanWrite() throws Exception {
+    ExecutorService executor = Executors.newSingleThreadExecutor(task -> new Thread(task, "ui"));
+    Device device = devices.openDevice("founder", builder -> builder.listenerExecutor(executor));
+    Group group = device.createGroup("Home", SCHEMA);
+    group.watchQuery(
+        SELECT_TITLES,
+        result -> {
+          if (result.rows().isEmpty()) {
+            group.execute(INSERT_CHORE, Thread.currentThread().getName());
+          } else {
+            events.add(getFirstColumn(result));
+          }
+        });
+    assertThat(takeEvent()).isEqualTo(List.of("ui"));
+    executor.shutdown();
+  }
+
+  @Test
+  void closeFailsPendingWaits() {
+    Group group = devices.foundGroup();
+    CompletableFuture<Void> replicated = group.execute(INSERT_CHORE, "Cook").whenReplicated();
+    devices.getDevice("founder").close();
+    assertThat(replicated).failsWithin(TIMEOUT).withThrowableThat().withMessageContaining("closed");
+    assertThatThrownBy(() -> group.awaitCaughtUp(TIMEOUT)).hasMessageContaining("closed");
+  }
+
+  private Object takeEvent() throws InterruptedException {
+    return events.poll(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+  }
+}

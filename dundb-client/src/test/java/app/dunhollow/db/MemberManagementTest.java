@@ -1,0 +1,187 @@
+package app.dunhollow.db;
+
+import static app.dunhollow.db.TestDevices.INSERT_CHORE;
+import static app.dunhollow.db.TestDevices.SCHEMA;
+import static app.dunhollow.db.TestDevices.SELECT_TITLES;
+import static app.dunhollow.db.TestDevices.TIMEOUT;
+import static app.dunhollow.db.TestDevices.queryColumn;
+import static app.dunhollow.db.TestDevices.waitForTitles;
+import static app.dunhollow.db.TestDevices.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.error.NotFoundException;
+import app.dunhollow.db.error.PermissionDeniedException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+class MemberManagementTest {
+  @TempDir Path directory;
+  @RegisterExtension final TestDevices devices = new TestDevices(() -> directory);
+
+  @Test
+  void rolesLimitWhatAMemberCanDo() throws Exception {
+    Group founder = devices.foundGroup();
+    Group member =
+        devices.joinGroup(
+            "member", founder.createInvitation(InvitationOptions.DEFAULT.withRole(Role.READER)));
+    assertThat(member.getStatus().state()).isEqualTo(GroupState.READ_ONLY);
+    assertDenied(() -> member.execute(INSERT_CHORE, "Cook"));
+
+    founder.changeRole(member.getStatus().memberId(), Role.WRITER);
+    waitForState(member, GroupState.WRITABLE);
+    assertDenied(() -> member.execute("DROP TABLE chores"));
+    assertDenied(member::createInvitation);
+    assertDenied(member::delete);
+    member.execute(INSERT_CHORE, "Sweep");
+    waitForTitles(founder, "Sweep");
+    assertThat(member.getMembers())
+        .extracting(Member::role)
+        .containsExactly(Role.ADMIN, Role.WRITER);
+  }
+
+  @Test
+  void linkedDeviceBelongsToTheSameMember() throws Exception {
+    Group phone = devices.joinGroup("phone", devices.foundGroup().createInvitation());
+    Group laptop =
+        devices.joinGroup("laptop", phone.createInvitation(InvitationOptions.LINK_DEVICE));
+    assertThat(laptop.getStatus().memberId()).isEqualTo(phone.getStatus().memberId());
+
+    phone.removeDevice(laptop.getStatus().deviceId());
+    waitForState(laptop, GroupState.REMOVED);
+    assertThat(phone.getMembers().get(1).deviceIds()).containsExactly(phone.getStatus().deviceId());
+  }
+
+  @Test
+  void rejectedJoinerLearnsTheReason() {
+    Group founder = devices.foundGroup();
+    IssuedInvitation singleUse = founder.createInvitation(InvitationOptions.DEFAULT.withMaxUses(1));
+    IssuedInvitation revoked = founder.createInvitation();
+    founder.revokeInvitation(revoked.id());
+    devices.joinGroup("first", singleUse);
+
+    Group second = devices.joinGroup("second", singleUse);
+    assertThat(second.getStatus().lastError().code()).isEqualTo("INVITATION_EXHAUSTED");
+    assertDenied(() -> second.execute(INSERT_CHORE, "Cook"));
+    assertThat(devices.joinGroup("second", revoked).getStatus().lastError().code())
+        .isEqualTo("INVITATION_REVOKED");
+    assertThat(founder.getInvitations()).extracting(InvitationInfo::useCount).containsExactly(1, 0);
+  }
+
+  @Test
+  void removedMemberIsToldAndCanBeInvitedAgain() throws Exception {
+    Group founder = devices.foundGroup();
+    Group member = devices.joinGroup("member", founder.createInvitation());
+
+    founder.removeMember(member.getStatus().memberId());
+    founder.execute(INSERT_CHORE, "Cook");
+
+    waitForState(member, GroupState.REMOVED);
+    assertDenied(() -> member.execute(INSERT_CHORE, "Sweep"));
+    assertThat(queryColumn(member, SELECT_TITLES)).isEmpty();
+    devices.getDevice("member").joinGroup(founder.createInvitation().text());
+    assertThat(member.awaitWritable(TIMEOUT).state()).isEqualTo(GroupState.WRITABLE);
+    assertThat(queryColumn(member, SELECT_TITLES)).containsExactly("Cook");
+  }
+
+  @Test
+  void leavingOfflineStillDeliversEarlierWrites() throws Exception {
+    Group member = devices.joinGroup("member", devices.foundGroup().createInvitation());
+    devices.getDevice("founder").close();
+    member.execute(INSERT_CHORE, "Cook");
+    member.leave();
+
+    Group founder = devices.restartDevice("founder");
+    waitUntil(founder, () -> founder.getMembers().size() == 1);
+    waitForTitles(founder, "Cook");
+  }
+
+  @Test
+  void recoveryKeyOutranksTheFounder() throws Exception {
+    RecoverableGroup created = devices.openDevice("founder").createRecoverableGroup("Home", SCHEMA);
+    Group member = devices.joinGroup("member", created.group().createInvitation());
+
+    member.recoverAdmin(created.recoveryKey());
+    member.removeDevice(devices.getDevice("founder").getId());
+
+    waitForState(created.group(), GroupState.REMOVED);
+  }
+
+  @Test
+  void forgetDiscardsUnreplicatedWritesOnlyOnRequest() throws Exception {
+    Group group = devices.foundGroup();
+    group.execute(INSERT_CHORE, "Private title");
+    assertThatThrownBy(() -> group.forget(false)).hasMessageContaining("discardUnreplicated");
+    assertThat(queryColumn(group, SELECT_TITLES)).containsExactly("Private title");
+
+    group.forget(true);
+
+    assertThat(devices.getDirectory("founder").resolve("groups")).isEmptyDirectory();
+    assertThatThrownBy(() -> devices.getDevice("founder").getGroup(group.getId()))
+        .isInstanceOf(NotFoundException.class);
+    assertThatThrownBy(() -> group.query(SELECT_TITLES))
+        .isInstanceOf(InvalidRequestException.class);
+  }
+
+  @Test
+  void forgottenGroupCanBeJoinedAgain() throws Exception {
+    Group founder = devices.foundGroup();
+    IssuedInvitation invitation = founder.createInvitation();
+    Group member = devices.joinGroup("member", invitation);
+    member.execute(INSERT_CHORE, "Cook");
+    member.awaitReplicated(TIMEOUT);
+    member.forget(false);
+
+    devices.joinGroup("member", invitation).execute(INSERT_CHORE, "Sweep");
+
+    waitForTitles(founder, "Cook", "Sweep");
+  }
+
+  @Test
+  void deletionErasesTheRowsFromEveryMembersFiles() throws Exception {
+    Group founder = devices.foundGroup();
+    founder.execute(INSERT_CHORE, "Private title");
+    Group member = devices.joinGroup("member", founder.createInvitation());
+    assertThat(findFilesWithText("Private title")).isNotEmpty();
+
+    founder.delete();
+
+    for (Group group : List.of(founder, member)) {
+      waitForState(group, GroupState.REMOVED);
+      assertThat(group.getStatus().lastError().code()).isEqualTo("GROUP_DELETED");
+      assertThat(group.getTableNames()).isEmpty();
+    }
+    devices.getDevice("founder").close();
+    devices.getDevice("member").close();
+    assertThat(findFilesWithText("Private title")).isEmpty();
+  }
+
+  private List<Path> findFilesWithText(String text) throws IOException {
+    List<Path> matches = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(directory)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        if (Files.readString(file, StandardCharsets.ISO_8859_1).contains(text)) {
+          matches.add(file);
+        }
+      }
+    }
+    return matches;
+  }
+
+  private static void waitForState(Group group, GroupState state) throws InterruptedException {
+    waitUntil(group, () -> group.getStatus().state() == state);
+  }
+
+  private static void assertDenied(Runnable call) {
+    assertThatThrownBy(call::run).isInstanceOf(PermissionDeniedException.class);
+  }
+}
