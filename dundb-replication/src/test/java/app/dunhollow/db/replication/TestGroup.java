@@ -99,6 +99,23 @@ public final class TestGroup {
     return clone;
   }
 
+  /** Starts the three hosts of a second fleet, and returns that fleet's credential. */
+  public FleetCredential startSecondFleet() {
+    List<FleetHost> fleetHosts = new ArrayList<>();
+    List<TestMachine> machines = new ArrayList<>();
+    for (int index = 0; index < HostList.HOSTS_PER_GROUP; index++) {
+      machines.add(createMachine(Identity.generate(random), true));
+      fleetHosts.add(new FleetHost("host-" + index, machines.get(index).transport.getEndpoint()));
+    }
+    Identity operator = Identity.generate(random);
+    HostList list = HostList.create(operator, 1, fleetHosts, List.of());
+    for (TestMachine machine : machines) {
+      machine.secondFleet = list;
+      machine.start();
+    }
+    return FleetCredential.create(operator, list, quotaBytes, random);
+  }
+
   public VirtualLink getLink(TestMachine sender, TestMachine receiver) {
     return network.getLink(sender.transport, receiver.transport);
   }

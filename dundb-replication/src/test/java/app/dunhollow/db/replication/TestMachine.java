@@ -20,6 +20,9 @@ public final class TestMachine {
   public TestDisk disk = new TestDisk();
   public Replica replica;
 
+  /** On a host outside the fleet of the founding record: its own host list. */
+  HostList secondFleet;
+
   private final TestGroup group;
   private final boolean host;
   private MultiplexedNetwork network;
@@ -106,12 +109,12 @@ public final class TestMachine {
 
       @Override
       public boolean acceptsGroup(Founding founding) {
-        return true;
+        return secondFleet == null;
       }
 
       @Override
       public HostList getHostList() {
-        return group.hostList;
+        return secondFleet == null ? group.hostList : secondFleet;
       }
 
       @Override

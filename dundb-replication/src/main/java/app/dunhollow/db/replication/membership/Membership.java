@@ -1,5 +1,7 @@
 package app.dunhollow.db.replication.membership;
 
+import static java.util.stream.Collectors.toList;
+
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Endpoint;
@@ -131,6 +133,12 @@ public final class Membership {
     return false;
   }
 
+  /** Returns whether {@code machine} is a present or former host, which may exchange ciphertext. */
+  public boolean hasBeenHost(MachineId machine) {
+    HostGrant grant = graph.hostGrants.get(machine.bytes());
+    return grant != null && getResolution().isValid(grant);
+  }
+
   public boolean isDeleted() {
     return graph.deleted;
   }
@@ -145,6 +153,22 @@ public final class Membership {
   public @Nullable GroupHosting getHosting() {
     FleetChoice fleet = findFleet();
     return fleet == null ? null : fleet.hosting;
+  }
+
+  /** Returns null unless the present fleet replaced another. */
+  public @Nullable FleetChange findFleetChange() {
+    FleetChoice present = findFleet();
+    if (present == null || graph.fleets.size() == 1) {
+      return null;
+    }
+    return new FleetChange(
+        present.source.author,
+        present.source.id,
+        graph.fleets.values().stream()
+            .flatMap(fleet -> fleet.getHosts().stream())
+            .filter(host -> hasBeenHost(host.id()) && !isHost(host.id()))
+            .distinct()
+            .collect(toList()));
   }
 
   /** Returns the present devices in the order of their ids. */

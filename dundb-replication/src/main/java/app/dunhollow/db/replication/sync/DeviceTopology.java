@@ -48,6 +48,7 @@ final class DeviceTopology extends Topology {
 
   private final Map<Session, Long> bridgeDeadlines = new HashMap<>();
   private final long startMillis;
+  private final FleetHandover handover;
   private final Comparator<MachineId> rankOrder =
       Comparator.<MachineId>comparingInt(this::getRankClass)
           .thenComparing(Comparator.naturalOrder());
@@ -62,6 +63,7 @@ final class DeviceTopology extends Topology {
 
   DeviceTopology(SyncContext context) {
     super(context);
+    handover = new FleetHandover(context);
     startMillis = context.getNowMillis();
     upstreamSinceMillis = startMillis;
     settledMillis = startMillis;
@@ -75,7 +77,11 @@ final class DeviceTopology extends Topology {
         .filter(Session::isTrusted)
         .forEach(session -> sessionsByPeer.putIfAbsent(session.getPeerInstance(), session));
     selectUpstream(sessionsByPeer);
-    List<Endpoint> candidates = isSettled() ? List.of() : listCandidates();
+    boolean settled =
+        upstream != null
+            && upstream.isPeerHost()
+            && upstream.getPeerRoute().getUnreachableHostsCount() == 0;
+    List<Endpoint> uninformedHosts = handover.listUninformedHosts(); List<Endpoint> candidates = new ArrayList<>(settled ? List.of() : listCandidates()); candidates.addAll(uninformedHosts);
     updateDials(
         candidates,
         indexSessions().keySet(),
@@ -84,10 +90,9 @@ final class DeviceTopology extends Topology {
     candidates.forEach(candidate -> candidateIds.add(candidate.id()));
     bridgeDeadlines.keySet().removeIf(session -> session.getChannel().isClosed());
     for (Session session : context.sessions) {
-      if (session == upstream || !session.isTrusted()) {
-        session.setRoute(context.createRoute(true, true));
-      } else if (session == sessionsByPeer.get(session.getPeerInstance())
-          && !isInSameTree(session)) {
+      if (session == upstream || !session.isTrusted() || uninformedHosts.stream().anyMatch(host -> host.id().equals(session.getPeer()))) {
+        session.setRoute(createRoute(true, true));
+      } else if (session == sessionsByPeer.get(session.getPeer()) && !isInSameTree(session)) {
         long deadlineMillis =
             bridgeDeadlines.computeIfAbsent(
                 session, unused -> context.getNowMillis() + BRIDGE_DELAY_MILLIS);

@@ -87,10 +87,12 @@ final class SyncContext {
     return isHost() ? state.hasFounding() : state.getGate().isSynced();
   }
 
-  /** Returns whether {@code peer} is a present host or member, and so may read the log. */
+  /**
+   * Returns whether {@code peer} is a member or a present or former host, and so may read the log.
+   */
   boolean isTrusted(MachineId peer) {
     return state.hasFounding()
-        && (state.getMembership().getRole(peer) != null || state.getMembership().isHost(peer));
+        && (state.getMembership().getRole(peer) != null || state.getMembership().hasBeenHost(peer));
   }
 
   boolean isWriter(MachineId device) {

@@ -9,6 +9,7 @@ import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.TestDisk;
 import app.dunhollow.db.replication.TestGroup;
 import app.dunhollow.db.replication.TestMachine;
+import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
 import com.google.protobuf.ByteString;
@@ -308,6 +309,32 @@ class MembershipProtocolTest {
 
     group.quotaBytes = 1_000_000;
     group.assertConvergence(10_000, List.of(group.founder, members.get(1)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void everyMemberFollowsAFleetChangeMadeOffline(int hostCount) {
+    group = new TestGroup(hostCount, 50);
+    List<TestMachine> members = group.addMembers(2);
+    FleetCredential fleet = group.startSecondFleet();
+    group.network.isolateMachine(group.founder.transport);
+    members.get(0).writeRow("before the change");
+    group.waitUntilQuiet();
+    members.get(0).powerOff();
+    applyEdit(group.founder, editor -> editor.createFleetChange(fleet));
+    healAfterQuietPeriod();
+
+    
+    assertThat(members.get(1).replica.getMembership().getHosts())
+        .isEqualTo(fleet.getHostList().selectHosts(group.groupId));
+    assertThat(group.founder.getStatus().connectedPeerCount()).isEqualTo(1);
+    group.hosts.forEach(TestMachine::powerOff);
+    Invitation invitation = group.founder.createInvitation();
+    group.assertWithin(10_000, () -> group.founder.getStatus().replicated());
+    group.founder.powerOff();
+    TestMachine joiner = group.startJoin(invitation);
+    group.assertWithin(10_000, joiner::isWritable);
+    assertThat(joiner.disk.getRows()).containsExactly("before the change", "catalog");
   }
 
   private TestMachine addMember(TestMachine inviter, Role role) {

@@ -1,0 +1,42 @@
+package app.dunhollow.db.replication.sync;
+
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.membership.FleetChange;
+import app.dunhollow.db.replication.proto.LogItem;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Delivers this device's fleet change to the hosts that it replaced. Members that are connected to
+ * those hosts would otherwise never learn of the new ones.
+ */
+final class FleetHandover {
+  private final SyncContext context;
+  private ByteString recordId = ByteString.EMPTY;
+  private long recordPosition;
+
+  FleetHandover(SyncContext context) {
+    this.context = context;
+  }
+
+  /** Returns the replaced hosts that have not confirmed the change. The log must be durable. */
+  List<Endpoint> listUninformedHosts() {
+    FleetChange change = context.state.getMembership().findFleetChange();
+    if (change == null || !change.author().equals(context.self)) {
+      return List.of();
+    }
+    if (!change.recordId().equals(recordId)) {
+      recordId = change.recordId();
+      for (LogItem item : context.state.getLog().readControlItems()) {
+        if (item.getHash().startsWith(recordId)) {
+          recordPosition = item.getPosition().getPosition();
+        }
+      }
+    }
+    List<Endpoint> hosts = new ArrayList<>(change.replacedHosts());
+    hosts.removeIf(
+        host -> context.progress.getCursor(host.id()).getConfirmedPosition() >= recordPosition);
+    return hosts;
+  }
+}
