@@ -81,7 +81,9 @@ final class DeviceTopology extends Topology {
         upstream != null
             && upstream.isPeerHost()
             && upstream.getPeerRoute().getUnreachableHostsCount() == 0;
-    List<Endpoint> uninformedHosts = handover.listUninformedHosts(); List<Endpoint> candidates = new ArrayList<>(settled ? List.of() : listCandidates()); candidates.addAll(uninformedHosts);
+    List<Endpoint> uninformedHosts = handover.listUninformedHosts();
+    List<Endpoint> candidates = new ArrayList<>(settled ? List.of() : listCandidates());
+    candidates.addAll(uninformedHosts);
     updateDials(
         candidates,
         indexSessions().keySet(),
@@ -90,9 +92,13 @@ final class DeviceTopology extends Topology {
     candidates.forEach(candidate -> candidateIds.add(candidate.id()));
     bridgeDeadlines.keySet().removeIf(session -> session.getChannel().isClosed());
     for (Session session : context.sessions) {
-      if (session == upstream || !session.isTrusted() || uninformedHosts.stream().anyMatch(host -> host.id().equals(session.getPeer()))) {
+      if (session == upstream
+          || !session.isTrusted()
+          || uninformedHosts.stream().anyMatch(host -> host.id().equals(session.getPeer()))) {
         session.setRoute(createRoute(true, true));
-      } else if (session == sessionsByPeer.get(session.getPeer()) && !isInSameTree(session)) {
+      } else if (session == sessionsByPeer.get(session.getPeer())
+          && !isInSameTree(session)
+          && !isWithFormerHost(session)) {
         long deadlineMillis =
             bridgeDeadlines.computeIfAbsent(
                 session, unused -> context.getNowMillis() + BRIDGE_DELAY_MILLIS);
@@ -245,6 +251,12 @@ final class DeviceTopology extends Topology {
         .subList(LARGE_GROUP_BEST_COUNT, members.size())
         .removeIf(member -> !sample.contains(member.id()));
     return members;
+  }
+
+  /** A former host passes its entries to the present hosts itself, so it needs no bridge. */
+  private boolean isWithFormerHost(Session session) {
+    return !session.isPeerHost()
+        && context.state.getMembership().getRole(session.getPeer()) == null;
   }
 
   private boolean hasDialFailed(Endpoint peer) {

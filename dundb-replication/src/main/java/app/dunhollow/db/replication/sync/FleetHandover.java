@@ -12,6 +12,9 @@ import java.util.List;
  * those hosts would otherwise never learn of the new ones.
  */
 final class FleetHandover {
+  /** A confirmation does not cause a topology update, so a timer does. */
+  private static final long RECHECK_MILLIS = 2_000;
+
   private final SyncContext context;
   private ByteString recordId = ByteString.EMPTY;
   private long recordPosition;
@@ -37,6 +40,9 @@ final class FleetHandover {
     List<Endpoint> hosts = new ArrayList<>(change.replacedHosts());
     hosts.removeIf(
         host -> context.progress.getCursor(host.id()).getConfirmedPosition() >= recordPosition);
+    if (!hosts.isEmpty()) {
+      context.isDue(context.getNowMillis() + RECHECK_MILLIS);
+    }
     return hosts;
   }
 }

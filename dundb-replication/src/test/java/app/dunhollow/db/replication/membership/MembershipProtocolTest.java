@@ -3,6 +3,7 @@ package app.dunhollow.db.replication.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.error.PermissionDeniedException;
 import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.ReplicaError;
@@ -13,9 +14,9 @@ import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
 import com.google.protobuf.ByteString;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -274,7 +275,7 @@ class MembershipProtocolTest {
     machines.addAll(group.hosts);
     TestMachine restored = machines.get(machines.size() - 1);
     TestDisk backup = restored.disk.copy();
-    assertThat(countStoredBytes(backup)).isGreaterThan(200_000);
+    assertThat(readStoredBytes(backup).size()).isGreaterThan(200_000);
 
     applyEdit(group.founder, MembershipEditor::createDeletion);
     group.assertWithin(10_000, () -> group.founder.getStatus().replicated());
@@ -283,7 +284,7 @@ class MembershipProtocolTest {
 
     for (TestMachine machine : machines) {
       assertThat(machine.disk.getRows()).isEmpty();
-      assertThat(countStoredBytes(machine.disk)).isLessThan(10_000);
+      assertThat(readStoredBytes(machine.disk).size()).isLessThan(10_000);
       assertThat(machine.getStatus().lastError()).isEqualTo(ReplicaError.GROUP_DELETED);
     }
     assertThatThrownBy(() -> stale.writeRow("denied"))
@@ -324,7 +325,6 @@ class MembershipProtocolTest {
     applyEdit(group.founder, editor -> editor.createFleetChange(fleet));
     healAfterQuietPeriod();
 
-    
     assertThat(members.get(1).replica.getMembership().getHosts())
         .isEqualTo(fleet.getHostList().selectHosts(group.groupId));
     assertThat(group.founder.getStatus().connectedPeerCount()).isEqualTo(1);
@@ -335,6 +335,30 @@ class MembershipProtocolTest {
     TestMachine joiner = group.startJoin(invitation);
     group.assertWithin(10_000, joiner::isWritable);
     assertThat(joiner.disk.getRows()).containsExactly("before the change", "catalog");
+  }
+
+  @Test
+  void hostStoresNoRowKeyOrInvitation() {
+    group = new TestGroup(1, 50);
+    Invitation invitation = group.founder.createInvitation();
+    group.founder.writeRows("confidential", 100, 2_000);
+    group.assertWithin(10_000, group.startJoin(invitation)::isWritable);
+    group.waitUntilQuiet();
+    ByteString secret = Bytes.decodeText(invitation.encode().substring(7)).substring(32, 48);
+    ByteString contentKey =
+        group.founder.replica.getKeyRing().getHeadKeys().get(0).getKey().getSecret();
+
+    String stored = readStoredBytes(group.hosts.get(0).disk).toString(StandardCharsets.ISO_8859_1);
+
+    assertThat(stored.length()).isGreaterThan(200_000);
+    assertThat(
+            List.of(
+                ByteString.copyFromUtf8("confidential"),
+                ByteString.copyFromUtf8(invitation.encode()),
+                secret,
+                invitation.getKey().getSeed(),
+                contentKey))
+        .noneMatch(bytes -> stored.contains(bytes.toString(StandardCharsets.ISO_8859_1)));
   }
 
   private TestMachine addMember(TestMachine inviter, Role role) {
@@ -357,13 +381,10 @@ class MembershipProtocolTest {
     group.waitUntilQuiet();
   }
 
-  private static long countStoredBytes(TestDisk disk) {
-    AtomicLong byteCount = new AtomicLong();
-    disk.scan(
-        ByteString.EMPTY,
-        ByteString.fromHex("ff"),
-        (key, value) -> byteCount.addAndGet(value.size()) > 0);
-    return byteCount.get();
+  private static ByteString readStoredBytes(TestDisk disk) {
+    List<ByteString> values = new ArrayList<>();
+    disk.scan(ByteString.EMPTY, ByteString.fromHex("ff"), (key, value) -> values.add(value));
+    return ByteString.copyFrom(values);
   }
 
   private static void removeDevice(TestMachine admin, TestMachine device) {

@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
       HealBenchCommand.class,
       HandshakeBenchCommand.class,
       SnapshotBenchCommand.class,
+      MembershipBenchCommand.class,
       StorageBenchmarkCommand.class,
     })
 public final class BenchCommand {}
