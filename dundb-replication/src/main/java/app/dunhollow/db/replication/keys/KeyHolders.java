@@ -16,15 +16,17 @@ import java.util.Set;
 
 /**
  * Who holds each key, according to the records. Safety relies on every record, even one that a
- * revocation excludes; delivery relies only on valid records.
+ * revocation excludes; delivery relies only on valid records of writers, and on this device's own.
  */
 final class KeyHolders {
   private final Map<ByteString, Set<ByteString>> possibleHolders = new HashMap<>();
   private final Map<ByteString, Set<ByteString>> validRecipients = new HashMap<>();
   private final Set<ByteString> wrappedKeyIds = new HashSet<>();
   private final List<ContentKey> headKeys;
+  private final MachineId self;
 
-  KeyHolders(List<KeyAccess.Distribution> distributions, KeyDeriver deriver) {
+  KeyHolders(List<KeyAccess.Distribution> distributions, KeyDeriver deriver, MachineId self) {
+    this.self = self;
     headKeys = deriver.getHeadKeys();
     for (ContentKey key : headKeys) {
       possibleHolders.put(key.getId(), new HashSet<>());
@@ -66,7 +68,7 @@ final class KeyHolders {
     holders.add(distribution.author().bytes());
     for (SealedKey share : shares.getSharesList()) {
       holders.add(share.getRecipient());
-      if (distribution.valid()) {
+      if (distribution.reliable() || distribution.author().equals(self)) {
         requireNonNull(validRecipients.get(shares.getKeyId())).add(share.getRecipient());
       }
     }

@@ -10,7 +10,6 @@ import app.dunhollow.db.replication.membership.ContentKey;
 import app.dunhollow.db.replication.membership.KeyAccess;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.MembershipEditor;
-import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.membership.wire.KeyShares;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -87,7 +86,7 @@ public final class KeyRing {
     return deriver.getHeadKeys();
   }
 
-  /** Returns a control record that introduces a new key. Needs a writer. */
+  /** Returns a control record that introduces a new key. Needs a member. */
   public ByteString createRotationRecord(Random random) {
     Set<MachineId> recipients = access.getEntitledRecipients(false);
     recipients.add(self);
@@ -102,7 +101,7 @@ public final class KeyRing {
 
   /**
    * Returns a control record that seals this device's keys to the entitled recipients that lack
-   * them. Returns null if there are none, or if this device is not a writer.
+   * them. Returns null if there are none, or if this device is not a member.
    */
   public @Nullable ByteString createGrantRecord(Random random) {
     List<KeyShares> grants = new ArrayList<>();
@@ -115,16 +114,14 @@ public final class KeyRing {
     if (fullyGrantedVersion == access.getVersion()) {
       return Map.of();
     }
-    Role role = membership.getRole(self);
-    if (role == null || !role.canWrite()) {
+    if (membership.getRole(self) == null) {
       return Map.of();
     }
     Map<ContentKey, List<MachineId>> missing = new LinkedHashMap<>();
     KeyHolders holders = createHolders();
     List<ContentKey> headKeys = holders.getHeadKeys();
     for (MachineId recipient : access.getEntitledRecipients(false)) {
-      List<MachineId> publicKeys = access.getRedeemedInvitationKeys(recipient);
-      publicKeys.add(recipient);
+      List<MachineId> publicKeys = access.getPublicKeys(recipient);
       for (ContentKey key : headKeys) {
         if (!holders.isSealedToAny(key.getId(), publicKeys)) {
           missing.computeIfAbsent(key, unused -> new ArrayList<>()).add(recipient);
@@ -138,6 +135,6 @@ public final class KeyRing {
   }
 
   private KeyHolders createHolders() {
-    return new KeyHolders(access.getDistributions(0), deriver);
+    return new KeyHolders(access.getDistributions(0), deriver, self);
   }
 }

@@ -7,6 +7,7 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.membership.wire.AdmissionRecord;
 import app.dunhollow.db.replication.membership.wire.JoinProof;
+import app.dunhollow.db.replication.membership.wire.KeyRequestRecord;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Instant;
@@ -74,7 +75,7 @@ public final class AdmissionRequest {
       return AdmissionDecision.Reject.GROUP_DELETED;
     }
     if (membership.getRole(joiner.id()) != null) {
-      return new AdmissionDecision.AlreadyAdmitted();
+      return decideForMember();
     }
     InvitationGrant invitation = findInvitation();
     if (invitation == null && proof.getSignature().size() == Identity.SIGNATURE_LENGTH) {
@@ -107,6 +108,23 @@ public final class AdmissionRequest {
         : new AdmissionDecision.Reject(
             "INVITATION_EXPIRED",
             "The invitation expired at " + Instant.ofEpochMilli(expiresAtMillis));
+  }
+
+  /** A member that presents another invitation has lost the one to which its keys are sealed. */
+  private AdmissionDecision decideForMember() {
+    InvitationGrant held = membership.getGraph().findHeldInvitation(joiner.id());
+    if (held == null || held.getInvitationId().equals(proof.getInvitationId())) {
+      return new AdmissionDecision.AlreadyAdmitted();
+    }
+    return new AdmissionDecision.Admit(
+        membership
+            .createRecordBuilder(null)
+            .setKeyRequest(
+                KeyRequestRecord.newBuilder()
+                    .setInvitationId(RecordOrder.toId(proof.getInvitationId()))
+                    .setDevice(joiner.id().bytes()))
+            .build()
+            .toByteString());
   }
 
   private boolean canAdmit(InvitationGrant invitation) {

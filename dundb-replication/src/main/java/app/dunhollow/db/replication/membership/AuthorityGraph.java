@@ -17,8 +17,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every record whose author was entitled to write it under the grants that it names, and every
@@ -42,6 +44,10 @@ final class AuthorityGraph {
   final List<RecordNode> confirmations = new ArrayList<>();
 
   final List<KeyNode> keys = new ArrayList<>();
+
+  /** For each device with a key request: the invitations that it presented. */
+  final Map<MachineId, Set<ByteString>> presentedInvitationIds = new HashMap<>();
+
   final AddressBook addresses = new AddressBook();
 
   /** No revocation reverses a deletion, because machines have erased their data by then. */
@@ -77,6 +83,16 @@ final class AuthorityGraph {
 
   List<DeviceGrant> getGrants(MachineId device) {
     return grantsByDevice.getOrDefault(device, List.of());
+  }
+
+  /**
+   * Returns the invitation that every disk of {@code device} holds, or null if there is none. After
+   * a second admission, a backup or a clone may hold only one of the two.
+   */
+  @Nullable InvitationGrant findHeldInvitation(MachineId device) {
+    List<DeviceGrant> grants = getGrants(device);
+    InvitationGrant invitation = grants.size() == 1 ? grants.get(0).invitation : null;
+    return presentedInvitationIds.containsKey(device) ? null : invitation;
   }
 
   void addDeviceGrant(DeviceGrant grant) {

@@ -2,7 +2,9 @@ package app.dunhollow.db.replication.membership;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.membership.wire.KeyShares;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,10 +14,10 @@ public final class KeyAccess {
   /**
    * The shares of one key in one record.
    *
-   * @param valid false if a revocation excludes the record. Its recipients may then hold the key,
-   *     but nothing may rely on that.
+   * @param reliable false if a reader wrote the record, or a revocation excludes it. Its recipients
+   *     may then hold the key, but only its author relies on that.
    */
-  public record Distribution(MachineId author, KeyShares shares, boolean valid) {}
+  public record Distribution(MachineId author, KeyShares shares, boolean reliable) {}
 
   private final Membership membership;
   private final AuthorityGraph graph;
@@ -41,7 +43,9 @@ public final class KeyAccess {
           new Distribution(
               node.source().author,
               node.shares(),
-              membership.getResolution().isValid(node.source())));
+              membership.getResolution().isValid(node.source())
+                  && (node.source().authority == null
+                      || node.source().authority.role().role.canWrite())));
     }
     return distributions;
   }
@@ -61,9 +65,17 @@ public final class KeyAccess {
         recipients.add(device);
       }
     }
+    Set<ByteString> exposedIds = new HashSet<>();
+    graph.presentedInvitationIds.forEach(
+        (device, ids) -> {
+          if (!recipients.contains(device)) {
+            exposedIds.addAll(ids);
+          }
+        });
     List<MachineId> invitationKeys = new ArrayList<>();
     for (InvitationGrant invitation : graph.invitationsByRecord.values()) {
       if (!resolution.isRevoked(invitation)
+          && !exposedIds.contains(invitation.getInvitationId())
           && (includeExhausted || !invitation.isExhausted())
           && !graph.grantsByDevice.containsKey(invitation.publicKey)
           && (invitation.isRecovery() || recipients.contains(invitation.source.author))
@@ -75,16 +87,11 @@ public final class KeyAccess {
     return recipients;
   }
 
-  /** Returns the public keys of the invitations with which {@code device} joined. */
-  public List<MachineId> getRedeemedInvitationKeys(MachineId device) {
-    List<MachineId> invitationKeys = new ArrayList<>();
-    for (DeviceGrant grant : graph.getGrants(device)) {
-      // A negative depth marks a member that applied the recovery key without storing it.
-      if (grant.invitation != null
-          && (grant.linkDepth > 0 || grant.member.roles.get(0).depth >= 0)) {
-        invitationKeys.add(grant.invitation.publicKey);
-      }
-    }
-    return invitationKeys;
+  /**
+   * Returns the public keys whose shares {@code recipient} can open: its own and its invitation's.
+   */
+  public List<MachineId> getPublicKeys(MachineId recipient) {
+    InvitationGrant invitation = graph.findHeldInvitation(recipient);
+    return invitation == null ? List.of(recipient) : List.of(recipient, invitation.publicKey);
   }
 }

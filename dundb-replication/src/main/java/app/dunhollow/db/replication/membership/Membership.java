@@ -307,7 +307,8 @@ public final class Membership {
     InvitationGrant invitation =
         graph.invitationsByRecord.get(record.content.getAdmission().getInvitationRecord());
     return invitation != null
-        && !invitation.isRecovery()
+        && invitation
+            == graph.findHeldInvitation(new MachineId(record.content.getAdmission().getDevice()))
         && !invitation.isExhausted()
         && (graph.revocations.isEmpty()
             || invitation.admitted.stream().allMatch(current::isActive));

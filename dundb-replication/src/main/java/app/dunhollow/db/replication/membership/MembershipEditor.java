@@ -47,10 +47,10 @@ public final class MembershipEditor {
     return membership.createRecordBuilder(authority).setInvitation(terms).build().toByteString();
   }
 
-  /** Distributes content keys. Needs a writer, which may be unconfirmed. */
+  /** Distributes content keys. Needs a member, which may be unconfirmed. */
   public ByteString createKeyRecord(List<KeyShares> keys) {
     return membership
-        .createRecordBuilder(getPossiblyUnconfirmedAuthority(Role.WRITER, "Distributing keys"))
+        .createRecordBuilder(getPossiblyUnconfirmedAuthority(Role.READER, "Distributing keys"))
         .setKeys(KeyRecord.newBuilder().addAllKeys(keys))
         .build()
         .toByteString();
@@ -122,13 +122,23 @@ public final class MembershipEditor {
     return createMemberRemoval(getAuthority(Role.READER, "Leaving").device().member.getMemberId());
   }
 
-  /** Entitles one of {@link MemberView#unconfirmedDevices} to new keys. Needs an admin. */
+  /**
+   * Entitles one of {@link MemberView#unconfirmedDevices} to new keys. Needs an admin. What the
+   * device did before, such as removing the caller, does not take effect.
+   */
   public ByteString createConfirmation(MachineId device) {
+    Authority authority = getAuthority(Role.ADMIN, "Confirming a device");
+    DeviceGrant grant = getPresentAuthority(device).device();
+    ConfirmationRecord.Builder confirmation =
+        ConfirmationRecord.newBuilder().addDeviceGrants(grant.id);
+    for (Node dependent : grant.dependents) {
+      if (dependent instanceof RecordNode record && !membership.getResolution().isValid(record)) {
+        confirmation.addExcludedRecords(record.id);
+      }
+    }
     return membership
-        .createRecordBuilder(getAuthority(Role.ADMIN, "Confirming a device"))
-        .setConfirmation(
-            ConfirmationRecord.newBuilder()
-                .addDeviceGrants(getPresentAuthority(device).device().id))
+        .createRecordBuilder(authority)
+        .setConfirmation(confirmation)
         .build()
         .toByteString();
   }

@@ -85,8 +85,14 @@ final class RecordLinker {
         attachRecord(record, findAuthority(record, Role.ADMIN));
         graph.confirmations.add(record);
       }
+      case KEY_REQUEST ->
+          graph
+              .presentedInvitationIds
+              .computeIfAbsent(
+                  new MachineId(content.getKeyRequest().getDevice()), device -> new HashSet<>())
+              .add(content.getKeyRequest().getInvitationId());
       case KEYS -> {
-        attachRecord(record, findAuthority(record, Role.WRITER));
+        attachRecord(record, findAuthority(record, Role.READER));
         addKeys(record, content.getKeys().getKeysList());
       }
       case FLEET_CHANGE -> {

@@ -2,6 +2,7 @@ package app.dunhollow.db.replication.membership;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.replication.membership.wire.ConfirmationRecord;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,23 +25,26 @@ final class RevocationResolver {
           .thenComparing(revocation -> revocation.source().getOrder());
 
   private final AuthorityGraph graph;
-  private final Set<ByteString> confirmedIds;
+
+  /** The device grants that valid confirmations name, and the records that they keep excluded. */
+  private final Set<ByteString> confirmationIds;
+
   private final Resolution resolution;
   private final Set<Node> pinnedNodes = new HashSet<>();
   private final List<Revocation> adminResignations = new ArrayList<>();
 
-  private RevocationResolver(AuthorityGraph graph, Set<ByteString> confirmedIds) {
+  private RevocationResolver(AuthorityGraph graph, Set<ByteString> confirmationIds) {
     this.graph = graph;
-    this.confirmedIds = confirmedIds;
+    this.confirmationIds = confirmationIds;
     resolution = new Resolution(graph);
   }
 
   static Resolution resolve(AuthorityGraph graph) {
     List<Revocation> revocations = new ArrayList<>(graph.revocations);
     revocations.sort(APPLICATION_ORDER);
-    Set<ByteString> confirmedIds = new HashSet<>();
+    Set<ByteString> confirmationIds = new HashSet<>();
     while (true) {
-      RevocationResolver pass = new RevocationResolver(graph, confirmedIds);
+      RevocationResolver pass = new RevocationResolver(graph, confirmationIds);
       revocations.forEach(pass::applyRevocation);
       if (pass.collectConfirmations()) {
         continue;
@@ -57,16 +61,17 @@ final class RevocationResolver {
     }
   }
 
-  /** Returns whether a valid confirmation names a grant that this pass treated as unconfirmed. */
+  /** Returns whether a valid confirmation names an id that this pass did not take into account. */
   private boolean collectConfirmations() {
     boolean changed = false;
     for (RecordNode confirmation : graph.confirmations) {
       if (resolution.isValid(confirmation)) {
-        changed |=
-            confirmedIds.addAll(confirmation.content.getConfirmation().getDeviceGrantsList());
+        ConfirmationRecord content = confirmation.content.getConfirmation();
+        changed |= confirmationIds.addAll(content.getDeviceGrantsList());
+        changed |= confirmationIds.addAll(content.getExcludedRecordsList());
       }
     }
-    return changed && !resolution.unconfirmedGrants.isEmpty();
+    return changed;
   }
 
   private void applyRevocation(Revocation revocation) {
@@ -121,7 +126,11 @@ final class RevocationResolver {
       }
       if (linksRemovedDevice) {
         excluded.add(grant);
-      } else if (!confirmedIds.contains(grant.id)) {
+      } else if (confirmationIds.contains(grant.id)) {
+        findUnseenRecords(grant, revocation).stream()
+            .filter(record -> confirmationIds.contains(record.id))
+            .forEach(excluded::add);
+      } else {
         resolution.unconfirmedGrants.add(grant);
         // An unconfirmed device keeps its key records, because it needs them to write.
         findUnseenRecords(grant, revocation).stream()

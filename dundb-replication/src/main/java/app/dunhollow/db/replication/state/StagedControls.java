@@ -58,7 +58,7 @@ public final class StagedControls {
     return entries.containsKey(id) || ancestry.containsEntry(id);
   }
 
-  Collection<Entry> getEntries() {
+  public Collection<Entry> getEntries() {
     return entries.values();
   }
 }

@@ -77,12 +77,8 @@ final class DeviceTopology extends Topology {
         .filter(Session::isTrusted)
         .forEach(session -> sessionsByPeer.putIfAbsent(session.getPeerInstance(), session));
     selectUpstream(sessionsByPeer);
-    boolean settled =
-        upstream != null
-            && upstream.isPeerHost()
-            && upstream.getPeerRoute().getUnreachableHostsCount() == 0;
     List<Endpoint> uninformedHosts = handover.listUninformedHosts();
-    List<Endpoint> candidates = new ArrayList<>(settled ? List.of() : listCandidates());
+    List<Endpoint> candidates = new ArrayList<>(isSettled() ? List.of() : listCandidates());
     candidates.addAll(uninformedHosts);
     updateDials(
         candidates,
@@ -95,8 +91,8 @@ final class DeviceTopology extends Topology {
       if (session == upstream
           || !session.isTrusted()
           || uninformedHosts.stream().anyMatch(host -> host.id().equals(session.getPeer()))) {
-        session.setRoute(createRoute(true, true));
-      } else if (session == sessionsByPeer.get(session.getPeer())
+        session.setRoute(context.createRoute(true, true));
+      } else if (session == sessionsByPeer.get(session.getPeerInstance())
           && !isInSameTree(session)
           && !isWithFormerHost(session)) {
         long deadlineMillis =

@@ -15,6 +15,7 @@ import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.state.GroupState;
 import app.dunhollow.db.replication.state.StagedControls;
 import com.google.protobuf.ByteString;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ final class IncomingHandshake implements ChannelHandler {
   private @Nullable SessionState openingState;
   private @Nullable JoinRequest joinRequest;
   private @Nullable StagedControls proof;
+  private boolean voidAdmissionReported;
   private @Nullable JoinParked sentParking;
 
   IncomingHandshake(SyncContext context, Channel channel, Donor donor) {
@@ -105,7 +107,10 @@ final class IncomingHandshake implements ChannelHandler {
       channel.sendMessage(
           SyncMessage.newBuilder()
               .setProofRequest(
-                  RemovalNotice.addEvidence(ProofRequest.newBuilder(), state, channel.getPeer())));
+                  state.hasFounding()
+                      ? RemovalNotice.createRequest(
+                          state, channel.getPeer(), state.getMembership(), List.of())
+                      : ProofRequest.newBuilder()));
     }
     return true;
   }
@@ -120,6 +125,16 @@ final class IncomingHandshake implements ChannelHandler {
     }
     proof.addEntries(message.getEntriesList());
     if (message.getMore()) {
+      return;
+    }
+    // The proof can contain an admission that a removal known only here has made void.
+    if (proof.getMembership().isRemoved(channel.getPeer()) && !voidAdmissionReported) {
+      voidAdmissionReported = true;
+      channel.sendMessage(
+          SyncMessage.newBuilder()
+              .setProofRequest(
+                  RemovalNotice.createRequest(
+                      state, channel.getPeer(), proof.getMembership(), proof.getEntries())));
       return;
     }
     if (!includesPeer(proof.getMembership())) {

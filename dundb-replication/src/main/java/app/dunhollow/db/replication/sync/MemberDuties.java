@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class MemberDuties {
   static final int MAX_ADDRESSES = 8;
 
-  /** Writers grant after a random delay that grows with the group, so that few grant at once. */
+  /** Members grant after a random delay that grows with the group, so that few grant at once. */
   private static final int GRANT_DELAY_MILLIS_PER_DEVICE = 20;
 
   private static final int MAX_GRANT_DELAY_MILLIS = 5_000;
@@ -68,7 +68,7 @@ final class MemberDuties {
     }
   }
 
-  /** Grants the keys that no other writer has granted during the delay. */
+  /** Grants the keys that no other member has granted during the delay. */
   void grantKeysIfDue() {
     if (grantMillis != Long.MAX_VALUE && context.isDue(grantMillis)) {
       grantMillis = Long.MAX_VALUE;

@@ -11,19 +11,28 @@ import app.dunhollow.db.replication.state.GroupState;
 import app.dunhollow.db.replication.state.StagedControls;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 
 /** Tells a removed device of its removal, with the control records that prove it. */
 final class RemovalNotice {
   private RemovalNotice() {}
 
-  /** Adds the records up to the removal of {@code peer}, and none after it, to {@code request}. */
-  static ProofRequest.Builder addEvidence(
-      ProofRequest.Builder request, GroupState state, MachineId peer) {
-    if (!state.hasFounding() || !state.getMembership().isRemoved(peer)) {
+  /**
+   * Returns a request with this machine's records up to the removal of {@code peer}, if {@code
+   * membership} shows one, and with no record after it.
+   *
+   * @param peerEntries the records in {@code membership} that only the peer has stored
+   */
+  static ProofRequest.Builder createRequest(
+      GroupState state, MachineId peer, Membership membership, Collection<Entry> peerEntries) {
+    ProofRequest.Builder request = ProofRequest.newBuilder();
+    if (!membership.isRemoved(peer)) {
       return request;
     }
-    Membership replayed = new Membership(state.getMembership().getFounding());
+    Membership replayed = new Membership(membership.getFounding());
+    peerEntries.forEach(
+        entry -> replayed.addRecord(entry.getId().hash(), entry.getAuthor(), entry.getPayload()));
     List<ByteString> entries = new ArrayList<>();
     int removalIndex = 0;
     for (LogItem item : state.getLog().readControlItems()) {

@@ -30,7 +30,9 @@ class MembershipPropertyTest {
   private Random random;
 
   static LongStream getSeeds() {
-    return LongStream.range(0, Long.getLong("membership.seedCount", 25));
+    LongStream formerFailures = LongStream.of(99, 220, 247, 252, 361, 459, 599);
+    return LongStream.concat(
+        LongStream.range(0, Long.getLong("membership.seedCount", 25)), formerFailures);
   }
 
   @ParameterizedTest

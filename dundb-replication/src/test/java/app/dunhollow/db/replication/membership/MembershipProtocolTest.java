@@ -361,6 +361,53 @@ class MembershipProtocolTest {
         .noneMatch(bytes -> stored.contains(bytes.toString(StandardCharsets.ISO_8859_1)));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void deviceThatARemovedAdminAdmittedIsTold(int hostCount) {
+    group = new TestGroup(hostCount, 50);
+    TestMachine admin = addMember(group.founder, Role.ADMIN);
+    separateFromFounderAndHosts(List.of(admin));
+    removeDevice(group.founder, admin);
+    TestMachine joiner = group.startJoin(admin.createInvitation());
+    separateFromFounderAndHosts(List.of(joiner));
+    group.assertWithin(10_000, joiner::isWritable);
+
+    group.network.healAllLinks();
+
+    group.assertWithin(10_000, () -> joiner.getStatus().state() == JoinState.REMOVED);
+  }
+
+  @Test
+  void backupFromBeforeASecondInvitationGetsTheNewKey() {
+    group = new TestGroup(3, 50);
+    TestMachine member = group.addMember();
+    TestDisk backup = member.disk.copy();
+    removeDevice(group.founder, member);
+    group.founder.writeRow("under the new key");
+    group.waitUntilQuiet();
+    member.replica.join(group.founder.createInvitation());
+    group.assertWithin(10_000, member::isWritable);
+
+    member.restartWith(backup);
+
+    group.assertConvergence(10_000, List.of(group.founder, member));
+  }
+
+  @Test
+  void erasedMemberThatPresentsAnOlderInvitationGetsTheNewKey() {
+    group = new TestGroup(3, 50);
+    Invitation olderInvitation = group.founder.createInvitation();
+    removeDevice(group.founder, group.addMember());
+    group.founder.writeRow("under the new key");
+    TestMachine member = group.addMember();
+
+    member.restartWith(new TestDisk());
+    member.replica.join(olderInvitation);
+
+    group.assertWithin(10_000, member::isWritable);
+    assertThat(member.disk.getRows()).contains("under the new key");
+  }
+
   private TestMachine addMember(TestMachine inviter, Role role) {
     TestMachine joiner =
         group.startJoin(inviter.createInvitation(new InvitationOptions(role, 600_000, 0, false)));

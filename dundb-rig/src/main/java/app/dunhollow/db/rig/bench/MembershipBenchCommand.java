@@ -2,8 +2,6 @@ package app.dunhollow.db.rig.bench;
 
 import static java.util.Objects.requireNonNull;
 
-import app.dunhollow.db.replication.invitation.InvitationOptions;
-import app.dunhollow.db.replication.invitation.IssuedInvitation;
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.MachineId;
@@ -14,6 +12,8 @@ import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.fleet.FleetHost;
 import app.dunhollow.db.replication.fleet.HostList;
+import app.dunhollow.db.replication.invitation.InvitationOptions;
+import app.dunhollow.db.replication.invitation.IssuedInvitation;
 import app.dunhollow.db.replication.keys.KeyRing;
 import app.dunhollow.db.replication.membership.AdmissionDecision;
 import app.dunhollow.db.replication.membership.Founding;
