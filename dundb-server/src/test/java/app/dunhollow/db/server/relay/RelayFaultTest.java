@@ -81,7 +81,8 @@ class RelayFaultTest extends NetworkFixture {
   @Test
   void machinesWithOneKeyStayRegisteredAndShareTheDials() throws Exception {
     TestMachine original = startMachine(options -> options.relay(relayAddress));
-    TestMachine dialer = startMachine();
+    waitUntil(() -> readGauge("registrations") == 1);
+TestMachine dialer = startMachine();
     RecordingConnection earlier = dialer.dial(original, relayAddress);
     RecordingConnection earlierIncoming = original.takeConnection();
     TestMachine clone =
@@ -100,7 +101,8 @@ class RelayFaultTest extends NetworkFixture {
   @Test
   void stalledReaderBlocksOnlyItsOwnStreamAndLosesNothing() throws Exception {
     TestMachine target = startMachine(options -> options.relay(relayAddress));
-    TestProxy front = startForwarder(relayAddress);
+    waitUntil(() -> readGauge("registrations") == 1);
+TestProxy front = startForwarder(relayAddress);
     RecordingConnection stalled = startMachine().dial(target, front.getAddress().toRelayed());
     int sentCount = floodStalledReader(target.takeConnection(), front);
 

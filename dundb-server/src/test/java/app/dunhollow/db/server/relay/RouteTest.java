@@ -19,8 +19,9 @@ class RouteTest extends NetworkFixture {
   private TestMachine target;
 
   @BeforeEach
-  void startTarget() {
+  void startTarget() throws InterruptedException {
     target = startMachine(options -> options.listen(ANY_PORT).relay(relayAddress));
+waitUntil(() -> readGauge("registrations") == 1);
   }
 
   @ParameterizedTest

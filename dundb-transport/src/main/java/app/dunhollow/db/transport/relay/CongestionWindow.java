@@ -81,7 +81,7 @@ final class CongestionWindow {
   private void resetWindow(long roundTripMillis) {
     baseRoundTripMillis = roundTripMillis;
     windowBytes =
-        (double) Math.min(INITIAL_BYTES_PER_MILLI * getAllowedRoundTripMillis(), MAX_WINDOW_BYTES);
+        (double) Math.min(INITIAL_BYTES_PER_MILLI * roundTripMillis + MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
   }
 
   private long getAllowedRoundTripMillis() {

@@ -1,0 +1,72 @@
+# The relay protocol
+
+Timings are from transports and a relay in one JVM, on real sockets through the rig's network emulator,
+on a busy shared machine. The emulator has no TCP slow start or packet loss.
+
+## One flight through a relay
+
+A join may cost two round trips. If the relay asked the target to open a socket for each dial, the kernel
+would do all flow control, but that call-back adds two round trips on the target's leg. It was not built.
+Instead the dialer sends the target's key with its handshake, and the relay opens a stream on the target's
+existing registration. At 900 ms one way and 20 Mbit/s, where the floor is 3,600 ms:
+
+| Route | Dial to first response frame (ms) | Then 24.6 MB |
+| --- | --- | --- |
+| Direct, through SOCKS5 | 3,748, 3,664, 3,646 | 19.8 Mbit/s |
+| Relayed, through SOCKS5 | 3,699, 3,655, 3,650 | 19.8 Mbit/s |
+
+The SOCKS5 negotiation is not pipelined. A server that reads each message with one `recv` would lose the
+following ones, and the saving is only the round trip to the proxy.
+
+## Stream credit was not enough
+
+Each stream has 6 MiB of credit, so a stalled reader blocks nobody else. But a fast reader lets its sender
+put all of that into the registration's socket buffers, ahead of other streams' heartbeats, and the link
+layer closes a connection after 2.25 s of silence. `CongestionWindow` therefore limits the bytes in flight
+on a registration by measured queueing delay. `TCP_NOTSENT_LOWAT` is unavailable in NIO, and would not
+cover buffers along the path.
+
+One stream transfers 8.2 MB while a second requests a frame every 750 ms and a third dials. One run each:
+
+| One-way delay, uplink | Window | Longest gap of the second stream (ms) | New dial (ms) | Transfer (s) |
+| --- | --- | --- | --- | --- |
+| 50 ms, 20 Mbit/s | none | 2,187 | 1,433 | 3.8 |
+| | first version | 1,218 | 563 | 3.6 |
+| | **final** | 1,070 | 600 | 4.0 |
+| 50 ms, 5 Mbit/s | none | 8,082 | 5,838 | 13.6 |
+| | first version | 2,427 | 759 | 13.6 |
+| | **final** | 1,305 | 620 | 13.6 |
+| 50 ms, 1 Mbit/s | first version | 9,008 | 7,332 | 69.3 |
+| | **final** | 3,339 | 1,779 | 69.4 |
+| 900 ms, 5 Mbit/s | **final** | 7,591 | 8,679 | 17.6 |
+
+"None" is `hasSpace()` returning true. The first version (commit 882112e) started with 20 Mbit/s times
+the round trip plus the allowed queueing delay, which still exceeded the timeout at 5 Mbit/s. The final
+one starts without that allowance.
+
+**Not solved:** the last two rows. No feedback exists during the first round trip, so a window that fills
+20 Mbit/s at once overshoots a much slower path. The transfer survives, but idle streams would reconnect.
+`CongestionWindowTest` shows that the queue then settles below 700 ms. A slow start would avoid the
+overshoot and cost every large join at 900 ms several round trips.
+
+## Registration
+
+A proof of possession needs a fresh value. A signed timestamp depends on the device's clock and can be
+replayed. A challenge takes 2.5 round trips from the dial until the relay routes, which is 4.5 s of the
+10-second budget. So each registration hands out the challenge for the next one, as a single-use ticket.
+Overlapping attempts present the same ticket, so only one of them registers.
+
+With all 900 ms on the target's leg: a first registration took 4.8 s. In ten silent cuts, the relay noticed
+after 1.7-2.4 s, and routed again 2.9-3.6 s after the heal.
+
+Registrations of one key coexist and take dials in turn. "Newest wins" would make two clones evict each
+other forever. A relay has no key of its own, so a dishonest relay could pass another relay's ticket to a
+machine and register there with the proof. It cannot evict the owner or complete a handshake, but it would
+absorb a share of the dials, which delays them by some redials.
+
+## Cost of idle registrations
+
+3,000 idle foreground registrations cost a relay process 0.30-0.32 cores, about 100 us per second each,
+and 0.014 cores in background mode. Detection within 2.5 s is what makes it expensive: by extrapolation,
+85,000 foreground registrations would need nine cores. Devices whose upstream is a host should not stay
+registered without need.
