@@ -82,7 +82,7 @@ class RelayFaultTest extends NetworkFixture {
   void machinesWithOneKeyStayRegisteredAndShareTheDials() throws Exception {
     TestMachine original = startMachine(options -> options.relay(relayAddress));
     waitUntil(() -> readGauge("registrations") == 1);
-TestMachine dialer = startMachine();
+    TestMachine dialer = startMachine();
     RecordingConnection earlier = dialer.dial(original, relayAddress);
     RecordingConnection earlierIncoming = original.takeConnection();
     TestMachine clone =
@@ -102,7 +102,7 @@ TestMachine dialer = startMachine();
   void stalledReaderBlocksOnlyItsOwnStreamAndLosesNothing() throws Exception {
     TestMachine target = startMachine(options -> options.relay(relayAddress));
     waitUntil(() -> readGauge("registrations") == 1);
-TestProxy front = startForwarder(relayAddress);
+    TestProxy front = startForwarder(relayAddress);
     RecordingConnection stalled = startMachine().dial(target, front.getAddress().toRelayed());
     int sentCount = floodStalledReader(target.takeConnection(), front);
 

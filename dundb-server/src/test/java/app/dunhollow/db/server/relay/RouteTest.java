@@ -21,7 +21,7 @@ class RouteTest extends NetworkFixture {
   @BeforeEach
   void startTarget() throws InterruptedException {
     target = startMachine(options -> options.listen(ANY_PORT).relay(relayAddress));
-waitUntil(() -> readGauge("registrations") == 1);
+    waitUntil(() -> readGauge("registrations") == 1);
   }
 
   @ParameterizedTest

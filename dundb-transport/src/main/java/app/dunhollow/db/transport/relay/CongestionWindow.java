@@ -80,8 +80,9 @@ final class CongestionWindow {
 
   private void resetWindow(long roundTripMillis) {
     baseRoundTripMillis = roundTripMillis;
-    windowBytes =
-        (double) Math.min(INITIAL_BYTES_PER_MILLI * roundTripMillis + MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+    // The first burst queues behind itself, which shrinks the window; the extra quarter offsets it.
+    double pathBytes = INITIAL_BYTES_PER_MILLI * 1.25 * roundTripMillis;
+    windowBytes = Math.min(pathBytes + MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
   }
 
   private long getAllowedRoundTripMillis() {

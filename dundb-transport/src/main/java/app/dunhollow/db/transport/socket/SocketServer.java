@@ -19,7 +19,9 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -30,7 +32,7 @@ public final class SocketServer implements AutoCloseable {
   private static final int BACKLOG = 8_192;
 
   private final ChannelGroup sockets;
-  private final Channel serverChannel;
+  private final ListeningChannel serverChannel;
   private final Address address;
 
   /**
@@ -58,7 +60,7 @@ public final class SocketServer implements AutoCloseable {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops)
-            .channelFactory((ChannelFactory<NioServerSocketChannel>) NioServerSocketChannel::new)
+            .channelFactory((ChannelFactory<ListeningChannel>) ListeningChannel::new)
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childHandler(
@@ -81,7 +83,7 @@ public final class SocketServer implements AutoCloseable {
           "Cannot listen on " + listenAddress + ": " + Failures.describeFailure(bound.cause()),
           bound.cause());
     }
-    serverChannel = bound.channel();
+    serverChannel = (ListeningChannel) bound.channel();
     address = location.formatAddress(location.host(), getSocketAddress().getPort());
   }
 
@@ -128,8 +130,17 @@ public final class SocketServer implements AutoCloseable {
   public void close() {
     serverChannel.close().awaitUninterruptibly();
     sockets.close().awaitUninterruptibly();
-    // NIO releases the port only in the selector's next poll, which precedes a scheduled task.
-    serverChannel.eventLoop().schedule(() -> {}, 1, TimeUnit.MILLISECONDS).awaitUninterruptibly();
+    serverChannel.awaitPortRelease();
+  }
+
+  private static final class ListeningChannel extends NioServerSocketChannel {
+    /** NIO releases a closed channel's port only when the selector's next poll deregisters it. */
+    void awaitPortRelease() {
+      Callable<Boolean> isRegistered = javaChannel()::isRegistered;
+      while (eventLoop().submit(isRegistered).syncUninterruptibly().getNow()) {
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+      }
+    }
   }
 
   /** The first byte of a packet's length is 0, and that of a WebSocket upgrade is the G of GET. */
