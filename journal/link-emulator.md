@@ -31,3 +31,15 @@ Only the last was built; the others were rejected on paper.
 - **`rig relay` is the unchanged relay behind a forwarded port.** The handshake hides the dialer's key
   from a relay, so it can treat only sockets, not machines. Partitions between chosen machines need
   the proxy.
+
+## Accuracy
+
+A plain socket client connected, sent one byte and read the response, at 50 ms and 20 Mbit/s; 15 runs
+each, on 8 cores with a load average of 11.
+
+| Response | Model | Minimum | Median |
+| --- | --- | --- | --- |
+| 1 byte | 200 ms | 206 ms | 211 ms |
+| 1.5 MB | 800 ms | 809 ms | 816 ms |
+
+The emulator is never early, so its error counts against the product.
