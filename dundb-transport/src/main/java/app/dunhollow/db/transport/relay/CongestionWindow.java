@@ -24,6 +24,9 @@ final class CongestionWindow {
   /** Until the first pong, the path is assumed to be the longest that is supported. */
   private static final long INITIAL_ROUND_TRIP_MILLIS = 1_800;
 
+  /** The first measurement is often inflated by class loading or a busy processor. */
+  private static final int INITIAL_PING_COUNT = 4;
+
   private record Ping(
       long sentMillis, long sentBytes, long inFlightBytes, boolean atMinimumWindow) {}
 
@@ -33,10 +36,16 @@ final class CongestionWindow {
   private long sentBytes;
   private long pingedBytes;
   private long acknowledgedBytes;
+  private long pingCount;
   private boolean measured;
 
   CongestionWindow() {
     resetWindow(INITIAL_ROUND_TRIP_MILLIS);
+  }
+
+  /** Returns whether an idle session should send a ping in place of its next heartbeat. */
+  boolean needsMeasurement() {
+    return pingCount < INITIAL_PING_COUNT;
   }
 
   boolean hasSpace() {
@@ -50,6 +59,7 @@ final class CongestionWindow {
   }
 
   void recordPing(long nowMillis) {
+    pingCount++;
     pingedBytes = sentBytes;
     pings.add(
         new Ping(
@@ -62,7 +72,7 @@ final class CongestionWindow {
       throw new ProtocolException("Received a pong without a ping");
     }
     long roundTripMillis = Math.max(1, nowMillis - ping.sentMillis());
-    if (!measured) {
+    if (!measured || (roundTripMillis < baseRoundTripMillis && sentBytes < MIN_WINDOW_BYTES)) {
       measured = true;
       resetWindow(roundTripMillis);
     }

@@ -237,7 +237,9 @@ public final class RelaySession implements PacketChannel.Listener {
       socket.abort("Heartbeat timeout");
       return;
     }
-    if (liveness.isHeartbeatDue()) {
+    if (liveness.isHeartbeatDue() && window.needsMeasurement()) {
+      sendPing();
+    } else if (liveness.isHeartbeatDue()) {
       sendHeartbeat();
     }
     scheduleTick();

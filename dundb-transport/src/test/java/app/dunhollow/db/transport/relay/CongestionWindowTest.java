@@ -23,7 +23,7 @@ class CongestionWindowTest {
   @ParameterizedTest
   @CsvSource({"2500,1800", "2500,100", "625,100", "625,1800", "125,900", "125000,2"})
   void fillsThePathWithAShortQueue(int bytesPerMilli, int roundTripMillis) throws Exception {
-    startSession(roundTripMillis);
+    measureIdlePath(roundTripMillis);
 
     assertThat(sendData(5_000, bytesPerMilli, roundTripMillis).utilization()).isGreaterThan(0.99);
     sendData(60_000, bytesPerMilli, roundTripMillis);
@@ -35,7 +35,7 @@ class CongestionWindowTest {
 
   @Test
   void recoversAfterThePathBecomesLonger() throws Exception {
-    startSession(100);
+    measureIdlePath(100);
     sendData(5_000, 2_500, 100);
 
     sendData(60_000, 2_500, 1_800);
@@ -43,7 +43,15 @@ class CongestionWindowTest {
     assertThat(sendData(10_000, 2_500, 1_800).utilization()).isGreaterThan(0.99);
   }
 
-  private void startSession(int roundTripMillis) throws IOException {
+  @Test
+  void laterMeasurementCorrectsAnInflatedInitialWindow() throws Exception {
+    measureIdlePath(1_000);
+    measureIdlePath(100);
+
+    assertThat(sendData(5_000, 625, 100).maxQueueMillis()).isLessThan(1_000);
+  }
+
+  private void measureIdlePath(int roundTripMillis) throws IOException {
     window.recordPing(-roundTripMillis);
     window.recordPong(0);
   }
