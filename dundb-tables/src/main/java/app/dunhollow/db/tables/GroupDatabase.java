@@ -207,9 +207,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   }
 
   @Override
-  public @Nullable SnapshotSource openSnapshot() {
-    return null;
-  }
+  public SnapshotSource openSnapshot() { return openSnapshot(SnapshotEncoder.DEFAULT_CHUNK_VALUE_BYTES); }
 
   /** Pins a snapshot whose chunks each hold about {@code chunkValueBytes} of values. */
   public SnapshotSource openSnapshot(int chunkValueBytes) {
