@@ -1,6 +1,7 @@
 package app.dunhollow.db.rig.bench;
 
 import app.dunhollow.db.rig.handshake.HandshakeBenchCommand;
+import app.dunhollow.db.rig.sqlbench.SqlBenchCommand;
 import app.dunhollow.db.rig.storage.StorageBenchmarkCommand;
 import picocli.CommandLine.Command;
 
@@ -15,6 +16,7 @@ import picocli.CommandLine.Command;
       HandshakeBenchCommand.class,
       SnapshotBenchCommand.class,
       MembershipBenchCommand.class,
+      SqlBenchCommand.class,
       StorageBenchmarkCommand.class,
     })
 public final class BenchCommand {}

@@ -1,0 +1,55 @@
+package app.dunhollow.db.rig.sqlbench;
+
+import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.rig.cluster.Directories;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code dundb rig bench sql}. */
+@Command(
+    name = "sql",
+    description = "Times commits and queries through Java, JDBC and HTTP beside plain SQLite.")
+public final class SqlBenchCommand implements Callable<Integer> {
+  @Option(
+      names = "--rows",
+      paramLabel = "N",
+      description = "Initial rows (default: ${DEFAULT-VALUE}).")
+  private int rowCount = 2_000;
+
+  @Option(
+      names = "--rounds",
+      paramLabel = "N",
+      description = "Timed rounds, after as many untimed ones (default: ${DEFAULT-VALUE}).")
+  private int roundCount = 10;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "The seed of the data (default: random).")
+  private long seed = new Random().nextInt(Integer.MAX_VALUE);
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      description = "An existing directory on the disk to measure (default: ${DEFAULT-VALUE}).")
+  private Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Override
+  public Integer call() throws IOException, SQLException {
+    if (rowCount < 1 || roundCount < 1) {
+      throw new InvalidRequestException("Options --rows and --rounds must be at least 1");
+    }
+    Path directory = Files.createTempDirectory(parentDirectory, "dundb-sql-bench");
+    try (SqlBenchmark benchmark = new SqlBenchmark(directory, seed, roundCount)) {
+      return benchmark.runBenchmark(rowCount).publishTo(null);
+    } finally {
+      Directories.deleteTree(directory);
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package app.dunhollow.db.rig.sqlbench;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.sqlite.SQLiteConfig;
+
+/**
+ * The reference: plain sqlite-jdbc with DunDB's durability and cached statements. Threads share one
+ * connection behind a lock, so that none of them sleeps in SQLite's busy handler.
+ */
+final class SqliteTarget implements SqlTarget {
+  private final Connection connection;
+  private final Map<String, PreparedStatement> statements = new HashMap<>();
+
+  SqliteTarget(Path file) throws SQLException {
+    SQLiteConfig config = new SQLiteConfig();
+    config.setJournalMode(SQLiteConfig.JournalMode.WAL);
+    config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
+    config.enableFullSync(true);
+    config.setGetGeneratedKeys(false);
+    connection = config.createConnection("jdbc:sqlite:" + file.toUri());
+    for (String sql : SqlWorkload.SCHEMA) {
+      getStatement(sql).execute();
+    }
+  }
+
+  @Override
+  public synchronized void writeRows(String sql, List<Object[]> parameterRows) {
+    try {
+      getStatement("BEGIN").execute();
+      JdbcTarget.executeBatch(getStatement(sql), parameterRows);
+      getStatement("COMMIT").execute();
+    } catch (SQLException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  @Override
+  public synchronized List<Object> queryValues(String sql, Object... parameters) {
+    try {
+      return JdbcTarget.readValues(getStatement(sql), parameters);
+    } catch (SQLException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      connection.close();
+    } catch (SQLException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private PreparedStatement getStatement(String sql) throws SQLException {
+    PreparedStatement statement = statements.get(sql);
+    if (statement == null) {
+      statement = connection.prepareStatement(sql);
+      statements.put(sql, statement);
+    }
+    return statement;
+  }
+}
