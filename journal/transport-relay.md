@@ -32,17 +32,20 @@ One stream transfers 8.2 MB while a second requests a frame every 750 ms and a t
 | --- | --- | --- | --- | --- |
 | 50 ms, 20 Mbit/s | none | 2,187 | 1,433 | 3.8 |
 | | first version | 1,218 | 563 | 3.6 |
-| | **final** | 1,070 | 600 | 4.0 |
+| | **final** | 1,050 | 1,087 | 4.5 |
 | 50 ms, 5 Mbit/s | none | 8,082 | 5,838 | 13.6 |
 | | first version | 2,427 | 759 | 13.6 |
-| | **final** | 1,305 | 620 | 13.6 |
+| | **final** | 1,400 | 599 | 13.6 |
 | 50 ms, 1 Mbit/s | first version | 9,008 | 7,332 | 69.3 |
-| | **final** | 3,339 | 1,779 | 69.4 |
-| 900 ms, 5 Mbit/s | **final** | 7,591 | 8,679 | 17.6 |
+| | **final** | 3,924 | 2,309 | 69.4 |
+| 900 ms, 5 Mbit/s | **final** | 7,703 | 11,006 | 17.0 |
 
 "None" is `hasSpace()` returning true. The first version (commit 882112e) started with 20 Mbit/s times
-the round trip plus the allowed queueing delay, which still exceeded the timeout at 5 Mbit/s. The final
-one starts without that allowance.
+the round trip plus the allowed queueing delay, which still exceeded the timeout at 5 Mbit/s. Starting
+with exactly one round trip used only 94% of a 1.8 s path in the model test. A run on an overloaded machine
+then had a gap of 3,222 ms at 5 Mbit/s, probably because its one round-trip sample was inflated. The final
+version starts with 1.25 times the lowest of four samples. Its rows were measured at a load average above
+20 and the others at about 10, so the slower transfer at 20 Mbit/s needs a rerun on a quiet machine.
 
 **Not solved:** the last two rows. No feedback exists during the first round trip, so a window that fills
 20 Mbit/s at once overshoots a much slower path. The transfer survives, but idle streams would reconnect.
