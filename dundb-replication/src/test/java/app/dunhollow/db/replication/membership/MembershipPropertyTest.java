@@ -30,7 +30,7 @@ class MembershipPropertyTest {
   private Random random;
 
   static LongStream getSeeds() {
-    LongStream formerFailures = LongStream.of(99, 220, 247, 252, 361, 459, 599);
+    LongStream formerFailures = LongStream.of(99, 220, 247, 252, 361, 459, 599, 817);
     return LongStream.concat(
         LongStream.range(0, Long.getLong("membership.seedCount", 25)), formerFailures);
   }
@@ -144,9 +144,12 @@ class MembershipPropertyTest {
           .unconfirmedDevices()
           .forEach(device -> admin.applyEdit(editor -> editor.createConfirmation(device)));
     }
-    for (ControlReplica device : devices) {
-      syncEverything();
-      device.grantKeys();
+    // A writer repeats a reader's grant, so a key that only a reader holds takes two rounds.
+    for (int round = 0; round < 2; round++) {
+      for (ControlReplica device : devices) {
+        syncEverything();
+        device.grantKeys();
+      }
     }
     syncEverything();
     assertThat(devices).as("grants come to an end").noneMatch(ControlReplica::grantKeys);

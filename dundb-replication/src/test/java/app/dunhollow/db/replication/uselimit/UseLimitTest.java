@@ -2,12 +2,16 @@ package app.dunhollow.db.replication.uselimit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.replication.JoinState;
+import app.dunhollow.db.replication.Replica;
 import app.dunhollow.db.replication.TestDisk;
 import app.dunhollow.db.replication.TestGroup;
 import app.dunhollow.db.replication.TestMachine;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
+import app.dunhollow.db.replication.invitation.IssuedInvitation;
 import app.dunhollow.db.replication.membership.Role;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,6 +118,30 @@ class UseLimitTest {
 
     first.start();
     group.assertWithin(30_000, first::isWritable);
+  }
+
+  @Test
+  void majorityDoesNotSufficeBeforeTheStatedCreationTime() {
+    TestGroup group = new TestGroup(3, 50);
+    group.hosts.get(2).powerOff();
+    VirtualScheduler inviterClock = new VirtualScheduler();
+    inviterClock.advanceTime(60_000);
+    Replica inviter = group.founder.replica;
+    IssuedInvitation issued =
+        IssuedInvitation.create(
+            inviter.getMembership(),
+            group.founder.identity.getId(),
+            List.of(),
+            inviter.getKeyRing().getHeadKeys(),
+            new InvitationOptions(Role.WRITER, 3_600_000, 1, false),
+            new Environment(inviterClock, group.random, group.scheduler));
+    inviter.appendControl(issued.controlRecord());
+    inviter.flush();
+
+    TestMachine joiner = group.startJoin(issued.invitation());
+
+    assertThat(group.scheduler.runUntil(joiner::isWritable, 59_000)).isFalse();
+    group.assertWithin(3_000, joiner::isWritable);
   }
 
   private static Invitation createInvitation(TestGroup group, int maxUses) {

@@ -21,6 +21,8 @@ import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import com.google.protobuf.ByteString;
 import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -135,22 +137,26 @@ final class MembershipBenchCommand implements Runnable {
 
   private void measureOperation(String name, int repeatCount, Runnable operation) {
     int entryCount = entries.size();
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long startCpuNanos = threads.getCurrentThreadCpuTime();
     double[] millis = new double[repeatCount];
     for (int index = 0; index < repeatCount; index++) {
       long startNanos = System.nanoTime();
       operation.run();
       millis[index] = (System.nanoTime() - startNanos) / 1e6;
     }
+    double cpuMillis = (threads.getCurrentThreadCpuTime() - startCpuNanos) / 1e6 / repeatCount;
     Arrays.sort(millis);
     long byteCount =
         entries.stream().skip(entryCount).mapToLong(entry -> entry.payload().size()).sum();
     getOutput()
         .printf(
             Locale.ROOT,
-            "%-26s p50 %9.3f ms   max %9.3f ms   %7d bytes each%n",
+            "%-26s p50 %9.3f ms   max %9.3f ms   mean CPU %9.3f ms   %7d bytes each%n",
             name,
             millis[repeatCount / 2],
             millis[repeatCount - 1],
+            cpuMillis,
             byteCount / repeatCount)
         .flush();
   }

@@ -1,0 +1,52 @@
+# Membership as a function of the record set
+
+## Problem
+
+Admins change membership while partitioned, and a removed admin can backdate anything. All machines must agree, an
+admin must remain, and a host must load 3,000 groups and admit 1,000 joiners a second.
+
+## Options
+
+Only the third was built. The first two were rejected on paper.
+
+| Option | Why not |
+| --- | --- |
+| Replay in timestamp or Lamport order | The removed admin chooses its own timestamp, so it removes its remover first. |
+| Replay a causal graph in topological order, with removals first | Every admission must name its parents, and concurrency needs ancestor sets. The tie-break needs seniority anyway. |
+| Records name the *grant* under which they are written; a revocation lists what it had seen | Chosen. Grants form a graph rooted at the founder, which is also the seniority order, so revocations apply in one pass. Arrival order is irrelevant, causal or not. |
+
+The price is 20 bytes in a removal for each record of the removed device and each use of a revoked invitation. An
+admission has 169 bytes and is included in constant time. A load from disk verifies no signature. Times are in
+`docs/membership.md`.
+
+## Decisions
+
+- **A device grant's id is a hash of invitation and device.** A hedged join is admitted by two hosts, and must be one
+  member. It also makes a replayed proof useless after a removal.
+- **Admin and link invitations are admitted only by hosts and the inviter.** Otherwise an admin could admit a second
+  key of its own with a smaller sequence, and outrank its peers.
+- **The recovery key is fixed at founding.** With a later record, the thief of the founder's phone writes a competing
+  one, and nothing in the records tells which came first. As an invitation it needs almost no code of its own.
+- **A removed admin's unseen removals are void, like its grants.** Keeping them would be safer for confidentiality,
+  but a former admin could then remove members forever. So `REMOVED` is not final: the device asks again, with
+  backoff, and believes only a peer that holds the removal.
+- **Deletion is never void.** The first version treated it like any record. A later revocation would then revive a
+  group whose commits were already erased, behind cursors that claimed them as stored.
+- **Keys rotate at the next write, not at the removal.** Removing 300 members one by one, with a rotation after
+  each, adds 5.4 MB of control records that every joiner downloads. Without writes in between, one rotation suffices.
+- **One HPKE encapsulation per recipient.** A shared ephemeral key would save about a quarter of the 122 KB for 1,000
+  members, but leaves RFC 9180.
+
+## Faults found
+
+| Found by | Fault | Fix |
+| --- | --- | --- |
+| Property test, 1 of 25 seeds | The constant-time path kept an ignored resignation after a new admin was admitted, so roles depended on arrival order. | An admission that can affect revocations recomputes the resolution. |
+| Property test, 12 of 1,500 | A key reached only readers before its author was removed, and only writers granted keys. | Readers grant too. Writers do not rely on a reader's grant. |
+| Property test, 4 of 1,500 | Confirming an admin activated its earlier removals, once of the confirmer. | A confirmation lists the records that stay excluded. |
+| Simulator | A backup had the device's key but not its latest invitation. Nobody granted it keys, and rows were silently missing. | A device with several grants, or one that presents another invitation, gets keys directly. |
+| Simulator | A device that a removed admin had admitted was refused forever, but never told. | The removal evidence is computed on top of the device's own proof. |
+| Protocol test | After a fleet change, members on the old hosts never heard of it. | The author delivers it to the old hosts, which stay trusted with ciphertext. |
+
+Two failures were the test's own. It let a removed device keep an open invitation that no record tied to it, which
+is a bearer's right. And it expected grants to end after one round, while a reader's grant takes two.
