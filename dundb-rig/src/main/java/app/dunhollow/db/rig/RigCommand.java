@@ -5,6 +5,7 @@ import app.dunhollow.db.rig.checker.CheckHistoryCommand;
 import app.dunhollow.db.rig.devices.DevicesCommand;
 import app.dunhollow.db.rig.faulttest.FaultTestCommand;
 import app.dunhollow.db.rig.network.RigRelayCommand;
+import app.dunhollow.db.rig.simulator.SimulateCommand;
 import picocli.CommandLine.Command;
 
 /** {@code dundb rig}: the parent of the test and benchmark commands. */
@@ -15,6 +16,7 @@ import picocli.CommandLine.Command;
       DevicesCommand.class,
       RigRelayCommand.class,
       BenchCommand.class,
+      SimulateCommand.class,
       FaultTestCommand.class,
       CheckHistoryCommand.class,
     })

@@ -1,0 +1,117 @@
+package app.dunhollow.db.rig.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.error.DunDbException;
+import app.dunhollow.db.internal.engine.CommitReceipt;
+import app.dunhollow.db.internal.engine.EngineListener;
+import app.dunhollow.db.internal.engine.GroupEngine;
+import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.replication.store.RecordType;
+import app.dunhollow.db.tables.GroupDatabase;
+import app.dunhollow.db.tables.query.StatementResult;
+import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.sql.Names;
+import com.google.protobuf.ByteString;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The production tables and replica of one process of a device. */
+final class DeviceDatabase {
+  private final GroupEngine engine;
+  private final GroupDatabase database;
+
+  DeviceDatabase(
+      Machine machine, GroupId groupId, Path directory, UnaryOperator<GroupStore> wrapStore) {
+    AtomicReference<GroupStore> innerStore = new AtomicReference<>();
+    UnaryOperator<GroupStore> captureAndWrap =
+        store -> {
+          innerStore.set(store);
+          return wrapStore.apply(store);
+        };
+    engine =
+        new GroupEngine(
+            machine, groupId, directory.resolve("group.db"), captureAndWrap, EngineListener.NONE);
+    database = (GroupDatabase) requireNonNull(innerStore.get());
+  }
+
+  GroupEngine getEngine() {
+    return engine;
+  }
+
+  GroupStore getStore() {
+    return database;
+  }
+
+  /** Runs one transaction. {@code outcomeHandler} gets its receipt, or else its failure. */
+  void runWrite(List<String> statements, BiConsumer<CommitReceipt, Throwable> outcomeHandler) {
+    CompletableFuture<CommitReceipt> outcome;
+    try {
+      outcome =
+          engine.runTransaction(null, transaction -> statements.forEach(transaction::execute));
+    } catch (DunDbException e) {
+      outcome = CompletableFuture.failedFuture(e);
+    }
+    var unused = outcome.whenComplete(outcomeHandler);
+  }
+
+  /** Reads every table with SQL, as an application would. */
+  DeviceView readView() {
+    BitSet writes = new BitSet();
+    Map<String, Map<Long, Map<String, Long>>> tables = new TreeMap<>();
+    for (CatalogTable table : database.getCatalog().getVisibleTables()) {
+      if (table.getName().equals(Schema.WRITES)) {
+        readRows("SELECT id FROM writes").keySet().forEach(number -> writes.set(number.intValue()));
+      } else {
+        tables.put(table.getName(), readRows("SELECT * FROM " + Names.quote(table.getName())));
+      }
+    }
+    return new DeviceView(writes, tables);
+  }
+
+  boolean hasItemColumn(String column) {
+    return runQuery("SELECT * FROM items").columns().contains(column);
+  }
+
+  boolean isAwaitingKey() {
+    List<ByteString> keyIds = new ArrayList<>();
+    new RecordStore(database).scanBytes(RecordType.UNAPPLIED, 0, (key, keyId) -> keyIds.add(keyId));
+    return !keyIds.isEmpty();
+  }
+
+  /** Closes the file without a commit, as a crash does. */
+  void close() {
+    database.close();
+  }
+
+  private Map<Long, Map<String, Long>> readRows(String sql) {
+    StatementResult result = runQuery(sql);
+    Map<Long, Map<String, Long>> rows = new TreeMap<>();
+    for (@Nullable Object[] values : result.rows()) {
+      Map<String, Long> cells = new TreeMap<>();
+      for (int index = 0; index < values.length; index++) {
+        if (values[index] != null) {
+          cells.put(result.columns().get(index), (Long) values[index]);
+        }
+      }
+      rows.put(cells.remove("id"), cells);
+    }
+    return rows;
+  }
+
+  private StatementResult runQuery(String sql) {
+    return StatementResult.readFrom(database.openCursor(sql, List.of()), false);
+  }
+}

@@ -1,0 +1,59 @@
+package app.dunhollow.db.rig.simulator;
+
+import java.util.function.Supplier;
+
+/** What the simulator checks. {@code docs/simulator.md} states the exact conditions. */
+public enum Invariant {
+  /** A synced device holds everything that its inviter held when it created the invitation. */
+  NO_EARLY_ACKNOWLEDGEMENT,
+  /** A synced writer with a working disk accepts every write, also directly after a restart. */
+  WRITABLE_ONCE_SYNCED,
+  /** A write is visible on its author's device once it is acknowledged. */
+  READ_OWN_WRITES,
+  /** A write that a device has acknowledged or shown stays on its disk through every crash. */
+  DURABLE_WRITES,
+  /** In the end, every member holds every acknowledged write of which a copy has survived. */
+  NO_LOST_WRITE,
+  /** Connected machines hold each other's writes within the budget after a heal. */
+  TIMELY_CONVERGENCE,
+  /** A device shows all rows of each write that it holds, in one table per name, and no others. */
+  ATOMIC_UNFORKED_TABLES,
+  /** A device that holds a write also holds every write that its author had seen. */
+  CAUSAL_CLOSURE,
+  /** No value or deletion survives an edit whose author had seen it, whatever the clocks say. */
+  LATER_EDIT_WINS,
+  /** Devices that hold the same writes show the same tables, at any time. */
+  EQUAL_WRITES_EQUAL_ROWS,
+  /** A join with a valid invitation and a reachable donor finishes. */
+  JOIN_COMPLETES,
+  /** An invitation admits no more devices than its limit. */
+  USE_LIMIT,
+  /** Connected members agree on members, roles and invitations, and an admin remains. */
+  EQUAL_MEMBERSHIP,
+  /** A device that knows of a removal never encrypts under a key of the removed device. */
+  NO_KEY_AFTER_REMOVAL,
+  /** Without writes, disks are idle, only heartbeats flow, and members report being caught up. */
+  QUIESCENCE,
+  /** Production code throws nothing but the errors that its contract names. */
+  NO_UNEXPECTED_EXCEPTION,
+  /** A second run of a seed has the same trace. */
+  EXACT_REPLAY;
+
+  /** Ends a simulation. An {@link Error}, so that no handler in production code absorbs it. */
+  static final class Violation extends AssertionError {
+    private static final long serialVersionUID = 1L;
+
+    final Invariant invariant;
+
+    Violation(Invariant invariant, String detail) {
+      super(detail);
+      this.invariant = invariant;
+    }
+  }
+
+  void check(boolean holds, Supplier<String> detail) {
+    if (!holds) {
+      throw new Violation(this, detail.get());
+    }
+  }
+}

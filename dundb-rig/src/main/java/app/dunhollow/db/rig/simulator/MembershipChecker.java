@@ -1,0 +1,86 @@
+package app.dunhollow.db.rig.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.keys.KeyRing;
+import app.dunhollow.db.replication.membership.InvitationView;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.membership.Role;
+import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the invariants of members and content keys. */
+final class MembershipChecker {
+  private record KeyAndDevice(ByteString keyId, MachineId device) {}
+
+  private final World world;
+  private final Set<KeyAndDevice> checkedKeys = new HashSet<>();
+  private @Nullable ByteString firstKeyId;
+
+  MembershipChecker(World world) {
+    this.world = world;
+  }
+
+  static List<MachineId> listUnconfirmed(Membership membership) {
+    return membership.getMembers().stream()
+        .flatMap(member -> member.unconfirmedDevices().stream())
+        .toList();
+  }
+
+  /** Gives each removed device all control records of {@code author}, which has just written. */
+  void checkEncryptionKey(SimulatedDevice author) {
+    ByteString keyId = requireNonNull(author.getReplica().getKeyRing().getEncryptionKeyId());
+    firstKeyId = firstKeyId == null ? keyId : firstKeyId;
+    world.trace.countStateIf(!keyId.equals(firstKeyId), RareState.WRITE_UNDER_ROTATED_KEY);
+    Membership membership = author.getMembership();
+    for (SimulatedDevice removed : world.devices) {
+      if (membership.isRemoved(removed.getId())
+          && checkedKeys.add(new KeyAndDevice(keyId, removed.getId()))) {
+        KeyRing keys =
+            new KeyRing(membership, removed.identity, listEndedInvitations(removed, membership));
+        Invariant.NO_KEY_AFTER_REMOVAL.check(
+            keys.findKey(keyId) == null,
+            () -> author + " encrypts under a key that the removed " + removed + " can derive");
+      }
+    }
+  }
+
+  void checkEqualMembership(List<SimulatedMachine> machines) {
+    SimulatedMachine first = machines.get(0);
+    List<?> expected = describeMembership(first);
+    for (SimulatedMachine machine : machines) {
+      List<?> actual = describeMembership(machine);
+      Invariant.EQUAL_MEMBERSHIP.check(
+          actual.equals(expected),
+          () -> machine + " has " + actual + ", but " + first + " has " + expected);
+    }
+    Invariant.EQUAL_MEMBERSHIP.check(
+        first.getMembership().getMembers().stream().anyMatch(member -> member.role() == Role.ADMIN),
+        () -> "No admin remains: " + expected);
+  }
+
+  private static List<?> describeMembership(SimulatedMachine machine) {
+    return machine.hasFounding()
+        ? List.of(machine.getMembership().getMembers(), machine.getMembership().getInvitations())
+        : List.of();
+  }
+
+  /** Omits an invitation that is still open, because it entitles the device to join again. */
+  private static List<Invitation> listEndedInvitations(
+      SimulatedDevice device, Membership membership) {
+    List<String> revokedIds =
+        membership.getInvitations().stream()
+            .filter(InvitationView::revoked)
+            .map(InvitationView::invitationId)
+            .toList();
+    return device.getInvitations().stream()
+        .filter(invitation -> revokedIds.contains(invitation.issued().invitationId()))
+        .map(invitation -> invitation.issued().invitation())
+        .toList();
+  }
+}

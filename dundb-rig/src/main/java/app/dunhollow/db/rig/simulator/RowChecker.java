@@ -1,0 +1,103 @@
+package app.dunhollow.db.rig.simulator;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Judges a device's rows against the writes that it holds. It knows what each author had seen, but
+ * no versions, so it shares no logic with the merge.
+ */
+final class RowChecker {
+  private final WriteLedger ledger;
+  private final Map<BitSet, DeviceView> viewsByWrites = new HashMap<>();
+
+  RowChecker(WriteLedger ledger) {
+    this.ledger = ledger;
+  }
+
+  /**
+   * Checks the {@code view} of a synced {@code device}.
+   *
+   * @param awaitsKey whether the device holds entries that it cannot decrypt yet
+   */
+  void checkView(String device, DeviceView view, boolean awaitsKey) {
+    List<Write> held = view.writes().stream().mapToObj(ledger::getWrite).toList();
+    for (Write write : held) {
+      BitSet missing = WriteLedger.findMissing(write.seen(), view.writes());
+      if (awaitsKey && !missing.isEmpty()) {
+        return;
+      }
+      Invariant.CAUSAL_CLOSURE.check(
+          missing.isEmpty(), () -> device + " holds " + write + " without " + missing);
+    }
+    checkNotes(device, view, held);
+    for (long key = 0; key < Schema.ITEM_COUNT; key++) {
+      long itemKey = key;
+      List<Write> changes = held.stream().filter(write -> write.changesItem(itemKey)).toList();
+      Map<String, Long> row = view.getRows(Schema.ITEMS).get(key);
+      Invariant.LATER_EDIT_WINS.check(
+          row == null ? canBeAbsent(changes) : canBePresent(row, changes),
+          () -> device + " shows " + row + " for item " + itemKey + " after " + changes);
+    }
+    DeviceView expected = viewsByWrites.computeIfAbsent(view.writes(), writes -> view);
+    Invariant.EQUAL_WRITES_EQUAL_ROWS.check(
+        expected.equals(view), () -> device + " shows " + view + ", expected " + expected);
+  }
+
+  private static void checkNotes(String device, DeviceView view, List<Write> held) {
+    for (int index = 0; index < Schema.NOTES_TABLE_COUNT; index++) {
+      Set<Long> expected = new TreeSet<>();
+      for (Write write : held) {
+        if (write.kind() == Write.Kind.INSERT_NOTE && write.key() == index) {
+          expected.add((long) write.number());
+        }
+      }
+      String table = Schema.getNotesTable(index);
+      Set<Long> actual = view.getRows(table).keySet();
+      Invariant.ATOMIC_UNFORKED_TABLES.check(
+          actual.equals(expected),
+          () -> device + " has " + actual + " in " + table + ", expected " + expected);
+    }
+  }
+
+  /** A row is absent only if it was never written, or some delete preceded no insert. */
+  private static boolean canBeAbsent(List<Write> changes) {
+    return changes.isEmpty()
+        || changes.stream()
+            .filter(delete -> delete.kind() == Write.Kind.DELETE_ITEM)
+            .anyMatch(
+                delete ->
+                    changes.stream()
+                        .noneMatch(later -> later.insertsItem() && later.hasSeen(delete)));
+  }
+
+  private static boolean canBePresent(Map<String, Long> row, List<Write> changes) {
+    return row.keySet().containsAll(Schema.INITIAL_COLUMNS)
+        && (row.containsKey(Schema.ADDED_COLUMN) || canLackAddedColumn(changes))
+        && row.entrySet().stream()
+            .allMatch(cell -> canShowValue(cell.getKey(), cell.getValue().intValue(), changes));
+  }
+
+  /** An insert leaves the added column null, unless an update that had seen it follows. */
+  private static boolean canLackAddedColumn(List<Write> changes) {
+    return changes.stream()
+        .filter(Write::insertsItem)
+        .anyMatch(insert -> canShowValue(Schema.ADDED_COLUMN, insert.number(), changes));
+  }
+
+  private static boolean canShowValue(String column, int number, List<Write> changes) {
+    return changes.stream().anyMatch(source -> source.number() == number)
+        && changes.stream()
+            .noneMatch(later -> later.seen().get(number) && replacesCell(later, column));
+  }
+
+  private static boolean replacesCell(Write write, String column) {
+    return write.kind() == Write.Kind.UPDATE_ITEM
+        ? write.column().equals(column)
+        : write.kind() != Write.Kind.INSERT_ITEM_IF_ABSENT;
+  }
+}

@@ -1,0 +1,167 @@
+package app.dunhollow.db.rig.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.error.NotYetSyncedException;
+import app.dunhollow.db.error.PermissionDeniedException;
+import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.internal.engine.CommitReceipt;
+import app.dunhollow.db.replication.JoinState;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+
+/** Runs one write at a time, and checks its acknowledgement or refusal. */
+final class RowWorkload {
+  private static final int ENVELOPE_BYTES = 400;
+
+  private final World world;
+  private final Choices choices;
+  private final Random paddingRandom;
+  private final MembershipChecker membershipChecker;
+
+  RowWorkload(World world, MembershipChecker membershipChecker) {
+    this.world = world;
+    this.choices = world.choices;
+    this.membershipChecker = membershipChecker;
+    paddingRandom = choices.createRandom();
+  }
+
+  /** Attempts a write on a responsive {@code device}, whatever its state. */
+  void attemptWrite(SimulatedDevice device) {
+    DeviceView view = device.observe();
+    Write write = generateWrite(device, view);
+    int paddingBytes = choices.drawInt(0, world.scenario.paddingBytes());
+    boolean addsColumn =
+        write.kind() == Write.Kind.UPDATE_ITEM
+            && !device.getDatabase().hasItemColumn(write.column());
+    List<String> statements = new ArrayList<>(Schema.formatChange(write, addsColumn));
+    byte[] padding = Bytes.generateRandom(paddingRandom, paddingBytes).toByteArray();
+    statements.add(
+        "INSERT INTO writes VALUES (%d, X'%s')"
+            .formatted(write.number(), HexFormat.of().formatHex(padding)));
+    world.ledger.recordAttempt(write, paddingBytes + ENVELOPE_BYTES);
+
+    JoinState state = device.getState();
+    AtomicBoolean answered = new AtomicBoolean();
+    BiConsumer<CommitReceipt, Throwable> outcomeHandler =
+        (receipt, failure) -> {
+          // An answer counts only if the process was alive to give it.
+          if (device.isRunning()) {
+            answered.set(true);
+            world.scheduler.execute(
+                failure == null
+                    ? () -> checkAcknowledgement(device, write, receipt.hash(), addsColumn)
+                    : () ->
+                        checkRefusal(
+                            device,
+                            state,
+                            failure instanceof CompletionException
+                                ? requireNonNull(failure.getCause())
+                                : failure));
+          }
+        };
+    device.getRuntime().runTask(() -> device.getDatabase().runWrite(statements, outcomeHandler));
+    world.scheduler.advanceTime(0);
+    Invariant.WRITABLE_ONCE_SYNCED.check(
+        answered.get() || !device.isRunning(),
+        () -> device + " did not answer " + write + " at once");
+  }
+
+  private Write generateWrite(SimulatedDevice device, DeviceView view) {
+    int itemKey = choices.drawInt(0, choices.drawInt(0, Schema.ITEM_COUNT - 1));
+    Write.Kind kind = chooseKind(device, view, itemKey);
+    return new Write(
+        world.ledger.getNextNumber(),
+        device.getId(),
+        kind,
+        kind == Write.Kind.INSERT_NOTE ? choices.drawInt(0, Schema.NOTES_TABLE_COUNT - 1) : itemKey,
+        choices.drawPercent(25) ? Schema.ADDED_COLUMN : choices.pickOne(Schema.INITIAL_COLUMNS),
+        view.writes());
+  }
+
+  private Write.Kind chooseKind(SimulatedDevice device, DeviceView view, long itemKey) {
+    if (choices.drawPercent(25)) {
+      return Write.Kind.INSERT_NOTE;
+    }
+    if (choices.drawPercent(12)) {
+      boolean canDrop =
+          view.tables().containsKey(Schema.SCRATCH) && MembershipWorkload.isAdmin(device);
+      return canDrop && choices.drawPercent(50)
+          ? Write.Kind.DROP_SCRATCH
+          : Write.Kind.INSERT_SCRATCH;
+    }
+    if (view.getRows(Schema.ITEMS).containsKey(itemKey)) {
+      return choices.drawPercent(25) ? Write.Kind.DELETE_ITEM : Write.Kind.UPDATE_ITEM;
+    }
+    return choices.drawPercent(50) ? Write.Kind.INSERT_ITEM : Write.Kind.INSERT_ITEM_IF_ABSENT;
+  }
+
+  private void checkAcknowledgement(
+      SimulatedDevice device, Write write, ByteString entryHash, boolean addsColumn) {
+    world.trace.logEvent(device + " acknowledges " + write);
+    Invariant.NO_EARLY_ACKNOWLEDGEMENT.check(
+        device.isSynced(), () -> device + " acknowledged " + write + " before it had synced");
+    countConcurrentWrites(write);
+    world.trace.countState(RareState.WRITE_ACKNOWLEDGED);
+    world.trace.countStateIf(addsColumn, RareState.COLUMN_ADDED);
+    world.trace.countStateIf(write.kind() == Write.Kind.DROP_SCRATCH, RareState.TABLE_DROPPED);
+    world.ledger.recordAcknowledgement(write, entryHash);
+    if (device.isRunning()) {
+      Invariant.READ_OWN_WRITES.check(
+          device.observe().writes().get(write.number()),
+          () -> device + " cannot read its " + write);
+      membershipChecker.checkEncryptionKey(device);
+    } else {
+      device.expectWrite(write);
+    }
+  }
+
+  private void checkRefusal(SimulatedDevice device, JoinState state, Throwable failure) {
+    world.trace.logEvent(device + " refuses a write: " + failure.getClass().getSimpleName());
+    boolean diskFull = device.getCommitFault() == SimulatedMachine.CommitFault.DISK_FULL;
+    boolean expected =
+        switch (state) {
+          case WRITABLE -> diskFull && failure instanceof StorageException;
+          case READ_ONLY, REJECTED, REMOVED -> failure instanceof PermissionDeniedException;
+          case CONNECTING, AWAITING_FOUNDING_RECORD, FETCHING_HISTORIES ->
+              failure instanceof NotYetSyncedException;
+        };
+    Invariant.WRITABLE_ONCE_SYNCED.check(
+        expected, () -> device + " is " + state + " and refused a write with " + failure);
+    world.trace.countState(
+        switch (state) {
+          case WRITABLE -> RareState.WRITE_REFUSED_BY_FULL_DISK;
+          case READ_ONLY, REJECTED, REMOVED -> RareState.WRITE_REFUSED_BY_ROLE;
+          case CONNECTING, AWAITING_FOUNDING_RECORD ->
+              RareState.WRITE_REFUSED_BEFORE_FOUNDING_RECORD;
+          case FETCHING_HISTORIES -> RareState.WRITE_REFUSED_AFTER_FOUNDING_RECORD;
+        });
+  }
+
+  private void countConcurrentWrites(Write write) {
+    List<Write> earlier =
+        world.ledger.getRequiredWrites().stream().mapToObj(world.ledger::getWrite).toList();
+    world.trace.countStateIf(
+        write.changesItem(write.key())
+            && earlier.stream()
+                .anyMatch(other -> other.changesItem(write.key()) && !write.hasSeen(other)),
+        RareState.CONCURRENT_ROW_EDIT);
+    List<Write> sameTable =
+        earlier.stream()
+            .filter(other -> other.kind() == write.kind() && other.key() == write.key())
+            .toList();
+    world.trace.countStateIf(
+        write.kind() == Write.Kind.INSERT_NOTE
+            && write.key() > 0
+            && !sameTable.isEmpty()
+            && sameTable.stream().noneMatch(write::hasSeen),
+        RareState.CONCURRENT_TABLE_CREATION);
+  }
+}

@@ -1,0 +1,118 @@
+package app.dunhollow.db.rig.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.rig.cluster.Directories;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code dundb rig simulate}: runs a range of seeds in parallel, and exits with 1 if any fails. */
+@Command(
+    name = "simulate",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    sortOptions = false,
+    description = "Runs the production code under seeded faults in virtual time.")
+public final class SimulateCommand implements Callable<Integer> {
+  /** A file system in memory, where there is one, makes each fsync free. */
+  private static final Path MEMORY_DIRECTORY = Path.of("/dev/shm");
+
+  @Option(names = "--first-seed", description = "The first seed of the range.")
+  long firstSeed = 1;
+
+  @Option(names = "--seeds", description = "The number of seeds.")
+  long seedCount = 1_000;
+
+  @Option(names = "--threads", description = "The number of seeds that run at once.")
+  int threadCount = Runtime.getRuntime().availableProcessors();
+
+  @Option(names = "--seed", description = "Runs only this seed, and prints its trace.")
+  @Nullable Long tracedSeed;
+
+  @Option(
+      names = "--replay-every",
+      description = "Every multiple of this runs twice, with equal traces.")
+  long replayInterval = 20;
+
+  @Spec @Nullable CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
+    if (seedCount < 1 || threadCount < 1 || replayInterval < 1) {
+      throw new IllegalArgumentException(
+          "--seeds=%d, --threads=%d and --replay-every=%d must each be at least 1"
+              .formatted(seedCount, threadCount, replayInterval));
+    }
+    // Injected disk faults would otherwise fill the terminal with the replica's warnings.
+    System.getProperties()
+        .putIfAbsent("org.slf4j.simpleLogger.log.app.dunhollow.db.replication", "error");
+    PrintWriter output = requireNonNull(spec).commandLine().getOut();
+    SimulationReport report = new SimulationReport(output);
+    long startNanos = System.nanoTime();
+    Path directory =
+        Files.isWritable(MEMORY_DIRECTORY)
+            ? Files.createTempDirectory(MEMORY_DIRECTORY, "dundb-simulator")
+            : Files.createTempDirectory("dundb-simulator");
+    try {
+      if (tracedSeed == null) {
+        runRange(directory, report);
+      } else {
+        report.addResult(runSeed(tracedSeed, directory, output::println));
+      }
+    } finally {
+      Directories.deleteTree(directory);
+    }
+    report.printSummary(Duration.ofNanos(System.nanoTime() - startNanos));
+    return report.hasFailures() ? 1 : 0;
+  }
+
+  private void runRange(Path directory, SimulationReport report)
+      throws InterruptedException, ExecutionException {
+    AtomicLong nextIndex = new AtomicLong();
+    Runnable worker =
+        () -> {
+          for (long index = nextIndex.getAndIncrement();
+              index < seedCount;
+              index = nextIndex.getAndIncrement()) {
+            report.addResult(runSeed(firstSeed + index, directory, null));
+          }
+        };
+    ExecutorService pool = Executors.newFixedThreadPool(threadCount);
+    try {
+      for (Future<?> result :
+          pool.invokeAll(Collections.nCopies(threadCount, Executors.callable(worker)))) {
+        result.get();
+      }
+    } finally {
+      pool.shutdownNow();
+    }
+  }
+
+  private SeedResult runSeed(long seed, Path directory, @Nullable Consumer<String> traceOutput) {
+    SeedResult result = Simulation.runSeed(seed, directory, traceOutput);
+    if (result.failure() != null || seed % replayInterval != 0) {
+      return result;
+    }
+    long replayHash = Simulation.runSeed(seed, directory, null).traceHash();
+    return replayHash == result.traceHash()
+        ? result
+        : result.withFailure(
+            Invariant.EXACT_REPLAY, "traceHash=" + replayHash + ", expected " + result.traceHash());
+  }
+}

@@ -1,0 +1,64 @@
+package app.dunhollow.db.rig.simulator;
+
+import app.dunhollow.db.core.runtime.Clock;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the log, the hash and the counters of one simulation. */
+final class Trace {
+  private final Clock clock;
+  private final @Nullable Consumer<String> output;
+  private final Map<RareState, Long> stateCounts = new EnumMap<>(RareState.class);
+  private long hash;
+  private long slowestHealMillis;
+
+  Trace(Clock clock, @Nullable Consumer<String> output) {
+    this.clock = clock;
+    this.output = output;
+  }
+
+  void logEvent(String description) {
+    addToHash(description.hashCode());
+    printLine(description);
+  }
+
+  boolean isPrinting() {
+    return output != null;
+  }
+
+  /** Prints a {@code line} that does not affect the hash. */
+  void printLine(String line) {
+    if (output != null) {
+      output.accept(clock.getMonotonicMillis() + " " + line);
+    }
+  }
+
+  void addToHash(long value) {
+    hash = (hash * 1_000_003 + clock.getMonotonicMillis()) * 1_000_003 + value;
+  }
+
+  void countState(RareState state) {
+    stateCounts.merge(state, 1L, Long::sum);
+  }
+
+  void countStateIf(boolean reached, RareState state) {
+    if (reached) {
+      countState(state);
+    }
+  }
+
+  void recordHeal(long durationMillis) {
+    slowestHealMillis = Math.max(slowestHealMillis, durationMillis);
+    countStateIf(durationMillis > 8_000, RareState.FULL_HEAL_ABOVE_EIGHT_SECONDS);
+    countStateIf(
+        durationMillis > ConvergenceCheck.BUDGET_MILLIS,
+        RareState.FULL_HEAL_USED_EXTRA_ROUND_TRIPS);
+  }
+
+  SeedResult createResult(long seed, SeedResult.@Nullable Failure failure) {
+    return new SeedResult(
+        seed, failure, hash, clock.getMonotonicMillis(), slowestHealMillis, stateCounts);
+  }
+}

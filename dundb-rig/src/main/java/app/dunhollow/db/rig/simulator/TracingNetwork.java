@@ -1,0 +1,136 @@
+package app.dunhollow.db.rig.simulator;
+
+import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.replication.link.PeerNetwork;
+import app.dunhollow.db.replication.link.PeerStream;
+import app.dunhollow.db.replication.link.StreamListener;
+import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.proto.Batch;
+import app.dunhollow.db.replication.proto.SessionState;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.sync.OpeningMessage;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Prints the stream events and sync messages that one machine receives. It changes nothing. */
+record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements PeerNetwork {
+  @Override
+  public void acceptStreams(StreamAcceptor acceptor) {
+    network.acceptStreams(
+        (stream, opening) -> {
+          String prefix = machine + " <a- " + formatId(stream.getPeer().bytes());
+          printLine(prefix, "opening " + describeMessage(OpeningMessage.parse(opening).message()));
+          return traceListener(prefix, acceptor.acceptStream(stream, opening));
+        });
+  }
+
+  @Override
+  public PeerStream openStream(
+      Endpoint peer, Supplier<ByteString> opening, StreamListener listener) {
+    String prefix = machine + " <d- " + formatId(peer.id().bytes());
+    printLine(prefix, "dialing");
+    return network.openStream(peer, opening, traceListener(prefix, listener));
+  }
+
+  @Override
+  public List<Address> getLocalAddresses() {
+    return network.getLocalAddresses();
+  }
+
+  @Override
+  public Cancellable registerAtRelay(Address relay) {
+    return network.registerAtRelay(relay);
+  }
+
+  private StreamListener traceListener(String prefix, StreamListener listener) {
+    return new StreamListener() {
+      @Override
+      public void onConnected() {
+        printLine(prefix, "connected");
+        listener.onConnected();
+      }
+
+      @Override
+      public void onDialFailed(String reason) {
+        printLine(prefix, "dial failed");
+        listener.onDialFailed(reason);
+      }
+
+      @Override
+      public void onMessage(ByteString message) {
+        printLine(prefix, describeMessage(message));
+        listener.onMessage(message);
+      }
+
+      @Override
+      public void onWritable() {
+        listener.onWritable();
+      }
+
+      @Override
+      public void onClose(String reason) {
+        printLine(prefix, "closed: " + reason);
+        listener.onClose(reason);
+      }
+    };
+  }
+
+  private String describeMessage(ByteString bytes) {
+    SyncMessage message = RefusedInputException.parseInput(SyncMessage.parser(), bytes);
+    return message.getKindCase()
+        + switch (message.getKindCase()) {
+          case STATE -> describeState(message.getState());
+          case BATCH -> describeBatch(message.getBatch());
+          case REFUSAL -> " " + message.getRefusal().getMessage();
+          default -> "";
+        };
+  }
+
+  private String describeState(SessionState state) {
+    return " upstream="
+        + formatId(state.getRoute().getUpstream())
+        + formatFlag("needed", state.getRoute().getNeeded())
+        + formatFlag("active", state.getRoute().getActive())
+        + formatCount("unreachable", state.getRoute().getUnreachableHostsCount())
+        + formatFlag("cursor", state.getHoldings().hasCursor())
+        + formatFlag("complete", state.getHoldings().getComplete())
+        + formatFlag("restart", state.getHoldings().getRestart())
+        + formatCount("tips", state.getHoldings().getTipsCount())
+        + formatCount("unproved", state.getHoldings().getUnprovedCount());
+  }
+
+  private static String describeBatch(Batch batch) {
+    return formatCount("entries", batch.getEntriesCount())
+        + formatCount("staged", batch.getStagedEntriesCount())
+        + formatCount("assumed", batch.getAssumedCount())
+        + formatCount("position", batch.getPosition().getPosition())
+        + formatCount("stored", batch.getStoredPosition())
+        + formatCount("replicated", batch.getReplicatedPosition())
+        + formatFlag("confirm", batch.getConfirmationRequested())
+        + formatFlag("more", batch.getMore());
+  }
+
+  private static String formatFlag(String name, boolean value) {
+    return value ? " " + name : "";
+  }
+
+  private static String formatCount(String name, long value) {
+    return formatFlag(name + "=" + value, value != 0);
+  }
+
+  private String formatId(ByteString id) {
+    return String.join(
+        "|",
+        machine.world.getMachines().stream()
+            .filter(other -> other.getId().bytes().equals(id))
+            .map(SimulatedMachine::toString)
+            .toList());
+  }
+
+  private void printLine(String prefix, String event) {
+    machine.world.trace.printLine("    " + prefix + ": " + event);
+  }
+}

@@ -1,0 +1,19 @@
+package app.dunhollow.db.rig.simulator;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.invitation.InvitationOptions;
+import app.dunhollow.db.replication.invitation.IssuedInvitation;
+import java.util.BitSet;
+import java.util.Set;
+
+/**
+ * An invitation of the workload.
+ *
+ * @param inviterWrites what the inviter held when it created the invitation
+ * @param admittedDevices the new devices that have synced with it
+ */
+record TrackedInvitation(
+    IssuedInvitation issued,
+    InvitationOptions options,
+    BitSet inviterWrites,
+    Set<MachineId> admittedDevices) {}

@@ -1,0 +1,70 @@
+package app.dunhollow.db.rig.simulator;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Every attempted write, and which of them must survive. */
+final class WriteLedger {
+  private final List<Write> writes = new ArrayList<>();
+  private final Map<ByteString, Write> writesByEntryHash = new HashMap<>();
+  private final List<Integer> writeSizes = new ArrayList<>();
+  private final BitSet requiredWrites = new BitSet();
+
+  /** Returns the elements of {@code expected} that {@code actual} lacks. */
+  static BitSet findMissing(BitSet expected, BitSet actual) {
+    BitSet missing = (BitSet) expected.clone();
+    missing.andNot(actual);
+    return missing;
+  }
+
+  int getNextNumber() {
+    return writes.size();
+  }
+
+  Write getWrite(int number) {
+    return writes.get(number);
+  }
+
+  void recordAttempt(Write write, int byteCount) {
+    writes.add(write);
+    writeSizes.add(byteCount);
+  }
+
+  void recordAcknowledgement(Write write, ByteString entryHash) {
+    writesByEntryHash.put(entryHash, write);
+    requiredWrites.set(write.number());
+  }
+
+  /** Returns the acknowledged writes whose last copy has not been destroyed. */
+  BitSet getRequiredWrites() {
+    return (BitSet) requiredWrites.clone();
+  }
+
+  /** Records that a disk was destroyed. Returns the acknowledged writes that only it held. */
+  BitSet retainSurvivors(BitSet survivors) {
+    BitSet destroyed = findMissing(requiredWrites, survivors);
+    requiredWrites.and(survivors);
+    return destroyed;
+  }
+
+  /** Returns the writes with {@code entryHashes}, and all that their authors had seen. */
+  BitSet findWritesWithAncestors(List<ByteString> entryHashes) {
+    BitSet found = new BitSet();
+    for (ByteString entryHash : entryHashes) {
+      Write write = writesByEntryHash.get(entryHash);
+      if (write != null) {
+        found.set(write.number());
+        found.or(write.seen());
+      }
+    }
+    return found;
+  }
+
+  long countBytes(BitSet numbers) {
+    return numbers.stream().mapToLong(writeSizes::get).sum();
+  }
+}
