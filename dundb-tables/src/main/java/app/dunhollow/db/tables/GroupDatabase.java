@@ -207,7 +207,9 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   }
 
   @Override
-  public SnapshotSource openSnapshot() { return openSnapshot(SnapshotEncoder.DEFAULT_CHUNK_VALUE_BYTES); }
+  public SnapshotSource openSnapshot() {
+    return openSnapshot(SnapshotEncoder.DEFAULT_CHUNK_VALUE_BYTES);
+  }
 
   /** Pins a snapshot whose chunks each hold about {@code chunkValueBytes} of values. */
   public SnapshotSource openSnapshot(int chunkValueBytes) {

@@ -7,6 +7,7 @@ import app.dunhollow.db.tables.snapshot.column.ColumnWriter;
 import app.dunhollow.db.tables.snapshot.column.Vocabulary;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -99,12 +100,15 @@ final class ChunkWriter {
 
   private long countFieldsWithRow(int keyColumnCount, Set<String> columnIds) {
     if (openSegment == null) {
-      return closedFieldCount + keyColumnCount + columnIds.size();
+      return closedFieldCount + ChunkLimits.countRowFields(keyColumnCount, columnIds);
     }
-    long columnCount = keyColumnCount + (long) openSegment.columnIds().size();
-    for (String columnId : columnIds) {
-      columnCount += openSegment.columnIds().contains(columnId) ? 0 : 1;
+    Set<String> mergedColumnIds = openSegment.columnIds();
+    if (!mergedColumnIds.containsAll(columnIds)) {
+      mergedColumnIds = new HashSet<>(mergedColumnIds);
+      mergedColumnIds.addAll(columnIds);
     }
-    return closedFieldCount + (openSegment.rows().size() + 1) * columnCount;
+    return closedFieldCount
+        + (openSegment.rows().size() + 1)
+            * ChunkLimits.countRowFields(keyColumnCount, mergedColumnIds);
   }
 }

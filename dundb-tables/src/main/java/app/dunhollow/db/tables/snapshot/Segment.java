@@ -12,6 +12,6 @@ import java.util.SortedSet;
 record Segment(int keyColumnCount, SortedSet<String> columnIds, List<KeyedRow> rows) {
   /** Returns what this segment counts toward {@link ChunkLimits#MAX_FIELD_COUNT}. */
   long countFields() {
-    return (long) rows.size() * (keyColumnCount + columnIds.size());
+    return rows.size() * ChunkLimits.countRowFields(keyColumnCount, columnIds);
   }
 }

@@ -49,7 +49,7 @@ final class SegmentReader {
 
   /** Returns what {@link #readRows} allocates memory for. */
   long countFields() {
-    return (long) rowCount * (keyColumnCount + columnIds.size());
+    return rowCount * ChunkLimits.countRowFields(keyColumnCount, columnIds);
   }
 
   List<String> getColumnIds() {

@@ -2,6 +2,7 @@ package app.dunhollow.db.tables.snapshot;
 
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.row.RowState;
@@ -88,7 +89,10 @@ final class VersionDictionary {
     writer.writeIntegers(originIndexes);
     for (Version version : versions) {
       if (version.timestamp() == Long.MAX_VALUE) {
-        writer.writeValues(List.of(Bytes.wrap(version.overflow().toByteArray())));
+        ByteString overflow = Bytes.wrap(version.overflow().toByteArray());
+        Limits.checkLimit(
+            "Version overflow size in bytes", overflow.size(), ChunkLimits.MAX_OVERFLOW_BYTES);
+        writer.writeValues(List.of(overflow));
       }
     }
   }
@@ -103,6 +107,8 @@ final class VersionDictionary {
 
   private static BigInteger readOverflow(ColumnReader reader) {
     if (reader.readValues(1)[0] instanceof ByteString overflow) {
+      ColumnReader.checkLimit(
+          "Version overflow size", overflow.size(), ChunkLimits.MAX_OVERFLOW_BYTES);
       return new BigInteger(1, overflow.toByteArray());
     }
     throw new MalformedDataException("Overflow of a version is not a blob");

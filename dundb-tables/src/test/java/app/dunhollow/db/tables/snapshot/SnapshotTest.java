@@ -3,6 +3,7 @@ package app.dunhollow.db.tables.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.core.state.SnapshotInstaller;
@@ -13,6 +14,7 @@ import app.dunhollow.db.tables.merge.TableConflict;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.snapshot.column.Compression;
+import app.dunhollow.db.tables.snapshot.format.HeaderBody;
 import app.dunhollow.db.tables.snapshot.format.HeaderChunk;
 import app.dunhollow.db.tables.sql.Names;
 import com.google.protobuf.ByteString;
@@ -138,7 +140,7 @@ class SnapshotTest {
   @Test
   void snapshotHoldsTheStateAtItsOpening() {
     TestDevice donor = createDonor(5);
-    SnapshotSource source = donor.database.openSnapshot(300);
+    SnapshotSource source = donor.database.openSnapshot();
     donor.execute("DELETE FROM notes", LINKS);
     TestDevice joiner = createDevice();
 
@@ -181,6 +183,62 @@ class SnapshotTest {
 
     assertThat(snapshot.chunks()).hasSize(3);
     assertEqualState(joiner, donor);
+  }
+
+  @Test
+  void seedsAndVersionsAtTheMaximumTimestampAreKept() {
+    Clock clock =
+        new Clock() {
+          @Override
+          public long getWallMillis() {
+            return Long.MAX_VALUE;
+          }
+
+          @Override
+          public long getMonotonicMillis() {
+            return 0;
+          }
+        };
+    TestDevice donor = new TestDevice(directory, new Environment(clock, random, scheduler));
+    devices.add(donor);
+    donor.execute(NOTES);
+    donor.runTransaction(
+        transaction ->
+            transaction.seed(donor.database.parseStatement(INSERT_NOTES.formatted(2)), List.of()));
+    donor.execute("UPDATE notes SET a = 'edited' WHERE id = 'k1'");
+    TestDevice joiner = createDevice();
+
+    assertThat(TestSnapshot.build(donor, 300).installInto(joiner)).isTrue();
+
+    assertEqualState(joiner, donor);
+    assertThat(joiner.database.findLastChange("notes", List.of("k1")).overflow()).isPositive();
+  }
+
+  @Test
+  void tableIsReportedOnceItsLastChunkIsCommitted() {
+    List<ByteString> chunks = TestSnapshot.build(createDonor(30), 300).chunks();
+    GroupDatabase joiner = createDevice().database;
+    SnapshotInstaller installer = joiner.beginSnapshot(chunks.get(0));
+    for (int index = 1; index < chunks.size(); index++) {
+      installer.installChunk(index, chunks.get(index));
+      assertThat(joiner.getInstalledTableNames()).isEmpty();
+      joiner.commit(new TreeMap<>(Bytes.ORDER));
+    }
+
+    assertThat(joiner.getInstalledTableNames()).containsExactly("notes");
+  }
+
+  @Test
+  void longColumnIdCannotMultiplyTheSizeOfAChunk() {
+    TestSnapshot snapshot = TestSnapshot.build(createDonor(100), 100_000);
+    HeaderBody header =
+        snapshot.decodeHeader().toBuilder().setColumnIds(0, "a".repeat(200_000)).build();
+    TestDevice joiner = createDevice();
+
+    assertThat(snapshot.withChunk(0, SnapshotHeader.encodeHeader(header)).installInto(joiner))
+        .isFalse();
+
+    assertThat(joiner.database.listConflicts().toString()).contains("Field count is");
   }
 
   @Test

@@ -33,9 +33,19 @@ public final class VocabularyBuilder {
   }
 
   private void addToken(String token) {
-    if (token.length() <= Vocabulary.MAX_TOKEN_CHARACTERS
-        && (occurrenceCounts.size() < MAX_CANDIDATE_COUNT || occurrenceCounts.containsKey(token))) {
+    if (token.length() <= Vocabulary.MAX_TOKEN_CHARACTERS) {
       occurrenceCounts.merge(token, 1, Integer::sum);
+    }
+    if (occurrenceCounts.size() > MAX_CANDIDATE_COUNT) {
+      evictRareTokens();
+    }
+  }
+
+  /** Makes room, so that a table of unique tokens cannot exclude the words of later tables. */
+  private void evictRareTokens() {
+    for (int threshold = 1; occurrenceCounts.size() > MAX_CANDIDATE_COUNT / 2; threshold *= 2) {
+      int maxEvictedCount = threshold;
+      occurrenceCounts.values().removeIf(count -> count <= maxEvictedCount);
     }
   }
 }

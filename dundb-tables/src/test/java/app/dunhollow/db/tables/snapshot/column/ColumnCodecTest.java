@@ -80,6 +80,16 @@ class ColumnCodecTest {
   }
 
   @Test
+  void frequentWordAfterManyUniqueTokensEntersTheVocabulary() {
+    List<Object> values = new ArrayList<>();
+    LongStream.range(0, 150_000).forEach(index -> values.add("id" + index));
+    values.add("milk milk");
+
+    assertThat(buildVocabulary(values).getTokens())
+        .isDeepEqualTo(new byte[][] {"milk".getBytes(StandardCharsets.UTF_8)});
+  }
+
+  @Test
   void smallBlockCannotExpandPastTheLimit() {
     String words = ("w".repeat(Vocabulary.MAX_TOKEN_CHARACTERS) + " ").repeat(1000);
     for (List<Object> values :
