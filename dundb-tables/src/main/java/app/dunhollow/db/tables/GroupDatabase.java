@@ -57,8 +57,7 @@ import org.jspecify.annotations.Nullable;
 public final class GroupDatabase implements GroupStore, ReplicatedState, AutoCloseable {
   private static final int MAX_PARSED_STATEMENTS = 512;
   private static final int MAX_CACHED_SQL_LENGTH = 4 * 1024;
-  private static final String SELECT_PROPERTY =
-      "SELECT value FROM _dundb_properties WHERE name = ?";
+  private static final String ERASURE_PROPERTY = "erasure pending";
   private static final String IDEMPOTENCY_PREFIX = "idempotency:";
 
   private final Environment environment;
@@ -73,7 +72,9 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   private volatile Catalog committedCatalog;
   private volatile Set<String> installedTableNames = Set.of();
   private @Nullable SnapshotMerger snapshotMerger;
-  private boolean uncommitted;
+  private volatile @Nullable String committedGroupName;
+private boolean uncommitted;
+private boolean erasurePending;
 
   /**
    * Opens or creates {@code file}.
@@ -99,8 +100,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     recorder = new ChangeRecorder(connection);
     versions = new VersionSource(self, environment);
     merger = new Merger(store, self, environment.clock());
-    readers = new ReaderPool(file, environment);
-    committedCatalog = store.getCatalog();
+    readers = new ReaderPool(file, environment); committedCatalog = store.getCatalog(); committedGroupName = store.readGroupName(); eraseClearedData();
   }
 
   /** Validates and classifies {@code sql}, with a cache. Thread-safe. */
@@ -125,9 +125,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
 
   /** Returns the committed name of the group. Thread-safe. */
   public @Nullable String readGroupName() {
-    try (ReaderPool.PinnedReader reader = readers.pinState()) {
-      return (String) reader.connection().queryValue(SELECT_PROPERTY, "name");
-    }
+    return committedGroupName;
   }
 
   /** Returns the committed conflicts. Thread-safe. */
@@ -169,14 +167,12 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   /** Returns the value that was stored with {@code idempotencyKey}, committed or not. */
   public @Nullable ByteString findIdempotencyRecord(String idempotencyKey) {
     return (ByteString)
-        connection.queryValue(
-            SELECT_PROPERTY, Parameters.toValue(IDEMPOTENCY_PREFIX + idempotencyKey));
+        store.readProperty(IDEMPOTENCY_PREFIX + Parameters.toValue(idempotencyKey));
   }
 
   /** Stores {@code value} in the open local transaction. */
   public void saveIdempotencyRecord(String idempotencyKey, ByteString value) {
-    connection.execute(
-        "INSERT INTO _dundb_properties VALUES (?, ?)", IDEMPOTENCY_PREFIX + idempotencyKey, value);
+    store.writeProperty(IDEMPOTENCY_PREFIX + idempotencyKey, value);
   }
 
   public void dismissConflict(long conflictId) {
@@ -238,8 +234,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
         .getAllTables()
         .forEach(table -> connection.execute("DROP TABLE " + Names.quote(table.getName())));
     List.of("rows", "schema", "ids", "conflicts", "properties")
-        .forEach(table -> connection.execute("DELETE FROM " + Names.INTERNAL_PREFIX + table));
-    store.reload();
+        .forEach(table -> connection.execute("DELETE FROM " + Names.INTERNAL_PREFIX + table)); store.reload(); store.writeProperty(ERASURE_PROPERTY, 1L); erasurePending = true;
   }
 
   @Override
@@ -282,8 +277,8 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
                 value);
           }
         });
-    connection.commit();
-    uncommitted = false;
+    String groupName = store.readGroupName(); connection.commit(); committedGroupName = groupName; uncommitted = false;
+if (erasurePending) { erasurePending = false; eraseClearedData(); }
     TableChanges tableChanges = merger.takeChanges(committedCatalog);
     committedCatalog = store.getCatalog();
     if (snapshotMerger != null) {

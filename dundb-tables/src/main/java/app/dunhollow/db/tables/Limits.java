@@ -7,6 +7,7 @@ public final class Limits {
   public static final int MAX_STATEMENT_CHARACTERS = 4 * 1024 * 1024;
   public static final int MAX_STATEMENT_TOKENS = 500_000;
   public static final int MAX_DEFINITION_CHARACTERS = 64 * 1024;
+  public static final int MAX_NAME_CHARACTERS = 255;
   public static final int MAX_ROW_BYTES = 8 * 1024 * 1024;
   public static final int MAX_KEY_BYTES = 4 * 1024;
   public static final int MAX_COMMIT_BYTES = 30 * 1024 * 1024;
@@ -18,6 +19,7 @@ public final class Limits {
   /** For a result that is held in memory; a cursor has no limit. */
   public static final int MAX_RESULT_BYTES = 64 * 1024 * 1024;
 
+  public static final int MAX_RESULT_ROW_BYTES = 32 * 1024 * 1024;
   public static final long MAX_STATEMENT_MILLIS = 30_000;
 
   private Limits() {}

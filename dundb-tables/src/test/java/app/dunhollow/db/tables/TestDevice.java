@@ -7,6 +7,8 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.tables.capture.LocalTransaction;
 import app.dunhollow.db.tables.query.StatementResult;
+import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.sql.Names;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,13 +22,13 @@ public final class TestDevice implements AutoCloseable {
   private static final GroupId GROUP_ID = new GroupId(Hashes.computeHash("test group"));
 
   public final MachineId id;
-  public final GroupDatabase database;
+  public final Path file;
+public final GroupDatabase database;
   public final List<LocalTransaction.Output> commits = new ArrayList<>();
 
   public TestDevice(Path directory, Environment environment) {
     id = new MachineId(Bytes.generateRandom(environment.random(), MachineId.LENGTH));
-    database =
-        new GroupDatabase(directory.resolve(id + ".db"), GROUP_ID, id, environment, changes -> {});
+    file = directory.resolve(id + ".db"); database = new GroupDatabase(file, GROUP_ID, id, environment, changes -> {});
   }
 
   public void runTransaction(Consumer<LocalTransaction> body) {
@@ -58,6 +60,29 @@ public final class TestDevice implements AutoCloseable {
   public String query(String sql) {
     return Arrays.deepToString(
         StatementResult.readFrom(database.openCursor(sql, List.of()), false).rows().toArray());
+  }
+
+  /** Returns the schema, and every value of every table with its type. */
+  public List<String> dumpDatabase() {
+    List<String> lines = database.getCatalog().toSql();
+    lines.add(
+        query("SELECT name FROM sqlite_master WHERE type <> 'table' AND sql NOT NULL ORDER BY 1"));
+    for (CatalogTable table : database.getCatalog().getVisibleTables()) {
+      String types =
+          Names.joinSql(
+              table.getDefinition().columns(),
+              ", ",
+              column -> "typeof(" + Names.quote(column.id()) + ")");
+      lines.add(
+          query(
+              "SELECT *, "
+                  + types
+                  + " FROM "
+                  + Names.quote(table.getName())
+                  + " ORDER BY "
+                  + Names.quoteAll(table.getDefinition().keyIds())));
+    }
+    return lines;
   }
 
   @Override

@@ -9,26 +9,31 @@ import app.dunhollow.db.tables.schema.Relation;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.storage.TableStore;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates a table's temporary triggers at its first local write. They report changes, and enforce
- * NOT NULL, CHECK and foreign keys, which the stored schema lacks because a merge must never fail.
+ * key types and foreign keys, which the stored schema lacks because a merge must never fail.
  */
 final class CaptureTriggers {
   private static final int MAX_ARGUMENTS = 60;
-  private static final String MODE = ChangeRecorder.MODE_FUNCTION + "()";
+  private static final String MODE = Names.MODE_FUNCTION + "()";
 
   private final TableStore store;
   private final Catalog catalog;
   private final List<CatalogTable> tables;
   private final List<Relation> relations;
+  private final Set<@Nullable CatalogTable> parents = new HashSet<>();
 
   CaptureTriggers(TableStore store) {
     this.store = store;
     catalog = store.getCatalog();
     tables = new ArrayList<>(catalog.getVisibleTables());
     relations = Relation.listRelations(catalog);
+    relations.forEach(relation -> parents.add(relation.parent()));
   }
 
   boolean isCurrent() {
@@ -41,6 +46,15 @@ final class CaptureTriggers {
 
   Relation getRelation(int index) {
     return relations.get(index);
+  }
+
+  /** Returns whether a foreign key can fail after SQLite has completed a write to {@code table}. */
+  boolean hasRelations(CatalogTable table) {
+    return !table.getDefinition().foreignKeys().isEmpty() || isParent(table);
+  }
+
+  private boolean isParent(CatalogTable table) {
+    return parents.contains(table);
   }
 
   /** Returns the columns that an action can change. An update reports whether each did, last. */
@@ -91,49 +105,50 @@ final class CaptureTriggers {
         ensureTriggers(relation.child());
       }
     }
-    createTrigger(table, "BEFORE INSERT", toSeedSql(table) + toConstraintSql(table, false));
-    createTrigger(table, "BEFORE UPDATE", toConstraintSql(table, true));
-    createTrigger(table, "AFTER INSERT", afterInsert.toString());
-    createTrigger(table, "AFTER UPDATE", afterUpdate.toString());
-    createTrigger(table, "AFTER DELETE", afterDelete.toString());
+    String keyCheck = toKeyCheckSql(table);
+    createTrigger(table, "BEFORE INSERT", "1", keyCheck);
+    createTrigger(table, "BEFORE UPDATE OF " + Names.quoteAll(keyIds), "1", keyCheck);
+    // The record function ignores a merge by itself, which saves a call. Actions need the
+    // condition.
+    String condition = isParent(table) ? MODE : "1";
+    createTrigger(table, "AFTER INSERT", "1", afterInsert.toString());
+    createTrigger(table, "AFTER UPDATE", condition, afterUpdate.toString());
+    createTrigger(table, "AFTER DELETE", condition, afterDelete.toString());
   }
 
-  private void createTrigger(CatalogTable table, String event, String body) {
+  private void createTrigger(CatalogTable table, String event, String condition, String body) {
+    String name = Names.INTERNAL_PREFIX + String.join(" ", event, condition, table.getName());
     store
         .getConnection()
         .execute(
-            "CREATE TEMP TRIGGER "
-                + Names.quote(Names.INTERNAL_PREFIX + event + " " + table.getName())
-                + " "
-                + event
-                + " ON main."
-                + Names.quote(table.getName())
-                + " WHEN "
-                + MODE
-                + " BEGIN "
-                + body
-                + " END");
+            String.format(
+                "CREATE TEMP TRIGGER IF NOT EXISTS %s %s ON main.%s WHEN %s BEGIN %s END",
+                Names.quote(name), event, Names.quote(table.getName()), condition, body));
   }
 
   private String toActionSql(int number, boolean update) {
     Relation relation = relations.get(number);
     String child = Names.quote(relation.child().getName());
     String applies = update ? toChangedSql(relation.parentColumns()) : "1";
+    // In a subquery, OLD and NEW cannot be mistaken for a child table of that name.
     String children =
-        " WHERE "
+        " WHERE (SELECT "
             + applies
-            + " AND "
+            + ") AND "
             + relation.joinPairs(
-                " AND ", (column, parentColumn) -> "OLD." + parentColumn + " = " + column);
+                " AND ",
+                (column, parentColumn) ->
+                    column + " = (SELECT OLD." + parentColumn + ") COLLATE BINARY");
     List<String> columns = relation.foreignKey().columns();
     String updateChildren = "UPDATE " + child + " SET ";
+    String checkFormerKey =
+        toRecordSql(
+            ChangeRecorder.REFERENCE_CHANGED,
+            number,
+            qualify("OLD", relation.parentColumns()),
+            applies);
     return switch (update ? relation.foreignKey().onUpdate() : relation.foreignKey().onDelete()) {
-      case NO_ACTION ->
-          toRecordSql(
-              ChangeRecorder.REFERENCE_CHANGED,
-              number,
-              qualify("OLD", relation.parentColumns()),
-              applies);
+      case NO_ACTION -> checkFormerKey;
       case RESTRICT ->
           "SELECT RAISE(ABORT, 'FOREIGN KEY constraint failed') FROM " + child + children + ";";
       case SET_NULL ->
@@ -148,12 +163,15 @@ final class CaptureTriggers {
                   ", ",
                   column -> Names.quote(column) + " = " + toDefaultSql(relation.child(), column))
               + children
-              + ";";
+              + ";"
+              // The default can be the removed key itself.
+              + checkFormerKey;
       case CASCADE ->
           (update
                   ? updateChildren
                       + relation.joinPairs(
-                          ", ", (column, parentColumn) -> column + " = NEW." + parentColumn)
+                          ", ",
+                          (column, parentColumn) -> column + " = (SELECT NEW." + parentColumn + ")")
                   : "DELETE FROM " + child)
               + children
               + ";";
@@ -165,76 +183,39 @@ final class CaptureTriggers {
     return defaultSql.isEmpty() ? "NULL" : defaultSql;
   }
 
-  private static String toSeedSql(CatalogTable table) {
-    return "SELECT RAISE(IGNORE) WHERE "
-        + MODE
-        + " = "
-        + ChangeRecorder.MODE_SEED
-        + " AND (SELECT 1 FROM "
-        + Names.quote(table.getName())
-        + " AS seeded WHERE "
-        + Names.joinSql(
+  /** Makes a seed skip the rows that exist. Must follow {@link #ensureTriggers}. */
+  void ensureSeedTrigger(CatalogTable table) {
+    String sameKey =
+        Names.joinSql(
             table.getDefinition().keyIds(),
             " AND ",
-            id -> Names.quote(id) + " = NEW." + Names.quote(id))
-        + ");";
+            id -> Names.quote(id) + " = NEW." + Names.quote(id));
+    createTrigger(
+        table,
+        "BEFORE INSERT",
+        MODE + " = " + ChangeRecorder.MODE_SEED,
+        "SELECT RAISE(IGNORE) FROM "
+            + Names.quote(table.getName())
+            + " AS seeded WHERE "
+            + sameKey
+            + ";");
   }
 
-  private static String toConstraintSql(CatalogTable table, boolean update) {
+  private static String toKeyCheckSql(CatalogTable table) {
     StringBuilder sql = new StringBuilder();
-    for (Column column : table.getDefinition().columns()) {
-      String value = "NEW." + Names.quote(column.id());
-      String label = table.getName() + "." + column.name();
-      // A merged row can violate a constraint; that must not prevent edits of its other columns.
-      String applies = update ? toChangedSql(List.of(column.id())) + " AND " : "";
-      if (table.getDefinition().keyIds().contains(column.id())) {
-        String type = Names.normalize(column.affinity().name());
-        sql.append("SELECT RAISE(ABORT, ")
-            .append(
-                Names.quoteText(
-                    "PRIMARY KEY column "
-                        + label
-                        + " needs a value of type "
-                        + column.affinity()
-                        + "; keys are not assigned automatically, except by DEFAULT (uuid())"))
-            .append(") WHERE typeof(")
-            .append(value)
-            .append(") <> '")
-            .append(type)
-            .append("';");
-      } else if (column.notNull()) {
-        sql.append(
-            toViolationSql("NOT NULL constraint failed: " + label, applies + value + " IS NULL"));
-      }
-      for (String check : column.checks()) {
-        sql.append(
-            toViolationSql(
-                "CHECK constraint failed: " + label,
-                applies
-                    + "(SELECT NOT "
-                    + check
-                    + " FROM (SELECT "
-                    + value
-                    + " AS "
-                    + Names.quote(column.id())
-                    + ") AS "
-                    + Names.quote(table.getDefinition().name())
-                    + ")"));
-      }
+    for (Column column : table.getKeyColumns()) {
+      String message =
+          String.format(
+              "PRIMARY KEY column %s.%s needs a value of type %s; keys are not assigned automatically, except by DEFAULT (uuid())",
+              table.getName(), column.name(), column.affinity());
+      sql.append(
+          String.format(
+              "SELECT RAISE(ABORT, %s) WHERE typeof(NEW.%s) <> '%s';",
+              Names.quoteText(message),
+              Names.quote(column.id()),
+              Names.normalize(column.affinity().name())));
     }
     return sql.toString();
-  }
-
-  private static String toViolationSql(String message, String condition) {
-    return "SELECT CASE "
-        + MODE
-        + " WHEN "
-        + ChangeRecorder.MODE_IGNORE
-        + " THEN RAISE(IGNORE) ELSE RAISE(ABORT, "
-        + Names.quoteText(message)
-        + ") END WHERE "
-        + condition
-        + ";";
   }
 
   private static String toRecordSql(

@@ -6,10 +6,12 @@ import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.storage.SqlConnection;
+import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.Function;
@@ -17,14 +19,13 @@ import org.sqlite.core.Codes;
 
 /** The SQL functions through which the capture triggers report the effects of one statement. */
 public final class ChangeRecorder {
-  static final String MODE_FUNCTION = Names.INTERNAL_PREFIX + "mode";
+
   static final String RECORD_FUNCTION = Names.INTERNAL_PREFIX + "record";
 
   /** Results of the mode function. Triggers do nothing in mode 0, as during a merge. */
-  static final int MODE_ABORT = 1;
+  static final int MODE_WRITE = 1;
 
-  static final int MODE_IGNORE = 2;
-  static final int MODE_SEED = 3;
+  static final int MODE_SEED = 2;
 
   /** First arguments of the record function. CONTINUED values precede those of the next call. */
   static final int CONTINUED = 0;
@@ -38,7 +39,8 @@ public final class ChangeRecorder {
   record Event(int operation, int subject, List<@Nullable Object> values) {}
 
   private int mode;
-  private List<Event> events = new ArrayList<>();
+  private Consumer<Event> listener = event -> {};
+  private @Nullable CaptureTriggers triggers;
   private List<@Nullable Object> values = new ArrayList<>();
   private @Nullable DunDbException failure;
   private long byteCount;
@@ -47,7 +49,7 @@ public final class ChangeRecorder {
   /** Registers the functions on {@code connection}. */
   public ChangeRecorder(SqlConnection connection) {
     connection.createFunction(
-        MODE_FUNCTION,
+        Names.MODE_FUNCTION,
         new Function() {
           @Override
           protected void xFunc() throws SQLException {
@@ -57,10 +59,21 @@ public final class ChangeRecorder {
     connection.createFunction(RECORD_FUNCTION, new RecordFunction());
   }
 
-  /** Runs {@code statement} with the triggers in {@code newMode}, and adds to {@code newEvents}. */
-  <T> T recordStatement(int newMode, List<Event> newEvents, Supplier<T> statement) {
+  /** Returns the triggers for the present catalog of {@code store}. */
+  CaptureTriggers getTriggers(TableStore store) {
+    if (triggers == null || !triggers.isCurrent()) {
+      triggers = new CaptureTriggers(store);
+    }
+    return triggers;
+  }
+
+  /**
+   * Runs {@code statement} with the triggers in {@code newMode}. If {@code newListener} throws a
+   * {@link DunDbException}, SQLite undoes the statement.
+   */
+  <T> T recordStatement(int newMode, Consumer<Event> newListener, Supplier<T> statement) {
     mode = newMode;
-    events = newEvents;
+    listener = newListener;
     byteCount = 0;
     valueCount = 0;
     try {
@@ -70,7 +83,7 @@ public final class ChangeRecorder {
     } finally {
       mode = 0;
       failure = null;
-      events = new ArrayList<>();
+      listener = event -> {};
       values.clear();
     }
   }
@@ -80,6 +93,9 @@ public final class ChangeRecorder {
 
     @Override
     protected void xFunc() throws SQLException {
+      if (mode == 0) {
+        return;
+      }
       try {
         int argumentCount = args();
         for (int index = 2; index < argumentCount; index++) {
@@ -95,7 +111,7 @@ public final class ChangeRecorder {
             2L * Limits.MAX_COMMIT_VALUES);
         int operation = value_int(0);
         if (operation != CONTINUED) {
-          events.add(new Event(operation, value_int(1), values));
+          listener.accept(new Event(operation, value_int(1), values));
           values = new ArrayList<>();
         }
       } catch (DunDbException e) {

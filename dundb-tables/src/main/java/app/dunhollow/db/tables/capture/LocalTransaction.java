@@ -2,7 +2,6 @@ package app.dunhollow.db.tables.capture;
 
 import static java.util.Objects.requireNonNull;
 
-import app.dunhollow.db.error.ConstraintViolationException;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.error.StorageException;
@@ -17,10 +16,8 @@ import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Definition;
-import app.dunhollow.db.tables.schema.Relation;
 import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.schema.SchemaStatement;
-import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.Parameters;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.storage.SqlConnection;
@@ -29,7 +26,6 @@ import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,8 +42,6 @@ public final class LocalTransaction {
   /** The payload of a finished transaction, and whether only an admin may commit it. */
   public record Output(ByteString payload, boolean needsAdmin) {}
 
-  private record ReferenceCheck(Relation relation, List<@Nullable Object> values) {}
-
   private final TableStore store;
   private final SqlConnection connection;
   private final ChangeRecorder recorder;
@@ -57,8 +51,7 @@ public final class LocalTransaction {
   private final PendingChanges pendingChanges = new PendingChanges();
   private final List<SchemaChange> schemaChanges = new ArrayList<>();
   private final List<RowUpdate> rowUpdates = new ArrayList<>();
-  private final Set<ReferenceCheck> deferredChecks = new LinkedHashSet<>();
-  private CaptureTriggers triggers;
+  private final ReferenceChecks references;
   private @Nullable String groupName;
   private boolean ended;
 
@@ -69,7 +62,7 @@ public final class LocalTransaction {
     this.recorder = recorder;
     this.versions = versions;
     this.merger = merger;
-    triggers = new CaptureTriggers(store);
+    references = new ReferenceChecks(connection);
     savepoint = store.createSavepoint();
   }
 
@@ -77,32 +70,24 @@ public final class LocalTransaction {
   public StatementResult execute(
       ParsedStatement statement, List<? extends @Nullable Object> parameters) {
     if (statement.kind() == ParsedStatement.Kind.QUERY) {
-      return StatementResult.readFrom(
-          connection.startUserStatement(statement.sql(), parameters), false);
+      return runStatement(statement, parameters);
     }
-    if (statement.kind() == ParsedStatement.Kind.SCHEMA_CHANGE) {
-      SchemaStatement schemaStatement = SchemaStatement.parse(statement.sql());
-      if (!parameters.isEmpty()) {
-        throw new InvalidRequestException("A schema statement takes no parameters");
-      }
-      editSchema(editor -> editor.executeStatement(schemaStatement));
-      return StatementResult.EMPTY;
+    if (statement.kind() != ParsedStatement.Kind.SCHEMA_CHANGE) {
+      return changeRows(statement, parameters);
     }
-    return runAtomically(
-        () -> {
-          List<ChangeRecorder.Event> events = new ArrayList<>();
-          StatementResult result =
-              runCaptured(
-                  statement,
-                  parameters,
-                  statement.ignoresViolations()
-                      ? ChangeRecorder.MODE_IGNORE
-                      : ChangeRecorder.MODE_ABORT,
-                  events);
-          checkReferences(events);
-          pendingChanges.addStatement(statement, events, triggers);
-          return result;
-        });
+    SchemaStatement schemaStatement = SchemaStatement.parse(statement.sql());
+    if (!parameters.isEmpty()) {
+      throw new InvalidRequestException("A schema statement takes no parameters");
+    }
+    editSchema(editor -> editor.executeStatement(schemaStatement));
+    return StatementResult.EMPTY;
+  }
+
+  /**
+   * Lets later statements insert children without parents, as an import in several commits must.
+   */
+  public void skipReferenceChecks() {
+    references.disableChecks();
   }
 
   /** Adds the missing tables, columns, indexes and views of the CREATE {@code statements}. */
@@ -122,10 +107,12 @@ public final class LocalTransaction {
     savePendingRows();
     List<ChangeRecorder.Event> events = new ArrayList<>();
     long uuidCount = connection.getGeneratedUuidCount();
-    runAtomically(() -> prepareTriggers(statement));
+    CatalogTable table = store.getCatalog().getTable(statement.table());
+    prepareTriggers(table).ensureSeedTrigger(table);
     TableStore.Savepoint trial = store.createSavepoint();
     try {
-      runCaptured(statement, parameters, ChangeRecorder.MODE_SEED, events);
+      recorder.recordStatement(
+          ChangeRecorder.MODE_SEED, events::add, () -> runStatement(statement, parameters));
     } finally {
       trial.rollback();
     }
@@ -138,7 +125,7 @@ public final class LocalTransaction {
         "Changed row count of the transaction",
         (long) rowUpdates.size() + events.size(),
         Limits.MAX_COMMIT_ROWS);
-    rowUpdates.addAll(runAtomically(() -> writeSeedRows(events)));
+    rowUpdates.addAll(runAtomically(() -> writeSeedRows(table, events)));
   }
 
   /** Sets the name of a new group, in the founder's first transaction. */
@@ -149,7 +136,7 @@ public final class LocalTransaction {
 
   /** Returns the payload, or null if nothing changed. After an exception, roll back. */
   public @Nullable Output finish() {
-    checkDeferredReferences();
+    references.runDeferredChecks();
     savePendingRows();
     store.updateDroppedTables();
     rowUpdates.forEach(row -> merger.markChanged(row.tableId()));
@@ -174,11 +161,10 @@ public final class LocalTransaction {
     }
   }
 
-  private List<RowUpdate> writeSeedRows(List<ChangeRecorder.Event> inserts) {
+  private List<RowUpdate> writeSeedRows(CatalogTable table, List<ChangeRecorder.Event> inserts) {
     Version version = versions.createVersion(Version.ZERO);
     List<RowUpdate> updates = new ArrayList<>();
     for (ChangeRecorder.Event event : inserts) {
-      CatalogTable table = triggers.getTable(event.subject());
       ByteString key = PendingChanges.readKey(table, event);
       TableRows rows = store.getRows(table.getId());
       if (rows.readState(key).equals(RowState.EMPTY)) {
@@ -200,79 +186,69 @@ public final class LocalTransaction {
     return updates;
   }
 
-  private CatalogTable prepareTriggers(ParsedStatement statement) {
-    if (!triggers.isCurrent()) {
-      triggers = new CaptureTriggers(store);
+  private CaptureTriggers prepareTriggers(CatalogTable table) {
+    CaptureTriggers triggers = recorder.getTriggers(store);
+    if (store.hasTriggers(table)) {
+      return triggers;
     }
-    CatalogTable table = store.getCatalog().getTable(statement.table());
-    triggers.ensureTriggers(table);
-    return table;
+    return runAtomically(
+        () -> {
+          triggers.ensureTriggers(table);
+          return triggers;
+        });
   }
 
-  private StatementResult runCaptured(
-      ParsedStatement statement,
-      List<? extends @Nullable Object> parameters,
-      int mode,
-      List<ChangeRecorder.Event> events) {
-    prepareTriggers(statement);
-    // Concurrent updates can merge into a larger row, so the limit applies to local writes only.
-    connection.setLengthLimit(Limits.MAX_ROW_BYTES);
+  private StatementResult changeRows(
+      ParsedStatement statement, List<? extends @Nullable Object> parameters) {
+    CatalogTable table = store.getCatalog().getTable(statement.table());
+    CaptureTriggers triggers = prepareTriggers(table);
+    Supplier<StatementResult> write =
+        () -> {
+          StatementResult result =
+              recorder.recordStatement(
+                  ChangeRecorder.MODE_WRITE,
+                  event -> stageEvent(triggers, event),
+                  () -> runStatement(statement, parameters));
+          references.runStatementChecks();
+          return result;
+        };
     try {
-      return recorder.recordStatement(
-          mode,
-          events,
-          () ->
-              StatementResult.readFrom(
-                  connection.startUserStatement(statement.sql(), parameters), true));
+      // SQLite undoes a statement that fails by itself. Only a later failure needs a savepoint.
+      StatementResult result =
+          statement.returnsRows() || triggers.hasRelations(table)
+              ? runAtomically(write)
+              : write.get();
+      pendingChanges.addStagedEvents(statement);
+      return result;
+    } finally {
+      pendingChanges.discardStagedEvents();
+      references.discardStagedChecks();
+    }
+  }
+
+  private void stageEvent(CaptureTriggers triggers, ChangeRecorder.Event event) {
+    if (event.operation() == ChangeRecorder.REFERENCE_CHANGED) {
+      references.stageCheck(triggers.getRelation(event.subject()), event.values());
+    } else {
+      pendingChanges.stageEvent(triggers.getTable(event.subject()), event);
+    }
+  }
+
+  private StatementResult runStatement(
+      ParsedStatement statement, List<? extends @Nullable Object> parameters) {
+    boolean changesRows = statement.kind() != ParsedStatement.Kind.QUERY;
+    // Concurrent updates can merge into a larger row, so the limit applies to local writes only.
+    connection.setLengthLimit(changesRows ? Limits.MAX_ROW_BYTES : Limits.MAX_RESULT_ROW_BYTES);
+    try {
+      return StatementResult.readFrom(
+          connection.startUserStatement(statement.sql(), parameters), changesRows);
     } finally {
       connection.setLengthLimit(Integer.MAX_VALUE);
     }
   }
 
-  private void checkReferences(List<ChangeRecorder.Event> events) {
-    Set<ReferenceCheck> immediateChecks = new LinkedHashSet<>();
-    for (ChangeRecorder.Event event : events) {
-      if (event.operation() == ChangeRecorder.REFERENCE_CHANGED && !event.values().contains(null)) {
-        Relation relation = triggers.getRelation(event.subject());
-        (relation.foreignKey().deferred() ? deferredChecks : immediateChecks)
-            .add(new ReferenceCheck(relation, event.values()));
-      }
-    }
-    immediateChecks.forEach(this::checkReference);
-  }
-
-  private void checkDeferredReferences() {
-    deferredChecks.forEach(this::checkReference);
-    deferredChecks.clear();
-  }
-
-  private void checkReference(ReferenceCheck check) {
-    Relation relation = check.relation();
-    boolean hasParent =
-        relation.parent() != null
-            && hasRow(relation.parent(), relation.parentColumns(), check.values());
-    if (!hasParent && hasRow(relation.child(), relation.foreignKey().columns(), check.values())) {
-      throw new ConstraintViolationException(
-          "FOREIGN KEY constraint failed: "
-              + relation.child().getName()
-              + " references "
-              + relation.foreignKey().parentTable());
-    }
-  }
-
-  private boolean hasRow(CatalogTable table, List<String> columns, List<@Nullable Object> values) {
-    return connection.queryValue(
-            "SELECT 1 FROM "
-                + Names.quote(table.getName())
-                + " WHERE "
-                + Names.joinSql(columns, " AND ", column -> Names.quote(column) + " = ?")
-                + " LIMIT 1",
-            values.toArray())
-        != null;
-  }
-
   private void editSchema(Consumer<SchemaEditor> edit) {
-    checkDeferredReferences();
+    references.runDeferredChecks();
     savePendingRows();
     SchemaEditor editor = new SchemaEditor(store, versions);
     schemaChanges.addAll(

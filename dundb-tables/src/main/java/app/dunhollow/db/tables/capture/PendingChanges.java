@@ -28,8 +28,12 @@ final class PendingChanges {
   private record RowEvent(int operation, RowId row, List<@Nullable Object> values) {}
 
   private final Map<RowId, PendingRow> rows = new LinkedHashMap<>();
+  private final List<RowEvent> stagedEvents = new ArrayList<>();
   private long rowCount;
   private long byteCount;
+  private long valueCount;
+  private long stagedByteCount;
+  private long stagedValueCount;
 
   boolean isEmpty() {
     return rows.isEmpty();
@@ -47,32 +51,44 @@ final class PendingChanges {
     return key;
   }
 
-  /** Adds the effects of {@code statement}, or throws past a limit and adds nothing. */
-  void addStatement(
-      ParsedStatement statement, List<ChangeRecorder.Event> events, CaptureTriggers triggers) {
-    List<RowEvent> rowEvents = new ArrayList<>(events.size());
-    long newByteCount = byteCount;
-    for (ChangeRecorder.Event event : events) {
-      if (event.operation() != ChangeRecorder.REFERENCE_CHANGED) {
-        CatalogTable table = triggers.getTable(event.subject());
-        rowEvents.add(
-            new RowEvent(
-                event.operation(),
-                new RowId(table, readKey(table, event)),
-                event.values().subList(table.getKeyColumns().size(), event.values().size())));
-        newByteCount += Values.estimateSize(event.values());
-      }
-    }
+  /**
+   * Holds {@code event} until its statement ends. Throws if the transaction would exceed a limit.
+   */
+  void stageEvent(CatalogTable table, ChangeRecorder.Event event) {
+    List<@Nullable Object> values = event.values();
+    stagedEvents.add(
+        new RowEvent(
+            event.operation(),
+            new RowId(table, readKey(table, event)),
+            values.subList(table.getKeyColumns().size(), values.size())));
+    stagedByteCount += Values.estimateSize(values);
+    stagedValueCount += values.size();
     Limits.checkLimit(
         "Changed row count of the transaction",
-        rowCount + rowEvents.size(),
+        rowCount + stagedEvents.size(),
         Limits.MAX_COMMIT_ROWS);
-    Limits.checkLimit("Transaction size in bytes", newByteCount, Limits.MAX_COMMIT_BYTES);
-    rowCount += rowEvents.size();
-    byteCount = newByteCount;
+    Limits.checkLimit(
+        "Transaction size in bytes", byteCount + stagedByteCount, Limits.MAX_COMMIT_BYTES);
+    Limits.checkLimit(
+        "Value count of the transaction's changed rows",
+        valueCount + stagedValueCount,
+        Limits.MAX_COMMIT_VALUES);
+  }
+
+  void discardStagedEvents() {
+    stagedEvents.clear();
+    stagedByteCount = 0;
+    stagedValueCount = 0;
+  }
+
+  /** Adds the staged events, now that {@code statement} has succeeded. */
+  void addStagedEvents(ParsedStatement statement) {
+    rowCount += stagedEvents.size();
+    byteCount += stagedByteCount;
+    valueCount += stagedValueCount;
     // REPLACE deletes a visible row and inserts it again, which replicates as an update.
     Set<RowId> replacedRows = new LinkedHashSet<>();
-    for (RowEvent event : rowEvents) {
+    for (RowEvent event : stagedEvents) {
       if (event.operation() == ChangeRecorder.DELETED
           && statement.kind() == ParsedStatement.Kind.INSERT) {
         replacedRows.add(event.row());

@@ -1,5 +1,6 @@
 package app.dunhollow.db.tables.capture;
 
+import app.dunhollow.db.error.ConstraintViolationException;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.error.UnsupportedSchemaException;
 import app.dunhollow.db.tables.Limits;
@@ -12,6 +13,7 @@ import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.schema.Definition;
 import app.dunhollow.db.tables.schema.ForeignKey;
+import app.dunhollow.db.tables.schema.Relation;
 import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.schema.SchemaStatement;
 import app.dunhollow.db.tables.sql.Names;
@@ -150,6 +152,7 @@ final class SchemaEditor {
       addChange(definition, 0, true);
       return;
     }
+    refuseIfReferenced(table);
     Definition.Table present = table.getDefinition();
     addChange(
         new Definition.Table(present.name(), table.getKeyColumns(), present.keyIds(), List.of()),
@@ -162,6 +165,21 @@ final class SchemaEditor {
       }
     }
     deleteSeenRows(table);
+  }
+
+  private void refuseIfReferenced(CatalogTable table) {
+    for (Relation relation : Relation.listRelations(store.getCatalog())) {
+      if (relation.parent() == table
+          && relation.child() != table
+          && store.getConnection().queryValue(relation.toChildSql(true) + " LIMIT 1") != null) {
+        throw new ConstraintViolationException(
+            "FOREIGN KEY constraint failed: rows of "
+                + relation.child().getName()
+                + " reference "
+                + table.getName()
+                + "; delete its rows before DROP TABLE");
+      }
+    }
   }
 
   /** Deletes each row at its own version, so that a later concurrent insert of it stays. */

@@ -51,7 +51,7 @@ public final class ConflictLog {
     }
     for (Relation relation : Relation.listRelations(catalog)) {
       connection
-          .queryRows(relation.toOrphanSql() + " LIMIT ?", MAX_LISTED_COUNT)
+          .queryRows(relation.toChildSql(false) + " LIMIT ?", MAX_LISTED_COUNT)
           .forEach(
               key -> addCondition(conflicts, TableConflict.Kind.ORPHAN, relation.child(), key));
     }

@@ -97,7 +97,8 @@ public final class PayloadDecoder {
     Map<String, Cell> cells = new HashMap<>();
     for (int remaining = readValueCount(); remaining > 0; remaining--) {
       Version version = checkOwnVersion(readVersion());
-      cells.put(readReference(columns, reader::readText), new Cell(version, reader.readValue()));
+      cells.put(
+          readReference(columns, this::readColumnName), new Cell(version, reader.readValue()));
     }
     Set<Integer> overwritten = new HashSet<>();
     for (int remaining = readValueCount(); remaining > 0; remaining--) {
@@ -122,9 +123,15 @@ public final class PayloadDecoder {
           "versions are out of order");
     }
     for (int remaining = base.hasRow() ? readValueCount() : 0; remaining > 0; remaining--) {
-      values.put(readReference(columns, reader::readText), reader.readValue());
+      values.put(readReference(columns, this::readColumnName), reader.readValue());
     }
     return base;
+  }
+
+  private String readColumnName() {
+    String name = reader.readText();
+    checkData(name.length() <= Limits.MAX_NAME_CHARACTERS, "a column name is too long");
+    return name;
   }
 
   private int readValueCount() {

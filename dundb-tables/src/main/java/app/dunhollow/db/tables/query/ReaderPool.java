@@ -83,7 +83,7 @@ public final class ReaderPool implements AutoCloseable {
     SqlConnection connection = idleConnections.poll();
     if (connection == null) {
       connection = new SqlConnection(file, true, environment);
-      connection.setLengthLimit(Limits.MAX_RESULT_BYTES / 2);
+      connection.setLengthLimit(Limits.MAX_RESULT_ROW_BYTES);
     }
     borrowedCount++;
     return connection;

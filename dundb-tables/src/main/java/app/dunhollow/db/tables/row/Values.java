@@ -29,16 +29,22 @@ public final class Values {
 
   /** Returns about how many bytes {@code values} take in a payload. */
   public static long estimateSize(List<? extends @Nullable Object> values) {
-    long byteCount = 0;
+    long byteCount = values.size();
     for (Object value : values) {
-      byteCount +=
-          value instanceof String text
-              ? text.length()
-              : value instanceof ByteString bytes
-                  ? bytes.size()
-                  : value instanceof byte[] array ? array.length : Long.BYTES;
+      byteCount += estimateValueSize(value);
     }
-    return byteCount + values.size();
+    return byteCount;
+  }
+
+  /** Counts a character as one byte, and also accepts a BLOB as a {@code byte[]}. */
+  public static int estimateValueSize(@Nullable Object value) {
+    if (value instanceof String text) {
+      return text.length();
+    }
+    if (value instanceof ByteString bytes) {
+      return bytes.size();
+    }
+    return value instanceof byte[] array ? array.length : Long.BYTES;
   }
 
   /** An arbitrary total order, which breaks ties between changes that have one version. */

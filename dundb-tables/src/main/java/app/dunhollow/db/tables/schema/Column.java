@@ -4,6 +4,7 @@ import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.sql.Names;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The definition of a column.
@@ -24,8 +25,32 @@ public record Column(
     boolean constantDefault,
     boolean notNull,
     List<String> checks) {
-  /** Returns the definition without constraints, which apply to local writes only. */
+  /** Starts the name of the CHECK constraint that implements NOT NULL in SQLite. */
+  public static final String NOT_NULL_FAILURE = "NOT NULL constraint failed: ";
+
+  private static final Set<String> COMMON_TYPES = Set.of("", "integer", "real", "text", "blob");
+  private static final Set<String> COMMON_DEFAULTS = Set.of("", "0", "1", "''", "(uuid())");
+
+  /** Returns the definition for SQLite, whose constraints hold trivially during a merge. */
   public String toStorageSql() {
+    String isMerging = Names.MODE_FUNCTION + "() = 0";
+    String notNullCheck =
+        " CONSTRAINT "
+            + Names.quote(NOT_NULL_FAILURE + name)
+            + " CHECK ("
+            + Names.quote(name)
+            + " NOTNULL OR "
+            + isMerging
+            + ")";
+    // A merge must not even evaluate an application's expression, which could raise an error.
+    String checkPrefix =
+        " CONSTRAINT " + Names.quote(name) + " CHECK (CASE WHEN " + isMerging + " THEN 1 ELSE ";
+    return toUnconstrainedSql()
+        + (notNull ? notNullCheck : "")
+        + Names.joinSql(checks, "", check -> checkPrefix + check + " END)");
+  }
+
+  private String toUnconstrainedSql() {
     return Names.quote(name)
         + (type.isEmpty() ? "" : " " + type)
         + (collation.isEmpty() ? "" : " COLLATE " + collation)
@@ -33,9 +58,16 @@ public record Column(
   }
 
   public String toSql() {
-    return toStorageSql()
+    return toUnconstrainedSql()
         + (notNull ? " NOT NULL" : "")
         + Names.joinSql(checks, "", check -> " CHECK " + check);
+  }
+
+  /** Returns whether this is a common definition that SQLite need not be asked to validate. */
+  public boolean isKnownToCompile() {
+    return checks.isEmpty()
+        && COMMON_TYPES.contains(Names.normalize(type))
+        && COMMON_DEFAULTS.contains(defaultSql);
   }
 
   Column withCheck(String check) {

@@ -33,8 +33,11 @@ public record Relation(
     return relations;
   }
 
-  /** Returns a query for the keys of the rows of {@code child} that lack their parent. */
-  public String toOrphanSql() {
+  /**
+   * Returns a query for the keys of the rows of {@code child} that reference a parent, which exists
+   * or is missing.
+   */
+  public String toChildSql(boolean parentExists) {
     List<String> columns = foreignKey.columns();
     String sql =
         "SELECT "
@@ -44,9 +47,10 @@ public record Relation(
             + " AS child WHERE "
             + Names.joinSql(columns, " AND ", column -> Names.quote(column) + " NOT NULL");
     return parent == null
-        ? sql
+        ? sql + " AND " + (parentExists ? 0 : 1)
         : sql
-            + " AND NOT EXISTS (SELECT 1 FROM "
+            + (parentExists ? " AND" : " AND NOT")
+            + " EXISTS (SELECT 1 FROM "
             + Names.quote(parent.getName())
             + " AS parent WHERE "
             + joinPairs(

@@ -21,8 +21,15 @@ public record SchemaChange(
     int generation = reader.readIndex(Integer.MAX_VALUE);
     boolean dropped = reader.readIndex(2) == 1;
     try {
+      String sql = reader.readText();
+      Definition definition = SchemaStatement.parseDefinition(sql);
+      String normalizedSql = definition.toSql();
+      // The normalized text is what is stored and sent in snapshots, so it must be valid too.
       return new SchemaChange(
-          version, SchemaStatement.parseDefinition(reader.readText()), generation, dropped);
+          version,
+          normalizedSql.equals(sql) ? definition : SchemaStatement.parseDefinition(normalizedSql),
+          generation,
+          dropped);
     } catch (DunDbException e) {
       throw new MalformedDataException("invalid definition (" + e.getCode() + ")");
     }

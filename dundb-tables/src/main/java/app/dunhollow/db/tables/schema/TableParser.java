@@ -94,11 +94,7 @@ final class TableParser {
         collation = parseCollation();
       } else if (tokens.accept("DEFAULT")) {
         int startIndex = tokens.getIndex();
-        if (tokens.peek().matchesAny("+", "-")) {
-          tokens.next();
-        }
-        tokens.skipTerm();
-        defaultSql = tokens.getTextFrom(startIndex);
+        defaultSql = parseDefault();
         constantDefault = isLiteral(tokens.getTokensFrom(startIndex));
       } else if (!tokens.accept("NULL")) {
         parseConstraint(id);
@@ -160,7 +156,8 @@ final class TableParser {
     } else if (tokens.accept("CHECK") && tokens.peek().matches("(")) {
       int startIndex = tokens.getIndex();
       tokens.skipTerm();
-      checks.put(tokens.getTextFrom(startIndex), tokens.getTokensFrom(startIndex));
+      // The table can get another name in SQLite, so the expression must not contain its own.
+      checks.put(tokens.getUnqualifiedTextFrom(startIndex), tokens.getTokensFrom(startIndex));
     } else if (columnId == null
         ? tokens.accept("FOREIGN", "KEY")
         : tokens.peek().matches("REFERENCES")) {
@@ -173,6 +170,23 @@ final class TableParser {
     } else {
       throw tokens.createSyntaxError("a constraint");
     }
+  }
+
+  private String parseDefault() {
+    // SQLite reads any other name after DEFAULT as a string.
+    if (tokens.peek().isIdentifier()
+        && !tokens
+            .peek()
+            .matchesAny(
+                "NULL", "TRUE", "FALSE", "CURRENT_TIME", "CURRENT_DATE", "CURRENT_TIMESTAMP")) {
+      return Names.quoteText(tokens.next().value());
+    }
+    int startIndex = tokens.getIndex();
+    if (tokens.peek().matchesAny("+", "-")) {
+      tokens.next();
+    }
+    tokens.skipTerm();
+    return tokens.getTextFrom(startIndex);
   }
 
   private List<String> parseIndexedColumns() {

@@ -10,6 +10,9 @@ public final class Names {
   /** Starts the name of every internal table, trigger and function. */
   public static final String INTERNAL_PREFIX = "_dundb_";
 
+  /** The SQL function that returns 0 except while a local statement runs. */
+  public static final String MODE_FUNCTION = INTERNAL_PREFIX + "mode";
+
   private Names() {}
 
   /** Lower-cases ASCII letters only, as SQLite does when it compares names. */

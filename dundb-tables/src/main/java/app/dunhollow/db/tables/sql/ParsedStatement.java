@@ -11,7 +11,7 @@ import java.util.Set;
  * @param sql the text to prepare, in which REPLACE has become an upsert
  * @param table the lower-case target of an INSERT, UPDATE or DELETE
  * @param assignedColumns the lower-case columns that an update or an upsert names
- * @param ignoresViolations the statement has OR IGNORE
+ * @param returnsRows a write has a RETURNING clause
  * @param insertsIfAbsent an inserted row must not replace a concurrent one
  */
 public record ParsedStatement(
@@ -19,7 +19,7 @@ public record ParsedStatement(
     String sql,
     String table,
     Set<String> assignedColumns,
-    boolean ignoresViolations,
+    boolean returnsRows,
     boolean insertsIfAbsent) {
   /** The statements that are allowed. */
   public enum Kind {
@@ -36,6 +36,7 @@ public record ParsedStatement(
     if (tokens.peek().matchesAny("CREATE", "ALTER", "DROP")) {
       return new ParsedStatement(Kind.SCHEMA_CHANGE, sql, "", Set.of(), false, false);
     }
+    boolean explainsPlan = tokens.accept("EXPLAIN", "QUERY", "PLAN");
     if (tokens.accept("WITH")) {
       do {
         tokens.skipUntil("AS");
@@ -43,22 +44,25 @@ public record ParsedStatement(
         tokens.skipTerm();
       } while (tokens.accept(","));
     }
-    if (tokens.peek().matchesAny("SELECT", "VALUES")
-        || tokens.accept("EXPLAIN", "QUERY", "PLAN", "SELECT")) {
+    if (tokens.peek().matchesAny("SELECT", "VALUES")) {
       return new ParsedStatement(Kind.QUERY, sql, "", Set.of(), false, false);
     }
+    if (explainsPlan) {
+      throw tokens.createSyntaxError("SELECT");
+    }
+    boolean returnsRows = tokens.containsKeyword("RETURNING");
     if (tokens.accept("DELETE", "FROM")) {
       return new ParsedStatement(
-          Kind.DELETE, sql, Names.normalize(tokens.readObjectName()), Set.of(), false, false);
+          Kind.DELETE, sql, Names.normalize(tokens.readObjectName()), Set.of(), returnsRows, false);
     }
     if (tokens.accept("UPDATE")) {
-      boolean ignoresViolations = readConflictPolicy(tokens).equals("ignore");
+      readConflictPolicy(tokens);
       String table = Names.normalize(tokens.readObjectName());
       return new ParsedStatement(
-          Kind.UPDATE, sql, table, readAssignedColumns(tokens), ignoresViolations, false);
+          Kind.UPDATE, sql, table, readAssignedColumns(tokens), returnsRows, false);
     }
     if (tokens.peek().matchesAny("INSERT", "REPLACE")) {
-      return parseInsert(sql, tokens);
+      return parseInsert(sql, tokens, returnsRows);
     }
     if (tokens.peek().matchesAny("BEGIN", "COMMIT", "END", "ROLLBACK", "SAVEPOINT", "RELEASE")) {
       throw new InvalidSqlException(
@@ -68,7 +72,7 @@ public record ParsedStatement(
         "Unsupported statement; use SELECT, INSERT, UPDATE, DELETE, CREATE, ALTER TABLE or DROP");
   }
 
-  private static ParsedStatement parseInsert(String sql, TokenStream tokens) {
+  private static ParsedStatement parseInsert(String sql, TokenStream tokens, boolean returnsRows) {
     String commonTables = tokens.getTextFrom(0);
     String policy = tokens.next().matches("REPLACE") ? "replace" : readConflictPolicy(tokens);
     int targetIndex = tokens.getIndex();
@@ -85,13 +89,13 @@ public record ParsedStatement(
       if (tokens.accept("ON", "CONFLICT", "DO")
           || (tokens.accept("ON", "CONFLICT") && tokens.peek().matches("("))) {
         return new ParsedStatement(
-            Kind.INSERT, sql, table, readAssignedColumns(tokens), policy.equals("ignore"), true);
+            Kind.INSERT, sql, table, readAssignedColumns(tokens), returnsRows, true);
       }
       tokens.accept("ON");
     } while (!tokens.isAtEnd() && !tokens.peek().matches("RETURNING"));
     if (!policy.equals("replace") || columns.isEmpty()) {
       return new ParsedStatement(
-          Kind.INSERT, sql, table, Set.of(), policy.equals("ignore"), policy.equals("ignore"));
+          Kind.INSERT, sql, table, Set.of(), returnsRows, policy.equals("ignore"));
     }
     // As an upsert, REPLACE keeps the columns that this version of the app does not know.
     String upsert =
@@ -105,7 +109,8 @@ public record ParsedStatement(
                 columns, ", ", column -> Names.quote(column) + " = excluded." + Names.quote(column))
             + " "
             + tokens.readRemainingText();
-    return new ParsedStatement(Kind.INSERT, upsert, table, new HashSet<>(columns), false, false);
+    return new ParsedStatement(
+        Kind.INSERT, upsert, table, new HashSet<>(columns), returnsRows, false);
   }
 
   private static String readConflictPolicy(TokenStream tokens) {

@@ -15,12 +15,15 @@ public final class TokenStream {
       List.of(Names.INTERNAL_PREFIX, "sqlite_", "pragma_");
   private static final Set<String> RESERVED_NAMES =
       Set.of("dbstat", "load_extension", "fts3_tokenizer", "rtreecheck");
+  private static final Set<String> CONNECTION_FUNCTIONS =
+      Set.of("changes", "total_changes", "last_insert_rowid");
   private static final Set<String> ALLOWED_NAMES =
       Set.of("sqlite_master", "sqlite_schema", "sqlite_version");
 
   private final String sql;
   private final List<Token> tokens = new ArrayList<>();
   private int index;
+  private boolean hasFromClause;
 
   public TokenStream(String sql) {
     Limits.checkLimit(
@@ -67,6 +70,10 @@ public final class TokenStream {
     return index;
   }
 
+  public boolean containsKeyword(String keyword) {
+    return tokens.stream().anyMatch(token -> token.matches(keyword));
+  }
+
   /** Consumes {@code keywords} if they come next, in that order. */
   public boolean accept(String... keywords) {
     for (int offset = 0; offset < keywords.length; offset++) {
@@ -94,6 +101,8 @@ public final class TokenStream {
     if (!peek().isIdentifier() && peek().type() != Token.Type.STRING) {
       throw createSyntaxError("a name");
     }
+    Limits.checkLimit(
+        "Name length in characters", peek().value().length(), Limits.MAX_NAME_CHARACTERS);
     return next().value();
   }
 
@@ -154,6 +163,19 @@ public final class TokenStream {
         : sql.substring(tokens.get(startIndex).start(), tokens.get(index - 1).end());
   }
 
+  /** Like {@link #getTextFrom}, but without the table names that qualify column names. */
+  public String getUnqualifiedTextFrom(int startIndex) {
+    StringBuilder text = new StringBuilder();
+    int offset = tokens.get(startIndex).start();
+    for (int position = startIndex + 1; position < index; position++) {
+      if (tokens.get(position).matches(".") && tokens.get(position - 1).start() >= offset) {
+        text.append(sql, offset, tokens.get(position - 1).start()).append(' ');
+        offset = tokens.get(position).end();
+      }
+    }
+    return text.append(sql, offset, tokens.get(index - 1).end()).toString();
+  }
+
   /** Consumes and returns the rest of the statement. */
   public String readRemainingText() {
     int startIndex = index;
@@ -176,6 +198,15 @@ public final class TokenStream {
         && (sql.startsWith("(", token.end()) || sql.startsWith("::", token.end()))) {
       throw new InvalidSqlException("Tcl-style parameter names are not supported; use ?");
     }
+    if (token.matches(")")
+        && tokens.size() > 1
+        && tokens.get(tokens.size() - 1).matches("(")
+        && CONNECTION_FUNCTIONS.contains(Names.normalize(tokens.get(tokens.size() - 2).value()))) {
+      throw new InvalidSqlException(
+          tokens.get(tokens.size() - 2).value()
+              + "() would describe internal statements; use RETURNING or the statement's row count");
+    }
+    hasFromClause |= token.matches("FROM");
     // SQLite accepts a string where it expects a name.
     if (token.isIdentifier() || (token.type() == Token.Type.STRING && canStartTableName())) {
       String name = Names.normalize(token.value());
@@ -191,8 +222,13 @@ public final class TokenStream {
     }
   }
 
+  /** The target of a write needs no check here, because only the catalog can resolve it. */
   private boolean canStartTableName() {
-    return tokens.isEmpty()
-        || !tokens.get(tokens.size() - 1).matchesAny("=", "<", ">", "|", "LIKE", "GLOB");
+    if (tokens.isEmpty()) {
+      return false;
+    }
+    Token previous = tokens.get(tokens.size() - 1);
+    return previous.matchesAny("FROM", "JOIN", "IN", ".", "TABLE", "VIEW", "INDEX", "EXISTS", "ON")
+        || (hasFromClause && previous.matchesAny(",", "("));
   }
 }

@@ -23,8 +23,10 @@ public final class RowCursor implements AutoCloseable {
   private long changedRowCount;
   private Runnable closeAction = () -> {};
 
-  /** When SQLite first reported progress on the row that it is computing. */
-  private long rowStartMillis;
+  /** When SQLite last reported progress on the row that it is computing. */
+  private long progressMillis;
+
+  private long elapsedMillis;
 
   RowCursor(SqlConnection connection, String sql, @Nullable Object[] values, boolean fromUser) {
     this.connection = connection;
@@ -88,8 +90,11 @@ public final class RowCursor implements AutoCloseable {
         return null;
       }
       @Nullable Object[] row = new Object[columnCount];
+      long byteCount = 0;
       for (int index = 0; index < columnCount; index++) {
         Object value = rows.getObject(index + 1);
+        byteCount += fromUser ? Values.estimateValueSize(value) : 0;
+        Limits.checkLimit("Result row size in bytes", byteCount, Limits.MAX_RESULT_ROW_BYTES);
         row[index] = value instanceof byte[] ? value : Values.fromJdbc(value);
       }
       return row;
@@ -130,14 +135,15 @@ public final class RowCursor implements AutoCloseable {
     }
   }
 
-  /** Returns whether the search for the present row has exceeded the time limit. */
+  /** Returns whether the time inside SQLite, without that between rows, exceeds the limit. */
   boolean recordProgress(long nowMillis) {
-    rowStartMillis = Math.min(rowStartMillis, nowMillis);
-    return nowMillis - rowStartMillis > Limits.MAX_STATEMENT_MILLIS;
+    elapsedMillis += nowMillis - Math.min(progressMillis, nowMillis);
+    progressMillis = nowMillis;
+    return elapsedMillis > Limits.MAX_STATEMENT_MILLIS;
   }
 
   private void startStep() {
-    rowStartMillis = Long.MAX_VALUE;
+    progressMillis = Long.MAX_VALUE;
     connection.setTimedCursor(fromUser ? this : null);
   }
 

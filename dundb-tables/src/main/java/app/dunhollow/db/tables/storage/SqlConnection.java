@@ -10,6 +10,7 @@ import app.dunhollow.db.tables.sql.Parameters;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -28,9 +29,11 @@ import org.sqlite.SQLiteOpenMode;
 
 /** One SQLite connection with a statement cache. One thread uses it at a time. */
 public final class SqlConnection implements AutoCloseable {
-  private static final int MAX_CACHED_STATEMENTS = 400;
+  private static final Logger LOG = LoggerFactory.getLogger(SqlConnection.class);
+private static final int CHECKPOINT_TIMEOUT_MILLIS = 1_000;
+private static final int MAX_CACHED_STATEMENTS = 400;
   private static final int MAX_CACHED_SQL_LENGTH = 16 * 1024;
-  private static final int INSTRUCTIONS_PER_TIME_CHECK = 50_000;
+  private static final int INSTRUCTIONS_PER_TIME_CHECK = 2_000;
   private static final int BUSY_TIMEOUT_MILLIS = 30_000;
 
   /** Halves the time per row; a larger statement costs more to compile than it saves. */
@@ -65,6 +68,8 @@ public final class SqlConnection implements AutoCloseable {
     try {
       connection = (SQLiteConnection) config.createConnection("jdbc:sqlite:" + file.toUri());
       connection.setLimit(SQLiteLimits.SQLITE_LIMIT_ATTACHED, 0);
+      // The driver lowers this to 1 MB. The tokenizer enforces the documented limit instead.
+      connection.setLimit(SQLiteLimits.SQLITE_LIMIT_SQL_LENGTH, Integer.MAX_VALUE);
       connection.setAutoCommit(readOnly);
       registerCallbacks();
     } catch (SQLException e) {
@@ -193,7 +198,26 @@ public final class SqlConnection implements AutoCloseable {
     execute("BEGIN");
   }
 
-  public void rollback() {
+  /** Rewrites the file and its WAL without deleted content. Nothing may be uncommitted. */
+public boolean tryRewriteFile() {
+ try (Statement statement = connection.createStatement()) {
+  try {
+   connection.setLimit(SQLiteLimits.SQLITE_LIMIT_ATTACHED, 1);
+   connection.setBusyTimeout(CHECKPOINT_TIMEOUT_MILLIS);
+   statement.executeUpdate("COMMIT; VACUUM");
+   ResultSet checkpoint = statement.executeQuery("PRAGMA wal_checkpoint(TRUNCATE)");
+   return checkpoint.next() && !checkpoint.getBoolean("busy");
+  } finally {
+   connection.setLimit(SQLiteLimits.SQLITE_LIMIT_ATTACHED, 0);
+   connection.setBusyTimeout(BUSY_TIMEOUT_MILLIS);
+  }
+ } catch (SQLException e) {
+  LOG.warn("Cannot erase deleted content from the group's file", e);
+  return false;
+ } finally { rollback(); }
+}
+
+public void rollback() {
     try (Statement statement = connection.createStatement()) {
       // SAVEPOINT opens a transaction if SQLite has already ended the previous one.
       statement.executeUpdate("SAVEPOINT rollback_all; ROLLBACK; BEGIN");

@@ -6,25 +6,33 @@ import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.error.LimitExceededException;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.schema.Column;
 import java.sql.SQLException;
 import org.sqlite.SQLiteErrorCode;
 
 /** Translates the driver's exceptions. */
 public final class SqlErrors {
+  private static final String JSON_PATH_ERROR = "bad JSON path";
+
   private SqlErrors() {}
 
   /** Translates the failure of a statement whose text came from an application or a peer. */
   public static DunDbException translate(SQLException failure) {
     String message = getDetail(failure);
     return switch (getPrimaryCode(failure)) {
-      case SQLITE_CONSTRAINT, SQLITE_MISMATCH -> new ConstraintViolationException(message);
+      case SQLITE_CONSTRAINT, SQLITE_MISMATCH ->
+          new ConstraintViolationException(
+              message.replace(
+                  "CHECK constraint failed: " + Column.NOT_NULL_FAILURE, Column.NOT_NULL_FAILURE));
       case SQLITE_TOOBIG ->
           new LimitExceededException(
               "A value or row is too large, limit " + Limits.MAX_ROW_BYTES + " bytes");
       case SQLITE_INTERRUPT ->
           new LimitExceededException(
               "The statement ran too long, limit " + Limits.MAX_STATEMENT_MILLIS + " ms");
-      case SQLITE_ERROR, SQLITE_RANGE -> new InvalidSqlException(message);
+      // SQLite quotes an invalid JSON path, which can be a row value.
+      case SQLITE_ERROR, SQLITE_RANGE ->
+          new InvalidSqlException(message.startsWith(JSON_PATH_ERROR) ? JSON_PATH_ERROR : message);
       default -> toStorageException(failure);
     };
   }

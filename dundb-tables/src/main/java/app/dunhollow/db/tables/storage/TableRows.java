@@ -10,8 +10,6 @@ import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.sql.Names;
-import app.dunhollow.db.tables.sql.Token;
-import app.dunhollow.db.tables.sql.Tokenizer;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -210,11 +208,8 @@ public final class TableRows {
       return null;
     }
     if (!defaults.containsKey(column.id())) {
-      Token token = new Tokenizer(column.defaultSql()).readToken();
-      boolean bareWord = token.isIdentifier() && !token.matchesAny("NULL", "TRUE", "FALSE");
-      defaults.put(
-          column.id(),
-          bareWord ? token.value() : connection.queryValue("SELECT " + column.defaultSql()));
+
+      defaults.put(column.id(), connection.queryValue("SELECT " + column.defaultSql()));
     }
     return defaults.get(column.id());
   }

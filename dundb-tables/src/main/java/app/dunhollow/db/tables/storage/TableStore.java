@@ -7,6 +7,7 @@ import app.dunhollow.db.tables.row.BinaryReader;
 import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.schema.Definition;
 import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.sql.Names;
@@ -84,6 +85,10 @@ public final class TableStore {
     return (String) readProperty("name");
   }
 
+  public boolean hasTriggers(CatalogTable table) {
+    return triggeredTables.contains(table.getId());
+  }
+
   /** Returns true if the caller must now create the capture triggers of {@code table}. */
   public boolean markTriggered(CatalogTable table) {
     return triggeredTables.add(table.getId());
@@ -92,7 +97,15 @@ public final class TableStore {
   /** Throws {@link InvalidSqlException} unless SQLite accepts the table of {@code change}. */
   public void checkChange(SchemaChange change) {
     if (change.definition() instanceof Definition.Table table) {
-      connection.checkCompiles("CREATE TEMP" + table.toSql().substring("CREATE".length()));
+      // A column must be valid by itself, because a merge can combine it with any others.
+      for (Column column : table.columns()) {
+        if (!column.isKnownToCompile()) {
+          connection.checkCompiles("CREATE TABLE _dundb_probe (" + column.toStorageSql() + ")");
+          if (column.constantDefault() && !column.defaultSql().isEmpty()) {
+            connection.checkCompiles("SELECT " + column.defaultSql());
+          }
+        }
+      }
     }
   }
 

@@ -1,0 +1,93 @@
+package app.dunhollow.db.tables.capture;
+
+import app.dunhollow.db.error.ConstraintViolationException;
+import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.schema.Relation;
+import app.dunhollow.db.tables.sql.Names;
+import app.dunhollow.db.tables.storage.SqlConnection;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Verifies that the keys which a transaction has touched leave no child without its parent. */
+final class ReferenceChecks {
+  /** {@code values} are a child's new reference, or a parent's former key. */
+  private record Check(Relation relation, List<@Nullable Object> values) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Check check
+          && relation.equals(check.relation)
+          && values.equals(check.values);
+    }
+
+    /** Omits the relation, which is expensive to hash. */
+    @Override
+    public int hashCode() {
+      return values.hashCode();
+    }
+  }
+
+  private final SqlConnection connection;
+  private final Set<Check> stagedChecks = new LinkedHashSet<>();
+  private final Set<Check> deferredChecks = new LinkedHashSet<>();
+  private boolean enabled = true;
+
+  ReferenceChecks(SqlConnection connection) {
+    this.connection = connection;
+  }
+
+  void disableChecks() {
+    enabled = false;
+  }
+
+  void stageCheck(Relation relation, List<@Nullable Object> values) {
+    if (enabled && !values.contains(null)) {
+      stagedChecks.add(new Check(relation, values));
+    }
+  }
+
+  /** Runs the staged immediate checks, and keeps the deferred ones if all of those pass. */
+  void runStatementChecks() {
+    List<Check> deferred = new ArrayList<>();
+    for (Check check : stagedChecks) {
+      if (check.relation().foreignKey().deferred()) {
+        deferred.add(check);
+      } else {
+        runCheck(check);
+      }
+    }
+    deferredChecks.addAll(deferred);
+  }
+
+  void discardStagedChecks() {
+    stagedChecks.clear();
+  }
+
+  void runDeferredChecks() {
+    deferredChecks.forEach(this::runCheck);
+    deferredChecks.clear();
+  }
+
+  private void runCheck(Check check) {
+    Relation relation = check.relation();
+    boolean hasParent =
+        relation.parent() != null
+            && hasRow(relation.parent(), relation.parentColumns(), check.values());
+    if (!hasParent && hasRow(relation.child(), relation.foreignKey().columns(), check.values())) {
+      throw new ConstraintViolationException(
+          "FOREIGN KEY constraint failed: "
+              + relation.child().getName()
+              + " references "
+              + relation.foreignKey().parentTable());
+    }
+  }
+
+  private boolean hasRow(CatalogTable table, List<String> columns, List<@Nullable Object> values) {
+    String condition =
+        Names.joinSql(columns, " AND ", column -> Names.quote(column) + " = ? COLLATE BINARY");
+    String sql = "SELECT 1 FROM " + Names.quote(table.getName()) + " WHERE " + condition;
+    return connection.queryValue(sql, values.toArray()) != null;
+  }
+}

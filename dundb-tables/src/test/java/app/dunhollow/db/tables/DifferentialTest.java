@@ -1,0 +1,143 @@
+package app.dunhollow.db.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.error.ConstraintViolationException;
+import app.dunhollow.db.tables.capture.LocalTransaction;
+import app.dunhollow.db.tables.query.StatementResult;
+import app.dunhollow.db.tables.sql.ParsedStatement;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Runs random SQL on DunDB and on plain SQLite. DunDB may refuse only a key of the wrong type, and
+ * a REPLACE with NULL for a NOT NULL column.
+ */
+class DifferentialTest {
+  private static final String FAILURE = "constraint violation";
+
+  private Connection sqlite;
+
+  @BeforeEach
+  void openSqlite() throws SQLException {
+    sqlite = DriverManager.getConnection("jdbc:sqlite::memory:?foreign_keys=on");
+  }
+
+  @AfterEach
+  void closeSqlite() throws SQLException {
+    sqlite.close();
+  }
+
+  @ParameterizedTest
+  @MethodSource(Seeds.SOURCE)
+  void resultsEqualThoseOfSqliteAndReplicate(long seed, @TempDir Path directory) {
+    try (TestCluster cluster = new TestCluster(directory, seed, 2)) {
+      TestDevice author = cluster.devices.get(0);
+      TestDevice replica = cluster.devices.get(1);
+      RandomSql.SCHEMA.forEach(this::runOnSqlite);
+      author.execute(RandomSql.SCHEMA.toArray(String[]::new));
+      for (int step = 1; step <= 200; step++) {
+        cluster.advanceClock();
+        compareTransaction(author, cluster.random);
+        if (step % 20 == 0) {
+          cluster.syncDevice(replica, List.of(author));
+          assertThat(replica.dumpDatabase()).isEqualTo(author.dumpDatabase());
+        }
+      }
+      assertThat(author.commits).hasSizeGreaterThan(30);
+    }
+  }
+
+  private void compareTransaction(TestDevice device, Random random) {
+    runOnSqlite("BEGIN");
+    List<String> statements = new ArrayList<>();
+    try {
+      device.runTransaction(
+          transaction -> {
+            do {
+              statements.add(new RandomSql(random).createStatement());
+              compareStatement(transaction, statements.get(statements.size() - 1));
+            } while (random.nextBoolean());
+          });
+      assertThat(runOnSqlite("COMMIT")).as("%s", statements).isNotEqualTo(FAILURE);
+    } catch (ConstraintViolationException e) {
+      assertThat(runOnSqlite("COMMIT")).as("%s", statements).isEqualTo(FAILURE);
+      runOnSqlite("ROLLBACK");
+    }
+  }
+
+  private void compareStatement(LocalTransaction transaction, String sql) {
+    String description = sql + " on " + readTables(this::runOnSqlite);
+    try {
+      assertThat(runOnDunDb(transaction, sql)).as("%s", description).isEqualTo(runOnSqlite(sql));
+    } catch (ConstraintViolationException e) {
+      if (!isDocumentedRefusal(sql, e.getMessage())) {
+        assertThat(runOnSqlite(sql)).as("%s: %s", description, e.getMessage()).isEqualTo(FAILURE);
+      }
+    }
+    assertThat(readTables(query -> runOnDunDb(transaction, query)))
+        .as("%s", description)
+        .isEqualTo(readTables(this::runOnSqlite));
+  }
+
+  private static boolean isDocumentedRefusal(String sql, String message) {
+    return message.startsWith("PRIMARY KEY column")
+        || (message.startsWith("NOT NULL") && sql.contains("REPLACE"));
+  }
+
+  private static List<String> readTables(UnaryOperator<String> runQuery) {
+    return RandomSql.TABLES.stream()
+        .map(table -> runQuery.apply("SELECT * FROM " + table))
+        .toList();
+  }
+
+  private static String runOnDunDb(LocalTransaction transaction, String sql) {
+    StatementResult result = transaction.execute(ParsedStatement.parse(sql), List.of());
+    return result.columns().isEmpty()
+        ? result.changedRowCount() + " changed"
+        : formatRows(result.rows());
+  }
+
+  private String runOnSqlite(String sql) {
+    try (PreparedStatement statement = sqlite.prepareStatement(sql)) {
+      if (!statement.execute()) {
+        return statement.getUpdateCount() + " changed";
+      }
+      List<Object[]> rows = new ArrayList<>();
+      ResultSet results = statement.getResultSet();
+      while (results.next()) {
+        Object[] row = new Object[results.getMetaData().getColumnCount()];
+        for (int index = 0; index < row.length; index++) {
+          row[index] = results.getObject(index + 1);
+        }
+        rows.add(row);
+      }
+      return formatRows(rows);
+    } catch (SQLException e) {
+      assertThat(e.getMessage()).as("%s", sql).contains("SQLITE_CONSTRAINT");
+      return FAILURE;
+    }
+  }
+
+  private static String formatRows(List<Object[]> rows) {
+    for (Object[] row : rows) {
+      Arrays.setAll(
+          row, index -> row[index] instanceof String text ? "'" + text + "'" : row[index]);
+    }
+    return rows.stream().map(Arrays::deepToString).sorted().toList().toString();
+  }
+}
