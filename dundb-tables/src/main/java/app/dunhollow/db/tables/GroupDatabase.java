@@ -73,8 +73,8 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   private volatile Set<String> installedTableNames = Set.of();
   private @Nullable SnapshotMerger snapshotMerger;
   private volatile @Nullable String committedGroupName;
-private boolean uncommitted;
-private boolean erasurePending;
+  private boolean uncommitted;
+  private boolean erasurePending;
 
   /**
    * Opens or creates {@code file}.
@@ -100,7 +100,10 @@ private boolean erasurePending;
     recorder = new ChangeRecorder(connection);
     versions = new VersionSource(self, environment);
     merger = new Merger(store, self, environment.clock());
-    readers = new ReaderPool(file, environment); committedCatalog = store.getCatalog(); committedGroupName = store.readGroupName(); eraseClearedData();
+    readers = new ReaderPool(file, environment);
+    committedCatalog = store.getCatalog();
+    committedGroupName = store.readGroupName();
+    eraseClearedData();
   }
 
   /** Validates and classifies {@code sql}, with a cache. Thread-safe. */
@@ -166,8 +169,7 @@ private boolean erasurePending;
 
   /** Returns the value that was stored with {@code idempotencyKey}, committed or not. */
   public @Nullable ByteString findIdempotencyRecord(String idempotencyKey) {
-    return (ByteString)
-        store.readProperty(IDEMPOTENCY_PREFIX + Parameters.toValue(idempotencyKey));
+    return (ByteString) store.readProperty(IDEMPOTENCY_PREFIX + Parameters.toValue(idempotencyKey));
   }
 
   /** Stores {@code value} in the open local transaction. */
@@ -234,7 +236,10 @@ private boolean erasurePending;
         .getAllTables()
         .forEach(table -> connection.execute("DROP TABLE " + Names.quote(table.getName())));
     List.of("rows", "schema", "ids", "conflicts", "properties")
-        .forEach(table -> connection.execute("DELETE FROM " + Names.INTERNAL_PREFIX + table)); store.reload(); store.writeProperty(ERASURE_PROPERTY, 1L); erasurePending = true;
+        .forEach(table -> connection.execute("DELETE FROM " + Names.INTERNAL_PREFIX + table));
+    store.reload();
+    store.writeProperty(ERASURE_PROPERTY, 1L);
+    erasurePending = true;
   }
 
   @Override
@@ -277,8 +282,14 @@ private boolean erasurePending;
                 value);
           }
         });
-    String groupName = store.readGroupName(); connection.commit(); committedGroupName = groupName; uncommitted = false;
-if (erasurePending) { erasurePending = false; eraseClearedData(); }
+    String groupName = store.readGroupName();
+    connection.commit();
+    committedGroupName = groupName;
+    uncommitted = false;
+    if (erasurePending) {
+      erasurePending = false;
+      eraseClearedData();
+    }
     TableChanges tableChanges = merger.takeChanges(committedCatalog);
     committedCatalog = store.getCatalog();
     if (snapshotMerger != null) {
@@ -316,6 +327,14 @@ if (erasurePending) { erasurePending = false; eraseClearedData(); }
   public <T extends @Nullable Object> T readCommitted(Function<TableStore, T> action) {
     try (ReaderPool.PinnedReader reader = readers.pinState()) {
       return action.apply(new TableStore(store.getGroupId(), reader.connection()));
+    }
+  }
+
+  /** Removes what {@link #clear} has deleted from the disk; after a failure, at the next open. */
+  private void eraseClearedData() {
+    if (store.readProperty(ERASURE_PROPERTY) != null && connection.tryRewriteFile()) {
+      store.deleteProperty(ERASURE_PROPERTY);
+      connection.commit();
     }
   }
 }

@@ -3,46 +3,24 @@ package app.dunhollow.db.tables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import app.dunhollow.db.core.runtime.Environment;
-import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.error.ConstraintViolationException;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.merge.TableConflict;
+import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.sql.ParsedStatement;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class GroupDatabaseTest {
-  private static final String CHORES =
-      "CREATE TABLE chores (id TEXT PRIMARY KEY DEFAULT (uuid()), title TEXT NOT NULL, points INTEGER DEFAULT 1 CHECK (points >= 0))";
-
-  private final VirtualScheduler scheduler = new VirtualScheduler();
-  private TestDevice first;
-  private TestDevice second;
-
-  @BeforeEach
-  void openDevices(@TempDir Path directory) {
-    Environment environment = new Environment(scheduler, new Random(1), scheduler);
-    first = new TestDevice(directory, environment);
-    second = new TestDevice(directory, environment);
-  }
-
-  @AfterEach
-  void closeDevices() {
-    first.close();
-    second.close();
-  }
-
+class GroupDatabaseTest extends TwoDeviceFixture {
   @Test
   void concurrentCreationsShareOneHistory() {
     first.execute(CHORES, "INSERT INTO chores VALUES ('a', 'dishes', 2)");
-    scheduler.advanceTime(1_000);
+    clock.wallMillis += 1_000;
     second.execute(
         "CREATE TABLE Chores (id TEXT PRIMARY KEY, room, title TEXT)",
         "INSERT INTO chores VALUES ('b', 'hall', 'sweep')");
@@ -55,7 +33,7 @@ class GroupDatabaseTest {
     first.execute(CHORES, "INSERT INTO chores (title) VALUES ('dishes')");
     second.receiveFrom(first);
     first.execute("UPDATE chores SET title = 'lost', points = 5");
-    scheduler.advanceTime(1_000);
+    clock.wallMillis += 1_000;
     second.execute("UPDATE chores SET title = 'won'");
 
     assertSyncedRows("SELECT title, points, length(id) FROM chores", "[[won, 5, 36]]");
@@ -100,7 +78,7 @@ class GroupDatabaseTest {
         "ALTER TABLE chores ADD room TEXT DEFAULT 'hall'");
     first.execute(
         "REPLACE INTO chores (id, title) VALUES ('a', 'new')", "DELETE FROM chores WHERE id = 'b'");
-    scheduler.advanceTime(1_000);
+    clock.wallMillis += 1_000;
     second.runTransaction(
         transaction -> {
           transaction.ensureSchema(List.of(CHORES));
@@ -136,10 +114,45 @@ class GroupDatabaseTest {
     assertThat(second.query("SELECT title FROM chores")).isEqualTo("[[kept]]");
   }
 
-  private void assertSyncedRows(String sql, String expectedRows) {
-    first.receiveFrom(second);
+  @Test
+  void clearErasesRowsFromTheDisk() throws IOException {
+    first.execute(
+        CHORES, withNumbers(1_000) + "INSERT INTO chores SELECT n, 'confidential', 1 FROM numbers");
+    first.execute("DELETE FROM chores WHERE id < '5'");
+    assertThat(readDatabaseFiles()).contains("confidential");
+    first.database.clear();
+    first.execute();
+    assertThat(readDatabaseFiles()).doesNotContain("confidential");
+    first.receiveFrom(first);
+    assertThat(first.query("SELECT title FROM chores WHERE id IN ('1', '7')"))
+        .isEqualTo("[[confidential]]");
+  }
+
+  @Test
+  void queriesNeitherWaitForNorSeeAnOpenTransaction() {
+    first.execute(CHORES, "INSERT INTO chores VALUES ('a', 'committed', 1)");
+    first.runTransaction(
+        transaction -> {
+          transaction.execute(ParsedStatement.parse("UPDATE chores SET title = 'open'"), List.of());
+          assertThat(first.query("SELECT title FROM chores")).isEqualTo("[[committed]]");
+        });
+  }
+
+  @Test
+  void lastChangeNamesItsAuthorAndTime() {
+    first.execute(CHORES, "INSERT INTO chores VALUES ('a', 'old', 1)");
     second.receiveFrom(first);
-    assertThat(first.query(sql)).isEqualTo(expectedRows);
-    assertThat(second.query(sql)).isEqualTo(expectedRows);
+    clock.wallMillis += 1_000;
+    second.execute("UPDATE chores SET title = 'new'");
+    first.receiveFrom(second);
+    assertThat(first.database.findLastChange("chores", List.of("a")))
+        .extracting(Version::author, Version::timestamp)
+        .containsExactly(second.id, clock.wallMillis);
+    assertThat(first.database.listConflicts()).isEmpty();
+  }
+
+  private String readDatabaseFiles() throws IOException {
+    return Files.readString(first.file, StandardCharsets.ISO_8859_1)
+        + Files.readString(Path.of(first.file + "-wal"), StandardCharsets.ISO_8859_1);
   }
 }

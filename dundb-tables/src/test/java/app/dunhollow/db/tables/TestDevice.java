@@ -23,12 +23,13 @@ public final class TestDevice implements AutoCloseable {
 
   public final MachineId id;
   public final Path file;
-public final GroupDatabase database;
+  public final GroupDatabase database;
   public final List<LocalTransaction.Output> commits = new ArrayList<>();
 
   public TestDevice(Path directory, Environment environment) {
     id = new MachineId(Bytes.generateRandom(environment.random(), MachineId.LENGTH));
-    file = directory.resolve(id + ".db"); database = new GroupDatabase(file, GROUP_ID, id, environment, changes -> {});
+    file = directory.resolve(id + ".db");
+    database = new GroupDatabase(file, GROUP_ID, id, environment, changes -> {});
   }
 
   public void runTransaction(Consumer<LocalTransaction> body) {

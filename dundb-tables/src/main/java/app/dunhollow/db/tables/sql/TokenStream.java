@@ -38,7 +38,11 @@ public final class TokenStream {
     Token token = tokenizer.readToken();
     for (; token.type() != Token.Type.END; token = tokenizer.readToken()) {
       if (token.matches(";")) {
-        ended = true;
+        // The schema parser refuses a trigger, whose body has semicolons, with a better message.
+        ended =
+            tokens.size() < 2
+                || !tokens.get(0).matches("CREATE")
+                || !tokens.get(1).matches("TRIGGER");
       } else if (ended) {
         throw new InvalidSqlException(
             "The text has more than one statement; pass each statement separately");

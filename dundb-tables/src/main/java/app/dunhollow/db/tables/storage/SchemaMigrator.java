@@ -3,8 +3,6 @@ package app.dunhollow.db.tables.storage;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.error.InvalidSqlException;
-import app.dunhollow.db.tables.row.BinaryWriter;
-import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.schema.Affinity;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
@@ -87,11 +85,9 @@ final class SchemaMigrator {
                     + Names.quote(table.getName())
                     + " ADD COLUMN "
                     + column.toStorageSql()));
-    
+
     return true;
   }
-
-
 
   /** Creates {@code table} from the authored values, so its rows do not depend on arrival order. */
   private void buildTable(CatalogTable table, @Nullable CatalogTable oldTable) {

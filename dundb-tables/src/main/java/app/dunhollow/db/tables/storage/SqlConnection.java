@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.sqlite.ProgressHandler;
 import org.sqlite.SQLiteCommitListener;
 import org.sqlite.SQLiteConfig;
@@ -30,8 +32,8 @@ import org.sqlite.SQLiteOpenMode;
 /** One SQLite connection with a statement cache. One thread uses it at a time. */
 public final class SqlConnection implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SqlConnection.class);
-private static final int CHECKPOINT_TIMEOUT_MILLIS = 1_000;
-private static final int MAX_CACHED_STATEMENTS = 400;
+  private static final int CHECKPOINT_TIMEOUT_MILLIS = 1_000;
+  private static final int MAX_CACHED_STATEMENTS = 400;
   private static final int MAX_CACHED_SQL_LENGTH = 16 * 1024;
   private static final int INSTRUCTIONS_PER_TIME_CHECK = 2_000;
   private static final int BUSY_TIMEOUT_MILLIS = 30_000;
@@ -199,25 +201,27 @@ private static final int MAX_CACHED_STATEMENTS = 400;
   }
 
   /** Rewrites the file and its WAL without deleted content. Nothing may be uncommitted. */
-public boolean tryRewriteFile() {
- try (Statement statement = connection.createStatement()) {
-  try {
-   connection.setLimit(SQLiteLimits.SQLITE_LIMIT_ATTACHED, 1);
-   connection.setBusyTimeout(CHECKPOINT_TIMEOUT_MILLIS);
-   statement.executeUpdate("COMMIT; VACUUM");
-   ResultSet checkpoint = statement.executeQuery("PRAGMA wal_checkpoint(TRUNCATE)");
-   return checkpoint.next() && !checkpoint.getBoolean("busy");
-  } finally {
-   connection.setLimit(SQLiteLimits.SQLITE_LIMIT_ATTACHED, 0);
-   connection.setBusyTimeout(BUSY_TIMEOUT_MILLIS);
+  public boolean tryRewriteFile() {
+    try (Statement statement = connection.createStatement()) {
+      try {
+        connection.setLimit(SQLiteLimits.SQLITE_LIMIT_ATTACHED, 1);
+        connection.setBusyTimeout(CHECKPOINT_TIMEOUT_MILLIS);
+        statement.executeUpdate("COMMIT; VACUUM");
+        ResultSet checkpoint = statement.executeQuery("PRAGMA wal_checkpoint(TRUNCATE)");
+        return checkpoint.next() && !checkpoint.getBoolean("busy");
+      } finally {
+        connection.setLimit(SQLiteLimits.SQLITE_LIMIT_ATTACHED, 0);
+        connection.setBusyTimeout(BUSY_TIMEOUT_MILLIS);
+      }
+    } catch (SQLException e) {
+      LOG.warn("Cannot erase deleted content from the group's file", e);
+      return false;
+    } finally {
+      rollback();
+    }
   }
- } catch (SQLException e) {
-  LOG.warn("Cannot erase deleted content from the group's file", e);
-  return false;
- } finally { rollback(); }
-}
 
-public void rollback() {
+  public void rollback() {
     try (Statement statement = connection.createStatement()) {
       // SAVEPOINT opens a transaction if SQLite has already ended the previous one.
       statement.executeUpdate("SAVEPOINT rollback_all; ROLLBACK; BEGIN");

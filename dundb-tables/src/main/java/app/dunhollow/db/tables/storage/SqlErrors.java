@@ -26,7 +26,11 @@ public final class SqlErrors {
                   "CHECK constraint failed: " + Column.NOT_NULL_FAILURE, Column.NOT_NULL_FAILURE));
       case SQLITE_TOOBIG ->
           new LimitExceededException(
-              "A value or row is too large, limit " + Limits.MAX_ROW_BYTES + " bytes");
+              "A value or row is too large, limit "
+                  + Limits.MAX_ROW_BYTES
+                  + " bytes in a write and "
+                  + Limits.MAX_RESULT_ROW_BYTES
+                  + " in a query");
       case SQLITE_INTERRUPT ->
           new LimitExceededException(
               "The statement ran too long, limit " + Limits.MAX_STATEMENT_MILLIS + " ms");

@@ -1,0 +1,102 @@
+package app.dunhollow.db.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.core.crypto.Hashes;
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.tables.merge.TableConflict;
+import app.dunhollow.db.tables.row.BinaryWriter;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Every device must skip and report an invalid commit alike, and go on syncing. */
+class InvalidCommitTest extends TwoDeviceFixture {
+  private static final MachineId AUTHOR = new MachineId(Hashes.computeHash("faulty device"));
+
+  @Test
+  void invalidCommitsAreSkippedAndReported() {
+    List<ByteString> payloads =
+        List.of(
+            ByteString.EMPTY,
+            ByteString.fromHex("7f00"),
+            ByteString.fromHex("02ffff"),
+            encodeDefinition("CREATE TABLE a (id TEXT PRIMARY KEY); DROP TABLE b"),
+            encodeDefinition("CREATE VIEW v AS SELECT * FROM '_dundb_store'"),
+            encodeDefinition("CREATE TABLE a (id TEXT PRIMARY KEY CHECK (missing(id)))"),
+            encodeDefinition(
+                "CREATE TABLE a (id TEXT PRIMARY KEY, b DEFAULT 0x123456789abcdef012)"),
+            // Within the limit as sent, but not in its normalized form.
+            encodeDefinition(
+                "CREATE VIEW v AS SELECT '"
+                    + "x".repeat(Limits.MAX_DEFINITION_CHARACTERS - 26)
+                    + "'"));
+    payloads.forEach(this::applyToBothDevices);
+    first.execute(CHORES, "INSERT INTO chores VALUES ('a', 'later', 1)");
+    assertSyncedRows("SELECT title FROM chores", "[[later]]");
+    for (TestDevice device : List.of(first, second)) {
+      assertThat(device.database.getCatalog().toSql()).hasSize(1);
+      assertThat(device.database.listConflicts())
+          .hasSameSizeAs(payloads)
+          .allMatch(conflict -> conflict.kind() == TableConflict.Kind.INVALID_COMMIT);
+    }
+  }
+
+  @Test
+  void dropByAWriterIsSkipped() {
+    first.execute(CHORES, "INSERT INTO chores VALUES ('a', 'kept', 1)");
+    second.receiveFrom(first);
+    first.execute("DROP TABLE chores");
+    second.database.applyCommit(first.id, first.commits.get(1).payload(), false);
+    second.execute();
+    assertThat(second.query("SELECT title FROM chores")).isEqualTo("[[kept]]");
+  }
+
+  @Test
+  void mutatedPayloadsConvergeInOppositeOrders() {
+    first.execute(CHORES, "CREATE INDEX by_title ON chores (lower(title))");
+    first.execute("INSERT INTO chores VALUES ('a', 'x', 1), ('b', x'00', 2.5)");
+    first.execute("ALTER TABLE chores ADD room DEFAULT 3", "UPDATE chores SET room = '4'");
+    first.execute("DELETE FROM chores WHERE id = 'a'");
+    first.execute("INSERT OR IGNORE INTO chores (id, title) VALUES ('a', 'y')");
+    second.receiveFrom(first);
+    Random random = new Random(1);
+    List<ByteString> payloads = new ArrayList<>();
+    for (int index = 0; index < 40 * Seeds.listSeeds().count(); index++) {
+      byte[] bytes = first.commits.get(index % first.commits.size()).payload().toByteArray();
+      bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(random.nextBoolean() ? 5 : 256);
+      payloads.add(Bytes.wrap(bytes));
+    }
+    payloads.forEach(payload -> first.database.applyCommit(first.id, payload, true));
+    Collections.reverse(payloads);
+    payloads.forEach(payload -> second.database.applyCommit(first.id, payload, true));
+    first.execute();
+    second.execute();
+    assertThat(second.dumpDatabase()).isEqualTo(first.dumpDatabase());
+    assertThat(countInvalidCommits(second))
+        .isEqualTo(countInvalidCommits(first))
+        .isBetween(1L, payloads.size() - 1L);
+  }
+
+  private static long countInvalidCommits(TestDevice device) {
+    return device.database.listConflicts().stream()
+        .filter(conflict -> conflict.kind() == TableConflict.Kind.INVALID_COMMIT)
+        .count();
+  }
+
+  private void applyToBothDevices(ByteString payload) {
+    first.database.applyCommit(AUTHOR, payload, true);
+    second.database.applyCommit(AUTHOR, payload, true);
+  }
+
+  private static ByteString encodeDefinition(String sql) {
+    BinaryWriter writer = new BinaryWriter();
+    writer.writeText(sql);
+    // Plain format, no group name, one change: timestamp 1, salt 0, generation 0, not dropped.
+    return ByteString.fromHex("01000101000000").concat(writer.toByteString());
+  }
+}

@@ -1,0 +1,121 @@
+package app.dunhollow.db.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import app.dunhollow.db.error.LimitExceededException;
+import app.dunhollow.db.tables.sql.ParsedStatement;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Input at each limit works and input past it is refused. The build gives this JVM 256 MiB. */
+class LimitsTest extends TwoDeviceFixture {
+  private static final int MIB = 1024 * 1024;
+
+  @BeforeEach
+  void createTable() {
+    first.execute("CREATE TABLE items (id TEXT PRIMARY KEY, a, b, c, d, e, f, g, h, i)");
+  }
+
+  @Test
+  void oversizedStatementsAreRefused() {
+    assertRefused(
+        "SELECT 1" + " ".repeat(Limits.MAX_STATEMENT_CHARACTERS), Limits.MAX_STATEMENT_CHARACTERS);
+    assertRefused(
+        "SELECT 1" + ",1".repeat(Limits.MAX_STATEMENT_TOKENS), Limits.MAX_STATEMENT_TOKENS);
+    assertRefused(
+        "CREATE VIEW v AS SELECT 1" + " ".repeat(Limits.MAX_DEFINITION_CHARACTERS),
+        Limits.MAX_DEFINITION_CHARACTERS);
+    assertRefused(
+        "ALTER TABLE items ADD x" + "x".repeat(Limits.MAX_NAME_CHARACTERS),
+        Limits.MAX_NAME_CHARACTERS);
+    assertRefused(createWideTable(Limits.MAX_COLUMNS + 1), Limits.MAX_COLUMNS);
+  }
+
+  @Test
+  void oversizedRowsAndCommitsAreRefused() {
+    assertRefused("INSERT INTO items (id) VALUES (hex(zeroblob(4096)))", Limits.MAX_KEY_BYTES);
+    assertRefused(
+        "INSERT INTO items (id, a) VALUES ('a', randomblob(900000000))", Limits.MAX_ROW_BYTES);
+    assertRefused(
+        "INSERT INTO items (id, a, b) VALUES ('a', zeroblob(5e6), zeroblob(5e6))",
+        Limits.MAX_ROW_BYTES);
+    assertRefused(
+        withNumbers(-1)
+            + "INSERT INTO items (id, a) SELECT n, zeroblob(1e6) FROM numbers LIMIT 400",
+        Limits.MAX_COMMIT_BYTES);
+    assertRefused(
+        withNumbers(-1) + "INSERT INTO items (id) SELECT n FROM numbers LIMIT 1000000",
+        Limits.MAX_COMMIT_ROWS);
+  }
+
+  @Test
+  void oversizedResultsAreRefused() {
+    assertRefused(withNumbers(-1) + "SELECT n FROM numbers", Limits.MAX_RESULT_BYTES);
+    assertRefused("SELECT zeroblob(9e8)", Limits.MAX_RESULT_ROW_BYTES);
+    assertThatThrownBy(() -> first.query("SELECT 1" + ", zeroblob(2e7)".repeat(20)))
+        .isInstanceOf(LimitExceededException.class)
+        .hasMessageContaining("" + Limits.MAX_RESULT_ROW_BYTES);
+  }
+
+  @Test
+  void endlessStatementsTimeOut() {
+    clock.millisPerReading = 1_000;
+    assertThatThrownBy(
+            () -> first.query(withNumbers(-1) + "SELECT n FROM numbers WHERE n % 1000 = 0"))
+        .hasMessageContaining("limit 30000 ms");
+    assertThatThrownBy(
+            () ->
+                first.execute(
+                    withNumbers(-1) + "INSERT INTO items (id) SELECT max(n) FROM numbers"))
+        .hasMessageContaining("limit 30000 ms");
+    assertThat(first.database.isAborted()).isTrue();
+    first.database.rollback();
+    assertStillServing();
+  }
+
+  @Test
+  void largestCommitReplicates() {
+    String values = ", hex(randomblob(14))".repeat(9);
+    first.execute(
+        withNumbers(Limits.MAX_COMMIT_ROWS)
+            + "INSERT INTO items SELECT n"
+            + values
+            + " FROM numbers");
+    assertSyncedRows("SELECT count(*), sum(length(i)) FROM items", "[[100000, 2800000]]");
+  }
+
+  @Test
+  void largestStatementRowAndTableReplicate() {
+    first.execute(
+        createWideTable(Limits.MAX_COLUMNS),
+        "INSERT INTO wide (id, c1, c399) VALUES ('a', '"
+            + "x".repeat(3 * MIB)
+            + "', zeroblob(5e6))");
+    first.execute("UPDATE wide SET c200 = 7");
+    assertSyncedRows("SELECT length(c1), c200, length(c399) FROM wide", "[[3145728, 7, 5000000]]");
+  }
+
+  private static String createWideTable(int columnCount) {
+    StringBuilder sql = new StringBuilder("CREATE TABLE wide (id TEXT PRIMARY KEY");
+    for (int index = 1; index < columnCount; index++) {
+      sql.append(", c").append(index);
+    }
+    return sql + ")";
+  }
+
+  private void assertRefused(String sql, long expectedLimit) {
+    first.runTransaction(
+        transaction ->
+            assertThatThrownBy(() -> transaction.execute(ParsedStatement.parse(sql), List.of()))
+                .isInstanceOf(LimitExceededException.class)
+                .hasMessageContaining(Long.toString(expectedLimit)));
+    assertStillServing();
+  }
+
+  private void assertStillServing() {
+    first.execute("REPLACE INTO items (id) VALUES ('next')");
+    assertSyncedRows("SELECT id FROM items", "[[next]]");
+  }
+}

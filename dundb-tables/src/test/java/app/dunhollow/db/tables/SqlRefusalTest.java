@@ -1,0 +1,75 @@
+package app.dunhollow.db.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import app.dunhollow.db.error.DunDbException;
+import app.dunhollow.db.tables.sql.ParsedStatement;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What cannot replicate, or reaches past the application's tables, is refused without effect. */
+class SqlRefusalTest extends TwoDeviceFixture {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          CREATE TABLE t (a TEXT)                                   | DEFAULT (uuid())
+          CREATE TABLE t (a INTEGER PRIMARY KEY AUTOINCREMENT)      | DEFAULT (uuid())
+          CREATE TABLE t (a TEXT PRIMARY KEY, b UNIQUE)             | plain index
+          CREATE TABLE t (a TEXT PRIMARY KEY, b, c, CHECK (b < c))  | check each column alone
+          CREATE TABLE t (a REAL PRIMARY KEY)                       | TEXT, INTEGER or BLOB
+          CREATE TABLE t (a TEXT PRIMARY KEY COLLATE NOCASE)        | lower()
+          CREATE TABLE t (a TEXT PRIMARY KEY, b AS (1))             | in a view
+          CREATE TABLE t AS SELECT 1                                | INSERT ... SELECT
+          CREATE TEMP TABLE t (a TEXT PRIMARY KEY)                  | ordinary table
+          CREATE UNIQUE INDEX i ON chores (title)                   | plain index
+          CREATE INDEX i ON chores (title ->> 'a')                  | store the result in a column
+          CREATE INDEX i ON chores (missing)                        | no such column
+          CREATE TRIGGER t AFTER INSERT ON chores BEGIN SELECT 1; END | same transaction
+          ALTER TABLE chores RENAME TO tasks                        | add a new column or table
+          ALTER TABLE chores ADD due TEXT NOT NULL                  | constant default
+          INSERT OR IGNORE INTO chores VALUES (NULL, 'x', 1)        | not assigned automatically
+          INSERT OR FAIL INTO chores (title) VALUES ('x')           | OR ABORT
+          INSERT INTO chores (title) VALUES ('x'), (CAST(x'ff' AS TEXT)) | BLOB
+          DELETE FROM chores; DELETE FROM chores                    | separately
+          DELETE FROM '_dundb_rows'                                 | reserved
+          UPDATE '_dundb_rows' SET state = NULL                     | no such table
+          INSERT INTO '_dundb_store' VALUES (1, 2)                  | no such table
+          SELECT * FROM [_DUNDB_store]                              | reserved
+          SELECT * FROM chores, /* ' */ ('_dundb_store')            | reserved
+          SELECT (1, 2) IN '_dundb_store'                           | reserved
+          SELECT * FROM pragma_database_list                        | reserved
+          SELECT * FROM sqlite_dbpage                               | reserved
+          SELECT load_extension('library')                          | reserved
+          SELECT last_insert_rowid()                                | RETURNING
+          EXPLAIN QUERY PLAN PRAGMA recursive_triggers = OFF        | expected SELECT
+          PRAGMA recursive_triggers = OFF                           | Unsupported statement
+          ATTACH ':memory:' AS other                                | Unsupported statement
+          VACUUM                                                    | Unsupported statement
+          COMMIT                                                    | as one transaction
+          """)
+  void statementIsRefusedWithAnAlternative(String sql, String expectedMessage) {
+    first.execute(CHORES, "INSERT INTO chores VALUES ('sqlite_row', 'dbstat', 1)");
+    List<String> expected = first.dumpDatabase();
+    first.runTransaction(
+        transaction ->
+            assertThatThrownBy(() -> transaction.execute(ParsedStatement.parse(sql), List.of()))
+                .isInstanceOf(DunDbException.class)
+                .hasMessageContaining(expectedMessage));
+    assertThat(first.commits).hasSize(1);
+    assertThat(first.dumpDatabase()).isEqualTo(expected);
+  }
+
+  @Test
+  void errorsOmitRowValues() {
+    first.execute(CHORES, "INSERT INTO chores VALUES ('a', 'secret', 1)");
+    assertThatThrownBy(() -> first.query("SELECT json_extract('{}', title) FROM chores"))
+        .hasMessage("bad JSON path")
+        .hasNoCause();
+  }
+}

@@ -1,0 +1,46 @@
+package app.dunhollow.db.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.core.runtime.VirtualScheduler;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two devices of one group that exchange commits only when a test says so. */
+abstract class TwoDeviceFixture {
+  static final String CHORES =
+      "CREATE TABLE chores (id TEXT PRIMARY KEY DEFAULT (uuid()), title TEXT NOT NULL, points INTEGER DEFAULT 1 CHECK (points >= 0))";
+
+  final TestClock clock = new TestClock();
+  TestDevice first;
+  TestDevice second;
+
+  /** Returns a WITH clause that defines {@code numbers(n)} from 1 to {@code count}. */
+  static String withNumbers(long count) {
+    return "WITH numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers LIMIT " + count + ") ";
+  }
+
+  @BeforeEach
+  void openDevices(@TempDir Path directory) {
+    Environment environment = new Environment(clock, new Random(1), new VirtualScheduler());
+    first = new TestDevice(directory, environment);
+    second = new TestDevice(directory, environment);
+  }
+
+  @AfterEach
+  void closeDevices() {
+    first.close();
+    second.close();
+  }
+
+  void assertSyncedRows(String sql, String expectedRows) {
+    first.receiveFrom(second);
+    second.receiveFrom(first);
+    assertThat(first.query(sql)).isEqualTo(expectedRows);
+    assertThat(second.query(sql)).isEqualTo(expectedRows);
+  }
+}
