@@ -3,6 +3,7 @@ package app.dunhollow.db.tables;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.error.ConstraintViolationException;
+import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.capture.LocalTransaction;
 import app.dunhollow.db.tables.query.StatementResult;
 import app.dunhollow.db.tables.sql.ParsedStatement;
@@ -23,10 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/**
- * Runs random SQL on DunDB and on plain SQLite. DunDB may refuse only a key of the wrong type, and
- * a REPLACE with NULL for a NOT NULL column.
- */
+/** Runs random SQL on DunDB and on plain SQLite. Only the refusals of docs/sql.md may differ. */
 class DifferentialTest {
   private static final String FAILURE = "constraint violation";
 
@@ -88,6 +86,8 @@ class DifferentialTest {
       if (!isDocumentedRefusal(sql, e.getMessage())) {
         assertThat(runOnSqlite(sql)).as("%s: %s", description, e.getMessage()).isEqualTo(FAILURE);
       }
+    } catch (InvalidSqlException e) {
+      assertThat(e).as("%s", description).hasMessageEndingWith("omit the OR clause");
     }
     assertThat(readTables(query -> runOnDunDb(transaction, query)))
         .as("%s", description)

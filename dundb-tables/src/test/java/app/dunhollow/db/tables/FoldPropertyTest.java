@@ -91,7 +91,8 @@ class FoldPropertyTest {
       return;
     }
     assertThat(device.commits).hasSize(commitCount + 1);
-    Version version = decodeLastCommit(device).rows().get(0).change().getHighestVersion();
+    Version version =
+        decodeLastCommit(device).rows().iterator().next().change().getHighestVersion();
     assertThat(version.timestamp()).isGreaterThanOrEqualTo(cluster.clock.wallMillis);
     for (Kind kind : List.of(Kind.INSERT, Kind.UPDATE, Kind.DELETE)) {
       assertThat(version).isGreaterThan(SpecificationFold.findLatest(history, key, kind));

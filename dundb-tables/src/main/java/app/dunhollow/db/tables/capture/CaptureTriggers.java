@@ -2,13 +2,16 @@ package app.dunhollow.db.tables.capture;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.schema.Relation;
 import app.dunhollow.db.tables.sql.Names;
+import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.storage.TableStore;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -51,6 +54,24 @@ final class CaptureTriggers {
   /** Returns whether a foreign key can fail after SQLite has completed a write to {@code table}. */
   boolean hasRelations(CatalogTable table) {
     return !table.getDefinition().foreignKeys().isEmpty() || isParent(table);
+  }
+
+  /**
+   * SQLite applies a statement's OR clause to its triggers, where it would drop or skip children.
+   */
+  void checkConflictPolicy(ParsedStatement statement, CatalogTable table) {
+    if (!statement.overridesConflicts() || !isParent(table)) {
+      return;
+    }
+    for (Relation relation : relations) {
+      if (relation.parent() == table
+          && !Collections.disjoint(statement.assignedColumns(), relation.parentColumns())) {
+        throw new InvalidSqlException(
+            "A statement with OR IGNORE or OR REPLACE cannot update the key of "
+                + table.getName()
+                + ", which a foreign key references; omit the OR clause");
+      }
+    }
   }
 
   private boolean isParent(CatalogTable table) {

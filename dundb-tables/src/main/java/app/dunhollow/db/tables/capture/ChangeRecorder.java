@@ -126,9 +126,9 @@ public final class ChangeRecorder {
         case Codes.SQLITE_FLOAT -> value_double(index);
         case Codes.SQLITE_BLOB -> readBytes(index);
         case Codes.SQLITE_TEXT -> {
-          String text = value_text(index);
-          byteCount += text.length();
-          if (text.indexOf(REPLACEMENT_CHARACTER) >= 0 && !readBytes(index).isValidUtf8()) {
+          ByteString bytes = readBytes(index);
+          String text = bytes.toStringUtf8();
+          if (text.indexOf(REPLACEMENT_CHARACTER) >= 0 && !bytes.isValidUtf8()) {
             throw new InvalidSqlException("A TEXT value is not valid UTF-8; store it as a BLOB");
           }
           yield text;

@@ -50,7 +50,7 @@ public final class LocalTransaction {
   private final TableStore.Savepoint savepoint;
   private final PendingChanges pendingChanges = new PendingChanges();
   private final List<SchemaChange> schemaChanges = new ArrayList<>();
-  private final List<RowUpdate> rowUpdates = new ArrayList<>();
+  private final PayloadEncoder encoder;
   private final ReferenceChecks references;
   private @Nullable String groupName;
   private boolean ended;
@@ -62,6 +62,7 @@ public final class LocalTransaction {
     this.recorder = recorder;
     this.versions = versions;
     this.merger = merger;
+    encoder = new PayloadEncoder(versions.getAuthor());
     references = new ReferenceChecks(connection);
     savepoint = store.createSavepoint();
   }
@@ -123,9 +124,9 @@ public final class LocalTransaction {
     events.removeIf(event -> event.operation() != ChangeRecorder.INSERTED);
     Limits.checkLimit(
         "Changed row count of the transaction",
-        (long) rowUpdates.size() + events.size(),
+        (long) encoder.getRowCount() + events.size(),
         Limits.MAX_COMMIT_ROWS);
-    rowUpdates.addAll(runAtomically(() -> writeSeedRows(table, events)));
+    runAtomically(() -> writeSeedRows(table, events)).forEach(encoder::addRow);
   }
 
   /** Sets the name of a new group, in the founder's first transaction. */
@@ -139,12 +140,13 @@ public final class LocalTransaction {
     references.runDeferredChecks();
     savePendingRows();
     store.updateDroppedTables();
-    rowUpdates.forEach(row -> merger.markChanged(row.tableId()));
-    CommitPayload payload = new CommitPayload(groupName, schemaChanges, rowUpdates);
-    return payload.isEmpty()
-        ? null
-        : new Output(
-            PayloadEncoder.encodePayload(payload, versions.getAuthor()), payload.needsAdmin());
+    encoder.getTableIds().forEach(merger::markChanged);
+    if (groupName == null && schemaChanges.isEmpty() && encoder.getRowCount() == 0) {
+      return null;
+    }
+    return new Output(
+        encoder.finishPayload(groupName, schemaChanges),
+        CommitPayload.needsAdmin(groupName, schemaChanges));
   }
 
   /** Keeps the changes for the store's next commit, once the payload is in the log. */
@@ -202,6 +204,7 @@ public final class LocalTransaction {
       ParsedStatement statement, List<? extends @Nullable Object> parameters) {
     CatalogTable table = store.getCatalog().getTable(statement.table());
     CaptureTriggers triggers = prepareTriggers(table);
+    triggers.checkConflictPolicy(statement, table);
     Supplier<StatementResult> write =
         () -> {
           StatementResult result =
@@ -257,14 +260,14 @@ public final class LocalTransaction {
               edit.accept(editor);
               return editor.getChanges();
             }));
-    rowUpdates.addAll(editor.getDeletedRows());
+    editor.getDeletedRows().forEach(encoder::addRow);
   }
 
   /** Brings the row metadata up to date, which a migration and a seed rely on. */
   private void savePendingRows() {
     try {
       if (!pendingChanges.isEmpty()) {
-        pendingChanges.saveChanges(store, versions, rowUpdates);
+        pendingChanges.saveChanges(store, versions, encoder::addRow);
       }
     } catch (StorageException e) {
       connection.markAborted();

@@ -2,28 +2,36 @@ package app.dunhollow.db.tables.capture;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.merge.RowUpdate;
 import app.dunhollow.db.tables.row.RowKeys;
+import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Values;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
+import app.dunhollow.db.tables.storage.TableRows;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Folds the events of a transaction's statements into one change per row. */
 final class PendingChanges {
   private record RowId(CatalogTable table, ByteString key) {}
+
+  private record Batch(TableRows table, List<PendingRow> rows) {}
 
   private record RowEvent(int operation, RowId row, List<@Nullable Object> values) {}
 
@@ -99,18 +107,49 @@ final class PendingChanges {
     replacedRows.forEach(row -> getRow(row).recordDelete());
   }
 
-  /** Gives the pending rows one version above all of theirs, and moves them to {@code updates}. */
-  void saveChanges(TableStore store, VersionSource versions, List<RowUpdate> updates) {
+  /**
+   * Gives the pending rows one version above all of theirs, stores their metadata, and moves them
+   * to {@code updates}. Key order makes page accesses sequential, here and on every peer.
+   */
+  void saveChanges(TableStore store, VersionSource versions, Consumer<RowUpdate> updates) {
+    Queue<Batch> batches = takeSortedBatches(store);
     Version highest = Version.ZERO;
-    for (PendingRow row : rows.values()) {
-      highest = Version.max(highest, row.loadHighestVersion(store));
+    for (Batch batch : batches) {
+      List<ByteString> keys = new ArrayList<>();
+      batch.rows().forEach(row -> keys.add(row.getKey()));
+      Map<ByteString, ByteString> metadata = batch.table().readMetadata(keys);
+      for (PendingRow row : batch.rows()) {
+        highest =
+            Version.max(highest, row.loadHighestVersion(batch.table(), metadata.get(row.getKey())));
+      }
     }
     Version version = versions.createVersion(highest);
-    for (Iterator<PendingRow> iterator = rows.values().iterator();
-        iterator.hasNext();
-        iterator.remove()) {
-      updates.add(iterator.next().saveChange(store, version));
+    for (Batch batch = batches.poll(); batch != null; batch = batches.poll()) {
+      Map<ByteString, RowState> states = new LinkedHashMap<>();
+      for (PendingRow row : batch.rows()) {
+        updates.accept(row.createUpdate(batch.table(), version, states));
+      }
+      batch.table().writeMetadata(states);
     }
+  }
+
+  private Queue<Batch> takeSortedBatches(TableStore store) {
+    Map<CatalogTable, List<PendingRow>> rowsByTable = new LinkedHashMap<>();
+    rows.forEach(
+        (id, row) -> rowsByTable.computeIfAbsent(id.table(), table -> new ArrayList<>()).add(row));
+    rows.clear();
+    Queue<Batch> batches = new ArrayDeque<>();
+    rowsByTable.forEach(
+        (table, tableRows) -> {
+          tableRows.sort(Comparator.comparing(PendingRow::getKey, Bytes.ORDER));
+          for (int start = 0; start < tableRows.size(); start += TableRows.BATCH_SIZE) {
+            int end = Math.min(start + TableRows.BATCH_SIZE, tableRows.size());
+            batches.add(
+                new Batch(
+                    store.getRows(table.getId()), new ArrayList<>(tableRows.subList(start, end))));
+          }
+        });
+    return batches;
   }
 
   private void addEvent(ParsedStatement statement, RowEvent event, boolean replacesRow) {

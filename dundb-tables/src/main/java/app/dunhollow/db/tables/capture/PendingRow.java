@@ -6,7 +6,7 @@ import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
-import app.dunhollow.db.tables.storage.TableStore;
+import app.dunhollow.db.tables.storage.TableRows;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,7 +28,8 @@ final class PendingRow {
   /** The present value columns of the SQLite row; all null once it is deleted. */
   private List<@Nullable Object> row = new ArrayList<>();
 
-  private RowState held = RowState.EMPTY;
+  /** Stays encoded, because 100,000 decoded states would strain the heap. */
+  private @Nullable ByteString metadata;
 
   PendingRow(CatalogTable table, ByteString key) {
     this.table = table;
@@ -62,14 +63,19 @@ final class PendingRow {
     row = Arrays.asList(new Object[table.getValueColumns().size()]);
   }
 
-  /** Loads the row's versions. Its values are the new ones, which is all that the merge keeps. */
-  Version loadHighestVersion(TableStore store) {
-    held = store.getRows(table.getId()).readState(key, () -> row);
-    return held.getHighestVersion();
+  ByteString getKey() {
+    return key;
   }
 
-  /** Stores the row's metadata at {@code version}, and returns the change for the payload. */
-  RowUpdate saveChange(TableStore store, Version version) {
+  /** Loads the row's versions. Its values are the new ones, which is all that the merge keeps. */
+  Version loadHighestVersion(TableRows rows, @Nullable ByteString storedMetadata) {
+    metadata = storedMetadata;
+    return rows.decodeState(metadata, () -> row).getHighestVersion();
+  }
+
+  /** Returns the change at {@code version}, and puts the resulting state into {@code newStates}. */
+  RowUpdate createUpdate(TableRows rows, Version version, Map<ByteString, RowState> newStates) {
+    RowState held = rows.decodeState(metadata, () -> row);
     Map<String, @Nullable Object> values = new HashMap<>();
     Map<String, Cell> cells = new HashMap<>();
     for (int index = 0; kind != Base.Kind.DELETE && index < row.size(); index++) {
@@ -89,8 +95,7 @@ final class PendingRow {
           default -> Base.NONE;
         };
     RowState change = new RowState(base, cells);
-    RowState merged = held.merge(change);
-    store.getRows(table.getId()).writeMetadata(key, merged, merged.isVisible());
+    newStates.put(key, held.merge(change));
     return new RowUpdate(
         table.getId(),
         key,

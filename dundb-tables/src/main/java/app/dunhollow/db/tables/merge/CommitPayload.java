@@ -6,15 +6,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The content of one commit. Only the founder's first commit has a {@code groupName}. */
 public record CommitPayload(
-    @Nullable String groupName, List<SchemaChange> schemaChanges, List<RowUpdate> rows) {
+    @Nullable String groupName, List<SchemaChange> schemaChanges, Iterable<RowUpdate> rows) {
   static final int PLAIN_FORMAT = 1;
   static final int COMPRESSED_FORMAT = 2;
 
-  public boolean isEmpty() {
-    return groupName == null && schemaChanges.isEmpty() && rows.isEmpty();
-  }
-
-  public boolean needsAdmin() {
+  /** Returns whether only an admin may commit {@code groupName} and {@code schemaChanges}. */
+  public static boolean needsAdmin(@Nullable String groupName, List<SchemaChange> schemaChanges) {
     return groupName != null || schemaChanges.stream().anyMatch(SchemaChange::dropped);
   }
 }

@@ -7,6 +7,7 @@ import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.MalformedDataException;
+import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.Catalog;
@@ -15,6 +16,7 @@ import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.storage.TableRows;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -50,7 +52,8 @@ public final class Merger {
     try {
       payload = PayloadDecoder.decodePayload(bytes, author);
       MalformedDataException.checkData(
-          byAdmin || !payload.needsAdmin(), "the commit needs an admin");
+          byAdmin || !CommitPayload.needsAdmin(payload.groupName(), payload.schemaChanges()),
+          "the commit needs an admin");
       payload.schemaChanges().forEach(store::checkChange);
     } catch (MalformedDataException | InvalidSqlException e) {
       LOG.warn("Skipping an invalid commit: groupId={}, author={}", store.getGroupId(), author);
@@ -64,14 +67,49 @@ public final class Merger {
       mergeGroupName(payload.groupName());
     }
     store.mergeSchema(payload.schemaChanges());
+    Map<ByteString, RowUpdate> batch = new LinkedHashMap<>();
+    ByteString tableId = ByteString.EMPTY;
     for (RowUpdate row : payload.rows()) {
-      mergeRow(
-          row.tableId(),
-          row.key(),
-          row.change(),
-          version -> row.overwritten().contains(version.computeFingerprint()));
+      if (!row.tableId().equals(tableId)
+          || batch.size() == TableRows.BATCH_SIZE
+          || batch.containsKey(row.key())) {
+        mergeBatch(tableId, batch);
+        batch.clear();
+        tableId = row.tableId();
+      }
+      batch.put(row.key(), row);
     }
+    mergeBatch(tableId, batch);
     store.updateDroppedTables();
+  }
+
+  private void mergeBatch(ByteString tableId, Map<ByteString, RowUpdate> rowsByKey) {
+    if (rowsByKey.isEmpty()) {
+      return;
+    }
+    TableRows rows = store.getRows(tableId);
+    Map<ByteString, ByteString> metadata = rows.readMetadata(new ArrayList<>(rowsByKey.keySet()));
+    List<KeyedRow> newRows = new ArrayList<>();
+    rowsByKey.forEach(
+        (key, row) -> {
+          if (metadata.containsKey(key)) {
+            mergeInto(
+                tableId,
+                key,
+                rows.readState(key, metadata.get(key)),
+                row.change(),
+                version -> row.overwritten().contains(version.computeFingerprint()));
+          } else {
+            RowState state = RowState.EMPTY.merge(row.change());
+            if (!state.equals(RowState.EMPTY)) {
+              newRows.add(new KeyedRow(RowKeys.decodeKey(key), key, state));
+            }
+          }
+        });
+    if (!newRows.isEmpty()) {
+      rows.insertStates(newRows);
+      markChanged(tableId);
+    }
   }
 
   /**
@@ -92,8 +130,16 @@ public final class Merger {
    */
   public void mergeRow(
       ByteString tableId, ByteString key, RowState change, Predicate<Version> wasSeen) {
+    mergeInto(tableId, key, store.getRows(tableId).readState(key), change, wasSeen);
+  }
+
+  private void mergeInto(
+      ByteString tableId,
+      ByteString key,
+      RowState before,
+      RowState change,
+      Predicate<Version> wasSeen) {
     TableRows rows = store.getRows(tableId);
-    RowState before = rows.readState(key);
     RowState after = before.merge(change);
     if (after.equals(before)) {
       return;

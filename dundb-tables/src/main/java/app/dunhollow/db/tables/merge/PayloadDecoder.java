@@ -20,6 +20,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,16 +28,22 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reverses {@link PayloadEncoder}. Its verdict depends on the bytes alone. */
-public final class PayloadDecoder {
+public final class PayloadDecoder implements Iterator<RowUpdate> {
+  /** A commit with more values is decoded twice, because its rows would strain the heap. */
+  private static final int MAX_RETAINED_VALUES = 200_000;
+
   private final BinaryReader reader;
+  private final boolean dropsTables;
   private final MachineId author;
   private final List<ByteString> tableIds = new ArrayList<>();
   private final List<String> columns = new ArrayList<>();
   private final List<Version> versions = new ArrayList<>();
+  private int rowCount;
   private int valueCount;
 
-  private PayloadDecoder(ByteString body, MachineId author) {
-    this.reader = new BinaryReader(body);
+  private PayloadDecoder(ByteString encodedRows, MachineId author, boolean dropsTables) {
+    this.reader = new BinaryReader(encodedRows);
+    this.dropsTables = dropsTables;
     this.author = author;
   }
 
@@ -49,10 +56,11 @@ public final class PayloadDecoder {
     checkData(
         format == CommitPayload.PLAIN_FORMAT || format == CommitPayload.COMPRESSED_FORMAT,
         "unknown payload format");
-    ByteString body = bytes.substring(1);
-    return new PayloadDecoder(
-            format == CommitPayload.PLAIN_FORMAT ? body : decompress(body.toByteArray()), author)
-        .readPayload();
+    byte[] body = bytes.substring(1).toByteArray();
+    return readPayload(
+        new BinaryReader(
+            format == CommitPayload.PLAIN_FORMAT ? Bytes.wrap(body) : decompress(body)),
+        author);
   }
 
   private static ByteString decompress(byte[] compressed) {
@@ -65,26 +73,38 @@ public final class PayloadDecoder {
     }
   }
 
-  private CommitPayload readPayload() {
-    CommitPayload payload =
-        new CommitPayload(
-            reader.readValue() instanceof String name ? name : null,
-            new ArrayList<>(),
-            new ArrayList<>());
-    for (int remaining = reader.readIndex(Limits.MAX_SCHEMA_OBJECTS + 1);
-        remaining > 0;
-        remaining--) {
-      payload.schemaChanges().add(SchemaChange.readFrom(reader, author));
+  private static CommitPayload readPayload(BinaryReader reader, MachineId author) {
+    String groupName = reader.readValue() instanceof String name ? name : null;
+    List<SchemaChange> schemaChanges = new ArrayList<>();
+    for (int count = reader.readIndex(Limits.MAX_SCHEMA_OBJECTS + 1); count > 0; count--) {
+      schemaChanges.add(SchemaChange.readFrom(reader, author));
     }
-    boolean dropsTables = payload.needsAdmin();
-    while (reader.hasRemaining()) {
-      checkData(payload.rows().size() < Limits.MAX_COMMIT_ROWS, "too many rows");
-      payload.rows().add(readRow(dropsTables));
+    boolean dropsTables = CommitPayload.needsAdmin(groupName, schemaChanges);
+    ByteString encodedRows = reader.readRemainder();
+    Supplier<PayloadDecoder> createDecoder =
+        () -> new PayloadDecoder(encodedRows, author, dropsTables);
+    PayloadDecoder decoder = createDecoder.get();
+    List<RowUpdate> rows = new ArrayList<>();
+    while (decoder.hasNext()) {
+      rows.add(decoder.next());
+      if (decoder.valueCount > MAX_RETAINED_VALUES) {
+        rows.clear();
+      }
     }
-    return payload;
+    return new CommitPayload(
+        groupName,
+        schemaChanges,
+        decoder.valueCount > MAX_RETAINED_VALUES ? createDecoder::get : rows);
   }
 
-  private RowUpdate readRow(boolean dropsTables) {
+  @Override
+  public boolean hasNext() {
+    return reader.hasRemaining();
+  }
+
+  @Override
+  public RowUpdate next() {
+    checkData(++rowCount <= Limits.MAX_COMMIT_ROWS, "too many rows");
     ByteString tableId =
         readReference(tableIds, () -> Bytes.wrap(reader.readBytes().toByteArray()));
     ByteString key = reader.readBytes();
@@ -93,7 +113,7 @@ public final class PayloadDecoder {
             && key.size() <= Limits.MAX_KEY_BYTES
             && !RowKeys.decodeKey(key).isEmpty(),
         "invalid table or key");
-    Base base = readBase(dropsTables);
+    Base base = readBase();
     Map<String, Cell> cells = new HashMap<>();
     for (int remaining = readValueCount(); remaining > 0; remaining--) {
       Version version = checkOwnVersion(readVersion());
@@ -107,7 +127,7 @@ public final class PayloadDecoder {
     return new RowUpdate(tableId, key, new RowState(base, cells), overwritten);
   }
 
-  private Base readBase(boolean dropsTables) {
+  private Base readBase() {
     Base.Kind kind = Base.Kind.fromCode(reader.readIndex(Byte.MAX_VALUE));
     if (kind == Base.Kind.NONE) {
       return Base.NONE;

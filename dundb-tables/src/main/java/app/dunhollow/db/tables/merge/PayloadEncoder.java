@@ -6,13 +6,19 @@ import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.row.Version;
+import app.dunhollow.db.tables.schema.SchemaChange;
 import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Serializes a commit; see docs/format-tables.md. */
+/**
+ * Serializes a commit row by row, so that its row states need not stay in memory; see
+ * docs/format-tables.md.
+ */
 public final class PayloadEncoder {
   private static final int MIN_COMPRESSED_BYTES = 512;
   private static final int COMPRESSION_LEVEL = 1;
@@ -22,39 +28,52 @@ public final class PayloadEncoder {
   private final Map<ByteString, Integer> tableIds = new HashMap<>();
   private final Map<String, Integer> columns = new HashMap<>();
   private final Map<Version, Integer> versions = new HashMap<>();
+  private int rowCount;
   private int valueCount;
 
-  private PayloadEncoder(MachineId author) {
+  public PayloadEncoder(MachineId author) {
     this.author = author;
   }
 
-  /** Throws {@link LimitExceededException} for any commit that a peer would refuse as too large. */
-  public static ByteString encodePayload(CommitPayload payload, MachineId author) {
-    ByteString body = new PayloadEncoder(author).encodeBody(payload);
-    ByteString compressed =
-        body.size() < MIN_COMPRESSED_BYTES
-            ? body
-            : Bytes.wrap(Zstd.compress(body.toByteArray(), COMPRESSION_LEVEL));
-    return compressed.size() < body.size()
-        ? Bytes.wrap(new byte[] {CommitPayload.COMPRESSED_FORMAT}).concat(compressed)
-        : Bytes.wrap(new byte[] {CommitPayload.PLAIN_FORMAT}).concat(body);
+  public int getRowCount() {
+    return rowCount;
   }
 
-  private ByteString encodeBody(CommitPayload payload) {
+  /** Returns the tables of the added rows. */
+  public Set<ByteString> getTableIds() {
+    return tableIds.keySet();
+  }
+
+  /** Appends {@code row}. Past the size limit it is omitted, and {@link #finishPayload} throws. */
+  public void addRow(RowUpdate row) {
+    rowCount++;
+    if (writer.getSize() <= Limits.MAX_COMMIT_BYTES) {
+      writeRow(row);
+    }
+  }
+
+  /** Throws {@link LimitExceededException} for any commit that a peer would refuse as too large. */
+  public ByteString finishPayload(@Nullable String groupName, List<SchemaChange> schemaChanges) {
     Limits.checkLimit(
-        "Changed row count of the transaction", payload.rows().size(), Limits.MAX_COMMIT_ROWS);
-    Limits.checkLimit(
-        "Schema change count of the transaction",
-        payload.schemaChanges().size(),
-        Limits.MAX_SCHEMA_OBJECTS);
-    writer.writeValue(payload.groupName());
-    writer.writeNumber(payload.schemaChanges().size());
-    payload.schemaChanges().forEach(change -> change.writeTo(writer));
-    payload.rows().forEach(this::writeRow);
-    Limits.checkLimit("Transaction size in bytes", writer.getSize(), Limits.MAX_COMMIT_BYTES);
+        "Schema change count of the transaction", schemaChanges.size(), Limits.MAX_SCHEMA_OBJECTS);
+    BinaryWriter header = new BinaryWriter();
+    header.writeValue(groupName);
+    header.writeNumber(schemaChanges.size());
+    schemaChanges.forEach(change -> change.writeTo(header));
+    checkLimits((long) header.getSize() + writer.getSize());
+    byte[] body = header.takeBytes().concat(writer.takeBytes()).toByteArray();
+    byte[] compressed =
+        body.length < MIN_COMPRESSED_BYTES ? body : Zstd.compress(body, COMPRESSION_LEVEL);
+    return compressed.length < body.length
+        ? Bytes.wrap(new byte[] {CommitPayload.COMPRESSED_FORMAT}).concat(Bytes.wrap(compressed))
+        : Bytes.wrap(new byte[] {CommitPayload.PLAIN_FORMAT}).concat(Bytes.wrap(body));
+  }
+
+  private void checkLimits(long byteCount) {
+    Limits.checkLimit("Changed row count of the transaction", rowCount, Limits.MAX_COMMIT_ROWS);
+    Limits.checkLimit("Transaction size in bytes", byteCount, Limits.MAX_COMMIT_BYTES);
     Limits.checkLimit(
         "Changed value count of the transaction", valueCount, Limits.MAX_COMMIT_VALUES);
-    return writer.toByteString();
   }
 
   private void writeRow(RowUpdate row) {

@@ -62,6 +62,12 @@ public final class BinaryReader {
     return input.substring(offset - length, offset);
   }
 
+  public ByteString readRemainder() {
+    ByteString remainder = input.substring(offset);
+    offset = input.size();
+    return remainder;
+  }
+
   public String readText() {
     ByteString bytes = readBytes();
     checkData(bytes.isValidUtf8(), "text is not UTF-8");

@@ -96,6 +96,14 @@ public final class BinaryWriter {
     return ByteString.copyFrom(buffer, 0, size);
   }
 
+  /** Returns the content without a copy, and leaves this writer empty. */
+  public ByteString takeBytes() {
+    ByteString bytes = Bytes.wrap(buffer).substring(0, size);
+    buffer = new byte[0];
+    size = 0;
+    return bytes;
+  }
+
   private void reserve(int byteCount) {
     if (size + byteCount > buffer.length) {
       buffer = Arrays.copyOf(buffer, Math.max(size + byteCount, buffer.length + buffer.length / 2));

@@ -9,6 +9,7 @@ import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.Token;
 import app.dunhollow.db.tables.sql.TokenStream;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -282,10 +283,19 @@ final class TableParser {
     if (!uniqueConstraints.stream().allMatch(unique -> unique.containsAll(keyIds))) {
       throw createRefusal(SchemaStatement.UNIQUE_REFUSAL);
     }
-    foreignKeys.forEach(foreignKey -> foreignKey.columns().forEach(this::getColumn));
+    foreignKeys.forEach(this::checkForeignKey);
     checks.forEach(this::attachCheck);
     return new Definition.Table(
         tableName, List.copyOf(columns.values()), List.copyOf(keyIds), List.copyOf(foreignKeys));
+  }
+
+  private void checkForeignKey(ForeignKey foreignKey) {
+    foreignKey.columns().forEach(this::getColumn);
+    if (foreignKey.onDelete() == ForeignKey.Action.SET_DEFAULT
+        && !Collections.disjoint(foreignKey.columns(), keyIds)) {
+      throw createRefusal(
+          "ON DELETE SET DEFAULT would give several rows one key; use ON DELETE CASCADE");
+    }
   }
 
   private void attachCheck(String check, List<Token> expression) {

@@ -13,6 +13,7 @@ import java.util.Set;
  * @param assignedColumns the lower-case columns that an update or an upsert names
  * @param returnsRows a write has a RETURNING clause
  * @param insertsIfAbsent an inserted row must not replace a concurrent one
+ * @param overridesConflicts {@code sql} has OR IGNORE or OR REPLACE
  */
 public record ParsedStatement(
     Kind kind,
@@ -20,7 +21,8 @@ public record ParsedStatement(
     String table,
     Set<String> assignedColumns,
     boolean returnsRows,
-    boolean insertsIfAbsent) {
+    boolean insertsIfAbsent,
+    boolean overridesConflicts) {
   /** The statements that are allowed. */
   public enum Kind {
     QUERY,
@@ -34,7 +36,7 @@ public record ParsedStatement(
   public static ParsedStatement parse(String sql) {
     TokenStream tokens = new TokenStream(sql);
     if (tokens.peek().matchesAny("CREATE", "ALTER", "DROP")) {
-      return new ParsedStatement(Kind.SCHEMA_CHANGE, sql, "", Set.of(), false, false);
+      return new ParsedStatement(Kind.SCHEMA_CHANGE, sql, "", Set.of(), false, false, false);
     }
     boolean explainsPlan = tokens.accept("EXPLAIN", "QUERY", "PLAN");
     if (tokens.accept("WITH")) {
@@ -45,7 +47,7 @@ public record ParsedStatement(
       } while (tokens.accept(","));
     }
     if (tokens.peek().matchesAny("SELECT", "VALUES")) {
-      return new ParsedStatement(Kind.QUERY, sql, "", Set.of(), false, false);
+      return new ParsedStatement(Kind.QUERY, sql, "", Set.of(), false, false, false);
     }
     if (explainsPlan) {
       throw tokens.createSyntaxError("SELECT");
@@ -53,13 +55,25 @@ public record ParsedStatement(
     boolean returnsRows = tokens.containsKeyword("RETURNING");
     if (tokens.accept("DELETE", "FROM")) {
       return new ParsedStatement(
-          Kind.DELETE, sql, Names.normalize(tokens.readObjectName()), Set.of(), returnsRows, false);
+          Kind.DELETE,
+          sql,
+          Names.normalize(tokens.readObjectName()),
+          Set.of(),
+          returnsRows,
+          false,
+          false);
     }
     if (tokens.accept("UPDATE")) {
-      readConflictPolicy(tokens);
+      boolean overridesConflicts = !readConflictPolicy(tokens).equals("abort");
       String table = Names.normalize(tokens.readObjectName());
       return new ParsedStatement(
-          Kind.UPDATE, sql, table, readAssignedColumns(tokens), returnsRows, false);
+          Kind.UPDATE,
+          sql,
+          table,
+          readAssignedColumns(tokens),
+          returnsRows,
+          false,
+          overridesConflicts);
     }
     if (tokens.peek().matchesAny("INSERT", "REPLACE")) {
       return parseInsert(sql, tokens, returnsRows);
@@ -89,13 +103,25 @@ public record ParsedStatement(
       if (tokens.accept("ON", "CONFLICT", "DO")
           || (tokens.accept("ON", "CONFLICT") && tokens.peek().matches("("))) {
         return new ParsedStatement(
-            Kind.INSERT, sql, table, readAssignedColumns(tokens), returnsRows, true);
+            Kind.INSERT,
+            sql,
+            table,
+            readAssignedColumns(tokens),
+            returnsRows,
+            true,
+            !policy.equals("abort"));
       }
       tokens.accept("ON");
     } while (!tokens.isAtEnd() && !tokens.peek().matches("RETURNING"));
     if (!policy.equals("replace") || columns.isEmpty()) {
       return new ParsedStatement(
-          Kind.INSERT, sql, table, Set.of(), returnsRows, policy.equals("ignore"));
+          Kind.INSERT,
+          sql,
+          table,
+          Set.of(),
+          returnsRows,
+          policy.equals("ignore"),
+          !policy.equals("abort"));
     }
     // As an upsert, REPLACE keeps the columns that this version of the app does not know.
     String upsert =
@@ -110,7 +136,7 @@ public record ParsedStatement(
             + " "
             + tokens.readRemainingText();
     return new ParsedStatement(
-        Kind.INSERT, upsert, table, new HashSet<>(columns), returnsRows, false);
+        Kind.INSERT, upsert, table, new HashSet<>(columns), returnsRows, false, false);
   }
 
   private static String readConflictPolicy(TokenStream tokens) {

@@ -4,11 +4,7 @@ import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.row.Values;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
-import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +13,9 @@ public final class RowCursor implements AutoCloseable {
   private final SqlConnection connection;
   private final String sql;
   private final boolean fromUser;
-  private @Nullable PreparedStatement statement;
-  private @Nullable ResultSet rows;
+  private @Nullable NativeStatement statement;
+  private boolean hasRow;
+  private boolean rowConsumed;
   private int columnCount;
   private long changedRowCount;
   private Runnable closeAction = () -> {};
@@ -34,7 +31,7 @@ public final class RowCursor implements AutoCloseable {
     this.fromUser = fromUser;
     try {
       statement = connection.takeStatement(sql);
-      int parameterCount = statement.getParameterMetaData().getParameterCount();
+      int parameterCount = statement.getParameterCount();
       if (parameterCount != values.length) {
         statement.close();
         throw new InvalidRequestException(
@@ -44,14 +41,10 @@ public final class RowCursor implements AutoCloseable {
                 + values.length
                 + " parameters");
       }
-      SqlConnection.bindValues(statement, values);
       startStep();
-      if (statement.execute()) {
-        rows = statement.getResultSet();
-        columnCount = rows.getMetaData().getColumnCount();
-      } else {
-        changedRowCount = statement.getUpdateCount();
-      }
+      hasRow = statement.start(values);
+      columnCount = statement.readColumnCount();
+      changedRowCount = fromUser && columnCount == 0 ? statement.readChangedRowCount() : 0;
     } catch (SQLException e) {
       throw handleFailure(e);
     } finally {
@@ -63,18 +56,13 @@ public final class RowCursor implements AutoCloseable {
     closeAction = action;
   }
 
-  /** Returns the column names. Call it before the first row is read. */
+  /** Returns the column names. Call it before {@link #close}. */
   public List<String> readColumnNames() {
-    List<String> names = new ArrayList<>(columnCount);
     try {
-      ResultSetMetaData metadata = rows == null ? null : rows.getMetaData();
-      for (int index = 1; metadata != null && index <= columnCount; index++) {
-        names.add(metadata.getColumnLabel(index));
-      }
+      return statement == null || columnCount == 0 ? List.of() : statement.readColumnNames();
     } catch (SQLException e) {
       throw handleFailure(e);
     }
-    return names;
   }
 
   /** Returns the rows that a statement without a result changed. */
@@ -86,16 +74,17 @@ public final class RowCursor implements AutoCloseable {
   public @Nullable Object @Nullable [] readRow() {
     try {
       startStep();
-      if (rows == null || !rows.next()) {
+      if (statement == null || !hasRow || (rowConsumed && !statement.stepToNextRow())) {
+        hasRow = false;
         return null;
       }
+      rowConsumed = true;
       @Nullable Object[] row = new Object[columnCount];
       long byteCount = 0;
       for (int index = 0; index < columnCount; index++) {
-        Object value = rows.getObject(index + 1);
-        byteCount += fromUser ? Values.estimateValueSize(value) : 0;
+        row[index] = statement.readValue(index);
+        byteCount += fromUser ? Values.estimateValueSize(row[index]) : 0;
         Limits.checkLimit("Result row size in bytes", byteCount, Limits.MAX_RESULT_ROW_BYTES);
-        row[index] = value instanceof byte[] ? value : Values.fromJdbc(value);
       }
       return row;
     } catch (SQLException e) {
@@ -116,21 +105,19 @@ public final class RowCursor implements AutoCloseable {
 
   @Override
   public void close() {
-    PreparedStatement finished = statement;
+    NativeStatement finished = statement;
     Runnable action = closeAction;
     statement = null;
     closeAction = () -> {};
     try {
       if (finished != null) {
-        if (rows != null) {
-          rows.close();
-        }
+
         connection.returnStatement(sql, finished);
       }
     } catch (SQLException e) {
       throw SqlErrors.toStorageException(e);
     } finally {
-      rows = null;
+
       action.run();
     }
   }
@@ -157,7 +144,7 @@ public final class RowCursor implements AutoCloseable {
       failure.addSuppressed(e);
     }
     statement = null;
-    rows = null;
+
     return fromUser ? SqlErrors.translate(failure) : SqlErrors.toStorageException(failure);
   }
 }

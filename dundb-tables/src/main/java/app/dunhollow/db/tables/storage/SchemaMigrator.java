@@ -77,10 +77,9 @@ final class SchemaMigrator {
         return false;
       }
     }
-    // With a CHECK constraint, SQLite compiles this statement as a query without rows.
     addedColumns.forEach(
         column ->
-            connection.queryRow(
+            connection.execute(
                 "ALTER TABLE "
                     + Names.quote(table.getName())
                     + " ADD COLUMN "

@@ -9,7 +9,6 @@ import app.dunhollow.db.tables.row.Values;
 import app.dunhollow.db.tables.sql.Parameters;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -33,6 +32,8 @@ import org.sqlite.SQLiteOpenMode;
 public final class SqlConnection implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SqlConnection.class);
   private static final int CHECKPOINT_TIMEOUT_MILLIS = 1_000;
+  private static final int MAX_WRITER_CACHE_KIB = 16 * 1024;
+  private static final int MAX_IDLE_WAL_BYTES = 16 * 1024 * 1024;
   private static final int MAX_CACHED_STATEMENTS = 400;
   private static final int MAX_CACHED_SQL_LENGTH = 16 * 1024;
   private static final int INSTRUCTIONS_PER_TIME_CHECK = 2_000;
@@ -45,7 +46,7 @@ public final class SqlConnection implements AutoCloseable {
   private final Environment environment;
 
   /** The statements that are not in use, least recently used first. */
-  private final Map<String, PreparedStatement> idleStatements = new LinkedHashMap<>();
+  private final Map<String, NativeStatement> idleStatements = new LinkedHashMap<>();
 
   private @Nullable RowCursor timedCursor;
   private boolean rolledBack;
@@ -63,6 +64,8 @@ public final class SqlConnection implements AutoCloseable {
       config.setJournalMode(SQLiteConfig.JournalMode.WAL);
       config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
       config.enableFullSync(true);
+      config.setCacheSize(-MAX_WRITER_CACHE_KIB);
+      config.setJournalSizeLimit(MAX_IDLE_WAL_BYTES);
       config.enableRecursiveTriggers(true);
       config.setLegacyAlterTable(true);
       config.setTempStore(SQLiteConfig.TempStore.MEMORY);
@@ -74,6 +77,8 @@ public final class SqlConnection implements AutoCloseable {
       connection.setLimit(SQLiteLimits.SQLITE_LIMIT_SQL_LENGTH, Integer.MAX_VALUE);
       connection.setAutoCommit(readOnly);
       registerCallbacks();
+      // In its auto-commit mode, the driver would add BEGIN and COMMIT to each empty query.
+      connection.getConnectionConfig().setAutoCommit(false);
     } catch (SQLException e) {
       throw SqlErrors.toStorageException(e);
     }
@@ -81,19 +86,7 @@ public final class SqlConnection implements AutoCloseable {
 
   /** Runs an internal statement. Parameters are of the types of {@link Values}. */
   public void execute(String sql, @Nullable Object... parameters) {
-    try {
-      PreparedStatement statement = takeStatement(sql);
-      try {
-        bindValues(statement, parameters);
-        statement.executeUpdate();
-      } catch (SQLException e) {
-        statement.close();
-        throw e;
-      }
-      returnStatement(sql, statement);
-    } catch (SQLException e) {
-      throw SqlErrors.toStorageException(e);
-    }
+    query(sql, parameters).close();
   }
 
   /** Runs {@code insertSql}, which ends before VALUES, for {@code rows} of equal length. */
@@ -241,17 +234,17 @@ public final class SqlConnection implements AutoCloseable {
     }
   }
 
-  PreparedStatement takeStatement(String sql) throws SQLException {
+  NativeStatement takeStatement(String sql) throws SQLException {
     if (rolledBack) {
       throw StorageException.forFailure(
           "The transaction was rolled back after an earlier failure", null);
     }
-    PreparedStatement statement = idleStatements.remove(sql);
-    return statement != null ? statement : connection.prepareStatement(sql);
+    NativeStatement statement = idleStatements.remove(sql);
+    return statement != null ? statement : new NativeStatement(connection.prepareStatement(sql));
   }
 
-  void returnStatement(String sql, PreparedStatement statement) throws SQLException {
-    statement.clearParameters();
+  void returnStatement(String sql, NativeStatement statement) throws SQLException {
+    statement.reset();
     if (sql.length() > MAX_CACHED_SQL_LENGTH
         || idleStatements.putIfAbsent(sql, statement) != null) {
       statement.close();
@@ -263,13 +256,6 @@ public final class SqlConnection implements AutoCloseable {
   /** Names the cursor whose running time SQLite's progress callback counts. */
   void setTimedCursor(@Nullable RowCursor cursor) {
     timedCursor = cursor;
-  }
-
-  static void bindValues(PreparedStatement statement, @Nullable Object[] values)
-      throws SQLException {
-    for (int index = 0; index < values.length; index++) {
-      statement.setObject(index + 1, Values.toJdbc(values[index]));
-    }
   }
 
   private void registerCallbacks() throws SQLException {

@@ -13,6 +13,7 @@ import app.dunhollow.db.tables.sql.Names;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,15 @@ import org.jspecify.annotations.Nullable;
  * application's table; the rest of its state is one record in {@code _dundb_rows}.
  */
 public final class TableRows {
+  /** The number of keys that one statement of {@link #readMetadata} looks up. */
+  public static final int BATCH_SIZE = 64;
+
+  private static final String REPLACE_METADATA = "REPLACE INTO _dundb_rows";
+  private static final String SELECT_METADATA =
+      "SELECT key, state FROM _dundb_rows WHERE table_number = ? AND key ";
+  private static final String SELECT_METADATA_BATCH =
+      SELECT_METADATA + "IN (" + String.join(",", Collections.nCopies(BATCH_SIZE, "?")) + ")";
+
   private final SqlConnection connection;
   private final IdDictionary ids;
   private final RowMetadata metadata;
@@ -99,23 +109,38 @@ public final class TableRows {
 
   /** Returns the state of the row with {@code key}, from {@link RowKeys#encodeKey}. */
   public RowState readState(ByteString key) {
-    return readState(
-        key,
+    return readState(key, readMetadata(List.of(key)).get(key));
+  }
+
+  /** Completes {@code stored}, a record from {@link #readMetadata}, with its SQLite row. */
+  public RowState readState(ByteString key, @Nullable ByteString stored) {
+    return decodeState(
+        stored,
         () ->
             Arrays.asList(
                 requireNonNull(connection.queryRow(selectSql, RowKeys.decodeKey(key).toArray()))));
   }
 
-  /** Returns the stored versions of a row together with the value columns from {@code readRow}. */
-  public RowState readState(ByteString key, Supplier<List<@Nullable Object>> readRow) {
-    Object stored =
-        connection.queryValue(
-            "SELECT state FROM _dundb_rows WHERE table_number = ? AND key = ?",
-            ids.findNumber(tableId),
-            key);
-    return stored == null
-        ? RowState.EMPTY
-        : metadata.decodeState((ByteString) stored, columns, readRow);
+  /** Completes {@code stored} with the value columns from {@code readRow}. */
+  public RowState decodeState(
+      @Nullable ByteString stored, Supplier<List<@Nullable Object>> readRow) {
+    return stored == null ? RowState.EMPTY : metadata.decodeState(stored, columns, readRow);
+  }
+
+  /** Returns the encoded metadata of those {@code keys} that have any. */
+  public Map<ByteString, ByteString> readMetadata(List<ByteString> keys) {
+    Map<ByteString, ByteString> records = new HashMap<>();
+    for (int start = 0, count; start < keys.size(); start += count) {
+      count = keys.size() - start < BATCH_SIZE ? 1 : BATCH_SIZE;
+      List<Object> parameters = new ArrayList<>(count + 1);
+      parameters.add(ids.findNumber(tableId));
+      parameters.addAll(keys.subList(start, start + count));
+      connection
+          .queryRows(
+              count == 1 ? SELECT_METADATA + "= ?" : SELECT_METADATA_BATCH, parameters.toArray())
+          .forEach(row -> records.put((ByteString) row.get(0), (ByteString) row.get(1)));
+    }
+    return records;
   }
 
   /** Visits every state, tombstones too, in key order. */
@@ -150,16 +175,22 @@ public final class TableRows {
     } else if (storable && wasVisible) {
       connection.execute(deleteSql, keyValues.toArray());
     }
-    writeMetadata(key, state, storable && state.isVisible());
+    connection.execute(
+        REPLACE_METADATA + " VALUES (?, ?, ?)",
+        toMetadataRow(key, state, storable && state.isVisible()).toArray());
   }
 
-  /** Stores the metadata of {@code state}, whose SQLite row, if {@code hasRow}, is up to date. */
-  public void writeMetadata(ByteString key, RowState state, boolean hasRow) {
-    connection.execute(
-        "INSERT INTO _dundb_rows VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET state = excluded.state",
-        ids.assignNumber(tableId),
-        key,
-        metadata.encodeState(state, hasRow ? columns : List.of()));
+  /** Stores the metadata of local changes, whose SQLite rows are already up to date. */
+  public void writeMetadata(Map<ByteString, RowState> statesByKey) {
+    List<List<@Nullable Object>> metadataRows = new ArrayList<>(statesByKey.size());
+    statesByKey.forEach(
+        (key, state) -> metadataRows.add(toMetadataRow(key, state, state.isVisible())));
+    connection.insertRows(REPLACE_METADATA, metadataRows);
+  }
+
+  private List<@Nullable Object> toMetadataRow(ByteString key, RowState state, boolean hasRow) {
+    return Arrays.asList(
+        ids.assignNumber(tableId), key, metadata.encodeState(state, hasRow ? columns : List.of()));
   }
 
   /** Stores {@code rows}, which are in key order, unless a state exists in their key range. */
@@ -173,6 +204,12 @@ public final class TableRows {
         != null) {
       return false;
     }
+    insertStates(rows);
+    return true;
+  }
+
+  /** Stores {@code rows}, none of which has a state yet. */
+  public void insertStates(List<KeyedRow> rows) {
     List<List<@Nullable Object>> visibleRows = new ArrayList<>(rows.size());
     List<List<@Nullable Object>> metadataRows = new ArrayList<>(rows.size());
     for (KeyedRow row : rows) {
@@ -181,15 +218,10 @@ public final class TableRows {
       if (hasRow) {
         visibleRows.add(listVisibleValues(row.keyValues(), row.state()));
       }
-      metadataRows.add(
-          Arrays.asList(
-              tableNumber,
-              row.key(),
-              metadata.encodeState(row.state(), hasRow ? columns : List.of())));
+      metadataRows.add(toMetadataRow(row.key(), row.state(), hasRow));
     }
     connection.insertRows(replaceTargetSql, visibleRows);
-    connection.insertRows("REPLACE INTO _dundb_rows", metadataRows);
-    return true;
+    connection.insertRows(REPLACE_METADATA, metadataRows);
   }
 
   private List<@Nullable Object> listVisibleValues(List<Object> keyValues, RowState state) {

@@ -1,0 +1,92 @@
+package app.dunhollow.db.tables.storage;
+
+import app.dunhollow.db.tables.row.Values;
+import java.nio.charset.StandardCharsets;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.sqlite.core.Codes;
+import org.sqlite.core.CoreStatement;
+import org.sqlite.core.DB;
+
+/**
+ * A prepared statement, driven through the driver's thin binding of SQLite's C API. JDBC's result
+ * set would also fetch every column name at every execution.
+ */
+final class NativeStatement {
+  private final CoreStatement statement;
+  private final int parameterCount;
+
+  NativeStatement(PreparedStatement statement) throws SQLException {
+    this.statement = (CoreStatement) statement;
+    parameterCount = statement.getParameterMetaData().getParameterCount();
+  }
+
+  int getParameterCount() {
+    return parameterCount;
+  }
+
+  /** Binds {@code values}, of the types of {@link Values}, and returns whether there is a row. */
+  boolean start(@Nullable Object[] values) throws SQLException {
+    @Nullable Object[] parameters = new Object[values.length];
+    for (int index = 0; index < values.length; index++) {
+      parameters[index] = Values.toJdbc(values[index]);
+    }
+    return statement.getDatabase().execute(statement, parameters);
+  }
+
+  /** Returns whether there is another row. */
+  boolean stepToNextRow() throws SQLException {
+    int status = statement.pointer.safeRunInt(DB::step);
+    if (status != Codes.SQLITE_ROW && status != Codes.SQLITE_DONE) {
+      statement.getDatabase().throwex(status);
+    }
+    return status == Codes.SQLITE_ROW;
+  }
+
+  /** The count can change at {@link #start}, if SQLite recompiles after a schema change. */
+  int readColumnCount() throws SQLException {
+    return statement.pointer.safeRunInt(DB::column_count);
+  }
+
+  List<String> readColumnNames() throws SQLException {
+    return List.of(statement.pointer.<String[], SQLException>safeRun(DB::column_names));
+  }
+
+  /** Returns a value of the present row; a BLOB as a {@code byte[]}. */
+  @Nullable Object readValue(int index) throws SQLException {
+    return statement.pointer.safeRun((database, pointer) -> readColumn(database, pointer, index));
+  }
+
+  long readChangedRowCount() throws SQLException {
+    return statement.getDatabase().changes();
+  }
+
+  /** Ends the execution, which releases its read transaction and its parameters. */
+  void reset() throws SQLException {
+    statement.pointer.safeRunInt(DB::reset);
+    if (parameterCount > 0) {
+      statement.pointer.safeRunInt(DB::clear_bindings);
+    }
+  }
+
+  void close() throws SQLException {
+    if (!statement.pointer.isClosed()) {
+      statement.pointer.close();
+    }
+  }
+
+  private static @Nullable Object readColumn(DB database, long pointer, int index)
+      throws SQLException {
+    return switch (database.column_type(pointer, index)) {
+      case Codes.SQLITE_INTEGER -> database.column_long(pointer, index);
+      case Codes.SQLITE_FLOAT -> database.column_double(pointer, index);
+      case Codes.SQLITE_BLOB -> database.column_blob(pointer, index);
+      // The driver's column_text would call back into Java to construct a direct buffer.
+      case Codes.SQLITE_TEXT ->
+          new String(database.column_blob(pointer, index), StandardCharsets.UTF_8);
+      default -> null;
+    };
+  }
+}
