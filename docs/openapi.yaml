@@ -491,16 +491,8 @@ paths:
           application/json:
             schema:
               type: object
-              required: [credential]
               properties:
-                credential: {type: string, description: "The credential field of client.json."}
-      responses:
-        '204':
-          description: No content
-        default: {$ref: '#/components/responses/Error'}
-    delete:
-      operationId: removeFleet
-      summary: Stop using hosts. Needs an admin.
+                credential: {type: string, description: "The credential field of client.json. Default: the fleet of this node."}
       responses:
         '204':
           description: No content

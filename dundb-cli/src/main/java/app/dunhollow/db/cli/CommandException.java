@@ -1,7 +1,7 @@
 package app.dunhollow.db.cli;
 
 /** Ends a command with a message for the user and a chosen exit code. */
-public final class CommandException extends RuntimeException {
+public class CommandException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
   private final ExitCode exitCode;

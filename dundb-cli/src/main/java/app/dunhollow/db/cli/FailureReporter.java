@@ -48,6 +48,9 @@ final class FailureReporter
   }
 
   private static void printMessage(CommandLine command, String message) {
-    command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + message);
+    (command.getCommandSpec().qualifiedName() + ": " + message)
+        .lines()
+        .map(TerminalText::escapeControls)
+        .forEach(command.getErr()::println);
   }
 }

@@ -1,6 +1,7 @@
 package app.dunhollow.db.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.cli.demo.DemoCommand;
 import app.dunhollow.db.cli.demo.UpCommand;
@@ -8,16 +9,28 @@ import app.dunhollow.db.cli.server.FleetCommand;
 import app.dunhollow.db.cli.server.HostCommand;
 import app.dunhollow.db.cli.server.NodeCommand;
 import app.dunhollow.db.cli.server.RelayCommand;
+import app.dunhollow.db.cli.user.CreateCommand;
+import app.dunhollow.db.cli.user.ExportCommand;
+import app.dunhollow.db.cli.user.ImportCommand;
+import app.dunhollow.db.cli.user.InviteCommand;
+import app.dunhollow.db.cli.user.JoinCommand;
+import app.dunhollow.db.cli.user.MembersCommand;
+import app.dunhollow.db.cli.user.SqlCommand;
+import app.dunhollow.db.cli.user.StatusCommand;
+import app.dunhollow.db.cli.user.SyncCommand;
 import app.dunhollow.db.rig.RigCommand;
 import app.dunhollow.db.rig.cluster.ParentWatchdog;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.Spec;
 
 /** The {@code dundb} command. Results go to standard output; logs and errors to standard error. */
 @Command(
@@ -28,16 +41,26 @@ import picocli.CommandLine.ScopeType;
     versionProvider = Main.VersionProvider.class,
     usageHelpWidth = 100,
     subcommands = {
-      FleetCommand.class,
-      HostCommand.class,
-      RelayCommand.class,
-      RigCommand.class,
       DemoCommand.class,
       UpCommand.class,
+      CreateCommand.class,
+      InviteCommand.class,
+      JoinCommand.class,
+      StatusCommand.class,
+      MembersCommand.class,
+      SqlCommand.class,
+      SyncCommand.class,
+      ImportCommand.class,
+      ExportCommand.class,
       NodeCommand.class,
-      AutoComplete.GenerateCompletion.class,
+      RelayCommand.class,
+      HostCommand.class,
+      FleetCommand.class,
+      RigCommand.class,
     })
 public final class Main {
+  @Spec private @Nullable CommandSpec spec;
+
   private Main() {}
 
   public static void main(String[] arguments) {
@@ -62,9 +85,19 @@ public final class Main {
         .setOut(new PrintWriter(System.out, true, UTF_8))
         .setErr(new PrintWriter(System.err, true, UTF_8))
         .setExpandAtFiles(false)
+        // An id can start with a hyphen.
+        .setAllowOptionsAsOptionParameters(true)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler(reporter)
         .setExecutionExceptionHandler(reporter);
+  }
+
+  @Command(
+      name = "completion",
+      description = "Print the script for Bash and Zsh: source <(dundb completion)")
+  void printCompletionScript() {
+    CommandLine root = requireNonNull(spec).commandLine();
+    root.getOut().println(AutoComplete.bash(root.getCommandName(), root));
   }
 
   /** Reads the version from the manifest of the jar. */

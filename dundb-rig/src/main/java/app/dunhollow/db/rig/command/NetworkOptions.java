@@ -31,6 +31,12 @@ public final class NetworkOptions {
   private @Nullable String listenAddress;
 
   @Option(
+      names = "--advertise",
+      paramLabel = "ADDR",
+      description = "Where members reach --listen, such as a reverse proxy's URI. Repeatable.")
+  private List<String> advertisedAddresses = new ArrayList<>();
+
+  @Option(
       names = "--proxy",
       paramLabel = "URI",
       description =
@@ -46,6 +52,7 @@ public final class NetworkOptions {
   public boolean isEmpty() {
     return fleetFile == null
         && relays.isEmpty()
+        && advertisedAddresses.isEmpty()
         && listenAddress == null
         && proxyUri == null
         && !lanDiscovery;
@@ -55,6 +62,7 @@ public final class NetworkOptions {
   public DeviceBuilder createBuilder(Path dataDirectory, int deviceIndex) throws IOException {
     DeviceBuilder builder = Device.builder(dataDirectory).lanDiscovery(lanDiscovery);
     relays.forEach(builder::relay);
+    advertisedAddresses.forEach(builder::advertise);
     if (fleetFile != null) {
       builder.fleetCredential(FleetFiles.readCredential(fleetFile).encode());
     }

@@ -1,17 +1,22 @@
 package app.dunhollow.db.server.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.server.node.http.BodyStream;
 import app.dunhollow.db.server.node.http.Response;
-import app.dunhollow.db.server.node.json.JsonOutput;
-import java.io.ByteArrayOutputStream;
+import app.dunhollow.db.server.node.json.JsonChunker;
+import app.dunhollow.db.server.node.json.JsonSource;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Server-sent events. An unsent event is replaced by a later one of the same name, so a slow client
@@ -22,7 +27,8 @@ final class EventStream implements BodyStream {
   private static final String HEARTBEAT_COMMENT = ":\n\n";
 
   private final Executor executor;
-  private Map<String, Supplier<Object>> unsentEvents = new LinkedHashMap<>();
+  private final Map<String, Supplier<Object>> unsentEvents = new LinkedHashMap<>();
+  private volatile @Nullable JsonChunker partlySentEvent;
   private CompletableFuture<Void> eventOffered = new CompletableFuture<>();
 
   EventStream(Executor executor) {
@@ -41,12 +47,16 @@ final class EventStream implements BodyStream {
 
   @Override
   public synchronized CompletableFuture<byte[]> readChunk() {
+    JsonChunker event = partlySentEvent;
+    if (event != null) {
+      return CompletableFuture.supplyAsync(() -> encodeChunk(event), executor);
+    }
     if (unsentEvents.isEmpty()) {
       eventOffered =
           new CompletableFuture<Void>()
               .completeOnTimeout(null, HEARTBEAT_INTERVAL_SECONDS, TimeUnit.SECONDS);
     }
-    return eventOffered.thenApplyAsync(unused -> encodeEvents(takeEvents()), executor);
+    return eventOffered.thenApplyAsync(unused -> startNextEvent(), executor);
   }
 
   @Override
@@ -54,24 +64,32 @@ final class EventStream implements BodyStream {
     eventOffered.complete(null);
   }
 
-  private synchronized Map<String, Supplier<Object>> takeEvents() {
-    Map<String, Supplier<Object>> events = unsentEvents;
-    unsentEvents = new LinkedHashMap<>();
-    return events;
+  private synchronized Map.@Nullable Entry<String, Supplier<Object>> takeEvent() {
+    if (unsentEvents.isEmpty()) {
+      return null;
+    }
+    String name = unsentEvents.keySet().iterator().next();
+    return Map.entry(name, requireNonNull(unsentEvents.remove(name)));
   }
 
-  private static byte[] encodeEvents(Map<String, Supplier<Object>> events) {
-    if (events.isEmpty()) {
+  private byte[] startNextEvent() {
+    Map.Entry<String, Supplier<Object>> event = takeEvent();
+    if (event == null) {
       return HEARTBEAT_COMMENT.getBytes(UTF_8);
     }
-    ByteArrayOutputStream chunk = new ByteArrayOutputStream();
-    events.forEach(
-        (name, data) -> {
-          // JSON escapes line breaks, so a row value cannot end the data line.
-          chunk.writeBytes(("event: " + name + "\ndata: ").getBytes(UTF_8));
-          chunk.writeBytes(JsonOutput.toBytes(data.get()));
-          chunk.writeBytes("\n\n".getBytes(UTF_8));
-        });
-    return chunk.toByteArray();
+    // JSON escapes line breaks, so a row value cannot end the data line.
+    Queue<JsonSource> data = new ArrayDeque<>(List.of(JsonSource.ofValue(event.getValue().get())));
+    return encodeChunk(
+        new JsonChunker(
+            JsonSource.ofSequence(
+                json -> json.writeRaw("event: " + event.getKey() + "\ndata: "),
+                data::poll,
+                json -> json.writeRaw("\n\n"))));
+  }
+
+  private byte[] encodeChunk(JsonChunker event) {
+    byte[] chunk = event.encodeChunk();
+    partlySentEvent = event.isFinished() ? null : event;
+    return chunk;
   }
 }

@@ -6,9 +6,11 @@ import static app.dunhollow.db.server.node.WorkerPools.Kind.WRITE;
 
 import app.dunhollow.db.Group;
 import app.dunhollow.db.GroupStatus;
+import app.dunhollow.db.RecoverableGroup;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.server.node.http.Response;
 import app.dunhollow.db.server.node.json.JsonObject;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +20,14 @@ import java.util.concurrent.TimeUnit;
 /** Routes that create, join, observe and erase groups. */
 final class GroupRoutes {
   private static final long DEFAULT_WAIT_TIMEOUT_MILLIS = 30_000;
+
+  record RecoverableStatus(@JsonUnwrapped NamedStatus status, String recoveryKey) {
+    /** Omits the key. */
+    @Override
+    public String toString() {
+      return status.toString();
+    }
+  }
 
   private GroupRoutes() {}
 
@@ -32,8 +42,15 @@ final class GroupRoutes {
   }
 
   private static Response createGroup(ApiRequest request) {
-    JsonObject body = request.parseBody("name", "schema");
+    JsonObject body = request.parseBody("name", "schema", "recoverable");
     List<String> schema = body.hasField("schema") ? body.getStrings("schema") : List.of();
+    if (body.getFlag("recoverable")) {
+      RecoverableGroup created =
+          request.device().createRecoverableGroup(body.getString("name"), schema);
+      return Responses.createJson(
+          HttpResponseStatus.CREATED,
+          new RecoverableStatus(NamedStatus.of(created.group()), created.recoveryKey()));
+    }
     Group group = request.device().createGroup(body.getString("name"), schema);
     return Responses.createJson(HttpResponseStatus.CREATED, NamedStatus.of(group));
   }
@@ -93,7 +110,10 @@ final class GroupRoutes {
   }
 
   private static Response changeFleet(ApiRequest request) {
-    request.getGroup().changeFleet(request.parseBody("credential").getString("credential"));
+    JsonObject body = request.parseBody("credential");
+    request
+        .getGroup()
+        .changeFleet(body.hasField("credential") ? body.getString("credential") : null);
     return Response.ofNoContent();
   }
 }

@@ -29,6 +29,11 @@ final class MembershipRoutes {
     router.addRoute(
         "DELETE", GROUP_PATH + "/devices/{device_id}", WRITE, MembershipRoutes::removeDevice);
     router.addRoute("POST", GROUP_PATH + "/leave", WRITE, MembershipRoutes::leaveGroup);
+    router.addRoute(
+        "POST",
+        GROUP_PATH + "/devices/{device_id}/confirmation",
+        WRITE,
+        MembershipRoutes::confirmDevice);
     router.addRoute("POST", GROUP_PATH + "/recovery", WRITE, MembershipRoutes::recoverAdmin);
   }
 
@@ -83,6 +88,11 @@ final class MembershipRoutes {
 
   private static Response leaveGroup(ApiRequest request) {
     request.getGroup().leave();
+    return Response.ofNoContent();
+  }
+
+  private static Response confirmDevice(ApiRequest request) {
+    request.getGroup().confirmDevice(request.getPathParameter("device_id"));
     return Response.ofNoContent();
   }
 

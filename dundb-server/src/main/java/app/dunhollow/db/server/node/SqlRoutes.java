@@ -6,21 +6,16 @@ import static app.dunhollow.db.server.node.WorkerPools.Kind.WRITE;
 
 import app.dunhollow.db.Commit;
 import app.dunhollow.db.Group;
-import app.dunhollow.db.QueryResult;
 import app.dunhollow.db.RowChange;
 import app.dunhollow.db.SqlStatement;
 import app.dunhollow.db.server.node.http.Response;
 import app.dunhollow.db.server.node.json.JsonObject;
-import java.io.IOException;
 import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** Routes that read and write tables. */
 final class SqlRoutes {
-  record CommitBody(@Nullable String commitId, List<QueryResult> results, boolean duplicate) {}
 
   private SqlRoutes() {}
 
@@ -28,6 +23,8 @@ final class SqlRoutes {
     router.addRoute("POST", GROUP_PATH + "/execute", WRITE, SqlRoutes::executeStatements);
     router.addRoute("POST", GROUP_PATH + "/query", QUERY, SqlRoutes::runQuery);
     router.addRoute("PUT", GROUP_PATH + "/schema", WRITE, SqlRoutes::ensureSchema);
+    router.addRoute("GET", GROUP_PATH + "/schema", QUERY, SqlRoutes::getSchema);
+    router.addRoute("GET", GROUP_PATH + "/tables", QUERY, SqlRoutes::listTables);
     router.addRoute("POST", GROUP_PATH + "/seed", WRITE, SqlRoutes::seedRows);
     router.addRoute("POST", GROUP_PATH + "/last-change", QUERY, SqlRoutes::getLastChange);
     router.addRoute("GET", GROUP_PATH + "/conflicts", QUERY, SqlRoutes::listConflicts);
@@ -40,30 +37,38 @@ final class SqlRoutes {
     JsonObject body = request.parseBody("statements", "idempotency_key");
     String idempotencyKey =
         body.hasField("idempotency_key") ? body.getString("idempotency_key") : null;
-    return acknowledgeCommit(group.executeBatch(idempotencyKey, body.getStatements("statements")));
+    return acknowledgeCommit(
+        request, group.executeBatch(idempotencyKey, body.getStatements("statements")));
   }
 
-  private static Response runQuery(ApiRequest request) throws IOException {
+  private static Response runQuery(ApiRequest request) {
     Group group = request.getGroup();
     SqlStatement query = request.parseBody("sql", "params").toStatement();
-    return new RowStream(
-            group.openCursor(query.sql(), query.parameters().toArray()), request.executor())
-        .startResponse();
+    return ResultStream.respondWithRows(
+        group.openCursor(query.sql(), query.parameters().toArray()), request.executor());
   }
 
   private static Response ensureSchema(ApiRequest request) {
     return acknowledgeCommit(
-        request.getGroup().ensureSchema(request.parseBody("schema").getStrings("schema")));
+        request, request.getGroup().ensureSchema(request.parseBody("schema").getStrings("schema")));
+  }
+
+  private static Response getSchema(ApiRequest request) {
+    return Responses.createOk(Map.of("schema", request.getGroup().getSchema()));
+  }
+
+  private static Response listTables(ApiRequest request) {
+    return Responses.createOk(Map.of("tables", request.getGroup().getTableNames()));
   }
 
   private static Response seedRows(ApiRequest request) {
     return acknowledgeCommit(
+        request,
         request.getGroup().seed(request.parseBody("statements").getStatements("statements")));
   }
 
-  private static Response acknowledgeCommit(Commit commit) {
-    return Responses.createOk(
-        new CommitBody(commit.getId(), commit.getResults(), commit.isDuplicate()));
+  private static Response acknowledgeCommit(ApiRequest request, Commit commit) {
+    return ResultStream.respondWithCommit(commit, request.executor());
   }
 
   private static Response getLastChange(ApiRequest request) {

@@ -37,7 +37,9 @@ final class ResponseWriter {
   }
 
   static void closeChannel(Channel channel) {
-    channel.close().addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+    if (channel.isOpen()) {
+      channel.close().addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+    }
   }
 
   private void writeChunk(byte[] chunk, @Nullable BodyStream rest) {

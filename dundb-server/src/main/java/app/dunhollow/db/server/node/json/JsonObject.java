@@ -36,6 +36,9 @@ public final class JsonObject {
   /** Bounds the heap of a parsed body, which its size in bytes does not. */
   public static final int MAX_TOKEN_COUNT = 2_000_000;
 
+  /** Holds the largest row in Base64. */
+  private static final int MAX_STRING_LENGTH = 12_000_000;
+
   private static final ObjectMapper MAPPER =
       new ObjectMapper(
               JsonFactory.builder()
@@ -43,6 +46,7 @@ public final class JsonObject {
                   .streamReadConstraints(
                       StreamReadConstraints.builder()
                           .maxTokenCount(MAX_TOKEN_COUNT)
+                          .maxStringLength(MAX_STRING_LENGTH)
                           .maxNameLength(100)
                           .maxNestingDepth(100)
                           .build())

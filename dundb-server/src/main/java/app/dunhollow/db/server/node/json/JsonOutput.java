@@ -45,8 +45,12 @@ public final class JsonOutput {
   }
 
   /** Returns a generator whose {@code writeObject} accepts the values of the Java API. */
-  public static JsonGenerator createGenerator(OutputStream output) throws IOException {
-    return MAPPER.createGenerator(output);
+  static JsonGenerator createGenerator(OutputStream output) {
+    try {
+      return MAPPER.createGenerator(output).disable(JsonGenerator.Feature.AUTO_CLOSE_JSON_CONTENT);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static ObjectMapper createMapper() {

@@ -28,7 +28,9 @@ export async function showGroup(status) {
   );
   if (groupId === status.group_id) {
     renderIfChanged("tables", tables, () => tables.map(createTableButton));
-    renderIfChanged("members", members, () => [createMemberTable(members, status.member_id)]);
+    renderIfChanged("members", [members, status.member_id], () => [
+      createMemberTable(members, status.member_id),
+    ]);
     renderIfChanged("conflicts", conflicts, () => [createConflictTable(conflicts)]);
   }
 }

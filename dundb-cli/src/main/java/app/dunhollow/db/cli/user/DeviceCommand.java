@@ -1,0 +1,85 @@
+package app.dunhollow.db.cli.user;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.cli.DataDirectoryOption;
+import app.dunhollow.db.error.NotFoundException;
+import app.dunhollow.db.rig.command.NetworkOptions;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The options and output conventions of the commands that act on one device. */
+abstract class DeviceCommand implements Callable<Integer> {
+  @Mixin private final DataDirectoryOption dataDirectory = new DataDirectoryOption();
+  @Mixin private final NetworkOptions network = new NetworkOptions();
+  @Spec private @Nullable CommandSpec spec;
+
+  @Option(names = "--json", description = "Print JSON, as the HTTP API does.")
+  private boolean json;
+
+  @Option(
+      names = "--replication-timeout",
+      paramLabel = "SECONDS",
+      description =
+          "Without a running node: how long to wait for a change to reach other machines. Default: ${DEFAULT-VALUE}.")
+  private int replicationTimeoutSeconds = 3;
+
+  abstract void runCommand(DeviceSession session) throws IOException;
+
+  /** Returns whether the command may create the data directory. */
+  boolean createsDevice() {
+    return false;
+  }
+
+  @Override
+  public final Integer call() throws IOException {
+    if (!createsDevice() && !Files.exists(dataDirectory.getPath())) {
+      throw new NotFoundException(
+          "Data directory "
+              + dataDirectory.getPath()
+              + " does not exist; start with create, import or join");
+    }
+    try (DeviceSession session = DeviceSession.open(dataDirectory.getPath(), network)) {
+      runCommand(session);
+      return 0;
+    } finally {
+      getOut().flush();
+    }
+  }
+
+  final boolean isJson() {
+    return json;
+  }
+
+  final PrintWriter getOut() {
+    return requireNonNull(spec).commandLine().getOut();
+  }
+
+  final PrintWriter getErr() {
+    return requireNonNull(spec).commandLine().getErr();
+  }
+
+  final void printResult(JsonNode result, String text) {
+    getOut().println(json ? result.toString() : text);
+  }
+
+  /** Keeps an embedded device open until its changes are replicated, or says that they are not. */
+  final void awaitReplication(DeviceSession session, String groupId) {
+    Duration timeout = Duration.ofSeconds(Math.max(0, replicationTimeoutSeconds));
+    if (session.getEmbeddedDevice() != null
+        && !session.awaitStatus(groupId, "replicated", timeout).path("replicated").asBoolean()) {
+      getErr()
+          .println(
+              "Saved on this device, but not yet replicated. Run `dundb node` or `dundb sync` to deliver it.");
+    }
+  }
+}

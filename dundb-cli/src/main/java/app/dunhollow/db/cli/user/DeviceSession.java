@@ -1,0 +1,108 @@
+package app.dunhollow.db.cli.user;
+
+import app.dunhollow.db.Device;
+import app.dunhollow.db.cli.ApiUrlFile;
+import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.rig.cluster.DeviceClient;
+import app.dunhollow.db.rig.command.NetworkOptions;
+import app.dunhollow.db.server.node.ApiServer;
+import app.dunhollow.db.server.node.ApiToken;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A command's connection to a device. If a node holds the data directory, the command uses that
+ * node's HTTP API. Otherwise it opens the device and serves the same API to itself, so both cases
+ * share one code path.
+ */
+final class DeviceSession implements AutoCloseable {
+  /** Decimals keep the digits that the API sent, {@code 9e999} included. */
+  static final ObjectMapper JSON =
+      new ObjectMapper(
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build())
+                  .build())
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .configure(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES, false);
+
+  private record EmbeddedNode(Device device, ApiServer server) {}
+
+  private final DeviceClient client;
+  private final @Nullable EmbeddedNode embedded;
+
+  private DeviceSession(String url, ApiToken token, @Nullable EmbeddedNode embedded) {
+    this.client = new DeviceClient(url, token.getSecret());
+    this.embedded = embedded;
+  }
+
+  static DeviceSession open(Path dataDirectory, NetworkOptions network) throws IOException {
+    String nodeUrl = ApiUrlFile.findUrl(dataDirectory);
+    if (nodeUrl != null) {
+      if (!network.isEmpty()) {
+        throw new InvalidRequestException(
+            "A running node holds "
+                + dataDirectory
+                + "; pass the network options to that node instead");
+      }
+      return new DeviceSession(nodeUrl, ApiToken.loadOrCreate(dataDirectory), null);
+    }
+    Device device = network.createBuilder(dataDirectory, 0).open();
+    ApiToken token = ApiToken.generate();
+    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    ApiServer server = new ApiServer(address, token, Map.of("", device));
+    return new DeviceSession(server.getLocalUrl(), token, new EmbeddedNode(device, server));
+  }
+
+  /** Returns the device if this process has opened it, in which case it syncs only until close. */
+  @Nullable Device getEmbeddedDevice() {
+    return embedded == null ? null : embedded.device();
+  }
+
+  /** Returns the body of a successful response, or throws {@link ApiException}. */
+  JsonNode sendRequest(String method, String path, @Nullable Object body) throws IOException {
+    try (InputStream response = openResponse(method, path, body)) {
+      return JSON.readTree(response);
+    }
+  }
+
+  /** Streams the body of a successful response, or throws {@link ApiException}. */
+  InputStream openResponse(String method, String path, @Nullable Object body) throws IOException {
+    HttpResponse<InputStream> response = client.openStream(method, path, body);
+    if (response.statusCode() / 100 == 2) {
+      return response.body();
+    }
+    throw new ApiException(JSON.readTree(response.body()));
+  }
+
+  JsonNode awaitStatus(String groupId, String condition, Duration timeout) {
+    return client.awaitStatus(groupId, condition, timeout);
+  }
+
+  /** Returns the status of every group. */
+  List<JsonNode> listGroups() throws IOException {
+    return sendRequest("GET", "/v1/groups", null).path("groups").valueStream().toList();
+  }
+
+  @Override
+  public void close() {
+    if (embedded != null) {
+      embedded.server().close();
+      embedded.device().close();
+    }
+  }
+}

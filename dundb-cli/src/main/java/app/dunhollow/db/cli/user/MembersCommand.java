@@ -1,0 +1,73 @@
+package app.dunhollow.db.cli.user;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import app.dunhollow.db.Role;
+import app.dunhollow.db.rig.cluster.DeviceClient;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code dundb members}. */
+@Command(
+    name = "members",
+    description = "List the members of a group, after changing or removing some.")
+public final class MembersCommand extends DeviceCommand {
+  @Mixin private final GroupOption group = new GroupOption();
+
+  @Option(
+      names = "--set-role",
+      paramLabel = "MEMBER_ID=ROLE",
+      description = "Make a member an admin, writer or reader.")
+  private Map<String, Role> rolesByMemberId = new LinkedHashMap<>();
+
+  @Option(
+      names = "--remove",
+      paramLabel = "MEMBER_ID",
+      description = "Remove a member with all of its devices.")
+  private List<String> removedMemberIds = new ArrayList<>();
+
+  @Override
+  void runCommand(DeviceSession session) throws IOException {
+    String groupId = group.selectGroupId(session);
+    String path = DeviceClient.getGroupPath(groupId, "members");
+    for (Map.Entry<String, Role> change : rolesByMemberId.entrySet()) {
+      session.sendRequest(
+          "PATCH",
+          path + "/" + URLEncoder.encode(change.getKey(), UTF_8),
+          Map.of("role", change.getValue()));
+    }
+    for (String memberId : removedMemberIds) {
+      session.sendRequest("DELETE", path + "/" + URLEncoder.encode(memberId, UTF_8), null);
+    }
+    printMembers(session.sendRequest("GET", path, null));
+    if (!rolesByMemberId.isEmpty() || !removedMemberIds.isEmpty()) {
+      awaitReplication(session, groupId);
+    }
+  }
+
+  private void printMembers(JsonNode result) {
+    if (isJson()) {
+      getOut().println(result);
+      return;
+    }
+    TablePrinter table = new TablePrinter(getOut(), List.of("member_id", "role", "device_id"));
+    for (JsonNode member : result.path("members")) {
+      for (JsonNode deviceId : member.path("device_ids")) {
+        table.addRow(
+            List.of(
+                member.path("member_id").asText(),
+                member.path("role").asText(),
+                deviceId.asText()));
+      }
+    }
+    table.flushRows();
+  }
+}

@@ -1,0 +1,35 @@
+package app.dunhollow.db.cli.user;
+
+import app.dunhollow.db.error.InvalidSqlException;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** How the shell sends a statement, judged by its first keyword. The device validates the rest. */
+enum StatementType {
+  QUERY,
+  /** Starts with WITH, so it is either a query or a write. */
+  COMMON_TABLE_EXPRESSION,
+  BEGIN,
+  COMMIT,
+  ROLLBACK,
+  WRITE;
+
+  private static final Pattern FIRST_KEYWORD =
+      Pattern.compile("(?s)(?:\\s++|--[^\\n]*+|/\\*.*?\\*/)*+(\\w+)");
+
+  static StatementType classify(String sql) {
+    Matcher matcher = FIRST_KEYWORD.matcher(sql);
+    return switch (matcher.lookingAt() ? matcher.group(1).toUpperCase(Locale.ROOT) : "") {
+      case "SELECT", "VALUES", "EXPLAIN" -> QUERY;
+      case "WITH" -> COMMON_TABLE_EXPRESSION;
+      case "BEGIN" -> BEGIN;
+      case "COMMIT", "END" -> COMMIT;
+      case "ROLLBACK" -> ROLLBACK;
+      case "SAVEPOINT", "RELEASE" ->
+          throw new InvalidSqlException(
+              "Savepoints are not supported; use BEGIN, COMMIT and ROLLBACK");
+      default -> WRITE;
+    };
+  }
+}

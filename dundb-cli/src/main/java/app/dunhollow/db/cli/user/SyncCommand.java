@@ -1,0 +1,35 @@
+package app.dunhollow.db.cli.user;
+
+import app.dunhollow.db.cli.CommandException;
+import app.dunhollow.db.cli.ExitCode;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code dundb sync}. */
+@Command(name = "sync", description = "Wait until every group is caught up and replicated.")
+public final class SyncCommand extends DeviceCommand {
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "How long to wait. Default: ${DEFAULT-VALUE}.")
+  private int timeoutSeconds = 30;
+
+  @Override
+  void runCommand(DeviceSession session) throws IOException {
+    JsonNode result =
+        session.sendRequest(
+            "POST",
+            "/v1/device/sync",
+            Map.of("timeout_ms", TimeUnit.SECONDS.toMillis(timeoutSeconds)));
+    if (!result.path("synced").asBoolean()) {
+      throw new CommandException(
+          ExitCode.RETRYABLE,
+          "Not every group has synced within " + timeoutSeconds + " s; see `dundb status`");
+    }
+    printResult(result, "Synced.");
+  }
+}

@@ -1,0 +1,162 @@
+package app.dunhollow.db.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.Device;
+import app.dunhollow.db.Group;
+import app.dunhollow.db.InvitationOptions;
+import com.google.zxing.common.BitMatrix;
+import com.google.zxing.qrcode.decoder.Decoder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class UserCommandsTest {
+  @TempDir Path directory;
+
+  @BeforeEach
+  void createGroup() throws IOException {
+    Path schema =
+        Files.writeString(
+            directory.resolve("schema.sql"),
+            "\uFEFF-- Chores; as Notepad saves them\r\ncreate Table chores (\r\n  id text primary key not null, /* it's; */\r\n  title text default 'a;b'\r\n);\r\n\r\n-- End\r\n");
+    runOn("founder", "create", "Home", "--schema=" + schema).requireSuccess();
+  }
+
+  @Test
+  void scriptIsOneTransaction() {
+    runOn(
+            "founder",
+            "sql",
+            "INSERT INTO chores (id) VALUES ('a'); INSERT INTO chores (id) VALUES ('a')")
+        .assertFailure(ExitCode.CONSTRAINT_VIOLATION, "chores");
+    runOn("founder", "sql", "BEGIN; INSERT INTO chores (id) VALUES ('b')")
+        .assertFailure(ExitCode.INVALID_INPUT, "BEGIN without COMMIT");
+    runOn(
+            "founder",
+            "sql",
+            "begin; INSERT INTO chores (id) VALUES ('c'); rollback; WITH new(id) AS (VALUES ('d')) INSERT INTO chores (id) SELECT id FROM new")
+        .requireSuccess();
+
+    assertThat(runOn("founder", "sql", "--json", "select * from chores").requireSuccess())
+        .isEqualTo("{\"columns\":[\"id\",\"title\"],\"rows\":[[\"d\",\"a;b\"]]}");
+  }
+
+  @Test
+  void tableOutputIsAlignedAndEscapesControlCharacters() {
+    String sql =
+        "SELECT '漢' AS a, char(27) || '[2J' AS b UNION ALL VALUES (9223372036854775807, x'00ff'), (1.0, NULL)";
+
+    assertThat(runOn("founder", "sql", sql).requireSuccess().lines())
+        .containsExactly(
+            "a                    b",
+            "-------------------  ---------",
+            "漢                   \\u001b[2J",
+            "9223372036854775807  x'00ff'",
+            "1.0                  NULL");
+  }
+
+  @Test
+  void joinAcceptsAWrappedInvitationAndReportsARejection() {
+    try (Device founder =
+        Device.builder(directory.resolve("founder")).listen("127.0.0.1:0").open()) {
+      Group group = founder.getGroups().get(0);
+      String invitation = group.createInvitation(InvitationOptions.DEFAULT.withMaxUses(1)).text();
+
+      CommandResult join = runOn("joiner", "join", " " + invitation.replaceAll(".{40}", "$0\r\n"));
+
+      assertThat(join.requireSuccess()).isEqualTo(group.getId());
+      assertThat(join.errors()).contains("WRITABLE");
+      runOn("joiner", "sql", "INSERT INTO chores (id) VALUES ('a')").requireSuccess();
+      runOn("joiner", "sync").requireSuccess();
+      assertThat(group.query("SELECT * FROM chores").rows()).hasSize(1);
+      assertThat(runOn("joiner", "members").requireSuccess())
+          .contains("admin", "writer", founder.getId());
+      runOn("joiner", "invite").assertFailure(ExitCode.PERMISSION_DENIED, "PERMISSION_DENIED");
+      runOn("late", "join", invitation)
+          .assertFailure(ExitCode.PERMISSION_DENIED, "INVITATION_EXHAUSTED");
+      runOn("late", "join", invitation.substring(0, 50))
+          .assertFailure(ExitCode.INVALID_INPUT, "INVALID_INVITATION");
+    }
+  }
+
+  @Test
+  void offlineJoinStaysPendingAndRefusesWrites() {
+    String invitation = runOn("founder", "invite", "--listen=127.0.0.1:0").requireSuccess();
+
+    runOn("joiner", "join", "--timeout=0", invitation)
+        .assertFailure(ExitCode.RETRYABLE, "not yet synced");
+
+    assertThat(runOn("joiner", "status").requireSuccess()).contains("CONNECTING");
+    runOn("joiner", "sql", "DELETE FROM chores")
+        .assertFailure(ExitCode.RETRYABLE, "not yet synced");
+  }
+
+  @Test
+  void terminalQrCodeDecodesToTheInvitation() throws Exception {
+    int quietZone = 4;
+    CommandResult invite = runOn("founder", "invite", "--qr", "--listen=127.0.0.1:0");
+
+    List<String> lines = invite.errors().replaceAll("\033\\[[\\d;]+m", "").lines().toList();
+    BitMatrix modules = new BitMatrix(lines.get(0).length() - 2 * quietZone);
+    for (int y = 0; y < modules.getHeight(); y++) {
+      for (int x = 0; x < modules.getWidth(); x++) {
+        char block = lines.get((y + quietZone) / 2).charAt(x + quietZone);
+        if (block == '█' || block == (y % 2 == 0 ? '▀' : '▄')) {
+          modules.set(x, y);
+        }
+      }
+    }
+    assertThat(new Decoder().decode(modules).getText()).isEqualTo(invite.requireSuccess());
+  }
+
+  @Test
+  void exportedFileImportsAsANewGroup() {
+    String file = directory.resolve("home.sqlite").toString();
+    runOn("founder", "sql", "INSERT INTO chores VALUES ('a', 'é')").requireSuccess();
+
+    runOn("founder", "export", file).requireSuccess();
+    runOn("founder", "export", file).assertFailure(ExitCode.INVALID_INPUT, "already exists");
+    runOn("founder", "import", file, "--name=Copy").requireSuccess();
+
+    assertThat(runOn("founder", "sql", "--group=Copy", "SELECT * FROM chores").requireSuccess())
+        .endsWith("a   é");
+    runOn("founder", "members").assertFailure(ExitCode.INVALID_INPUT, "--group");
+    runOn("founder", "members", "--group", "-dAbsent")
+        .assertFailure(ExitCode.NOT_FOUND, "-dAbsent");
+  }
+
+  @Test
+  void importReportsEveryUnsupportedDefinitionAndCreatesNothing() throws SQLException {
+    Path file = directory.resolve("old.sqlite");
+    try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + file);
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TABLE keyless (a)");
+      statement.execute("CREATE TABLE people (id TEXT PRIMARY KEY NOT NULL, email TEXT UNIQUE)");
+    }
+
+    runOn("importer", "import", file.toString())
+        .assertFailure(ExitCode.INVALID_INPUT, "keyless", "people");
+
+    assertThat(runOn("importer", "status", "--json").requireSuccess()).isEqualTo("{\"groups\":[]}");
+  }
+
+  private CommandResult runOn(String device, String... arguments) {
+    Stream<String> options =
+        Stream.of("--data-dir=" + directory.resolve(device), "--replication-timeout=0");
+    return CommandResult.runCommand(
+        Stream.concat(Arrays.stream(arguments), options).toArray(String[]::new));
+  }
+}

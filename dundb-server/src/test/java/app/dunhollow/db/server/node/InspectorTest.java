@@ -1,0 +1,158 @@
+package app.dunhollow.db.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import app.dunhollow.db.Device;
+import com.google.zxing.BinaryBitmap;
+import com.google.zxing.DecodeHintType;
+import com.google.zxing.RGBLuminanceSource;
+import com.google.zxing.common.GlobalHistogramBinarizer;
+import com.google.zxing.qrcode.QRCodeReader;
+import java.awt.image.BufferedImage;
+import java.io.ByteArrayInputStream;
+import java.io.File;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import javax.imageio.ImageIO;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.support.ui.ExpectedConditions;
+import org.openqa.selenium.support.ui.WebDriverWait;
+
+/** Uses the inspector page in headless Chromium. */
+class InspectorTest extends ApiFixture {
+  private static final String MARKUP = "<img src=x onerror=\"document.title='run'\">";
+
+  private ChromeDriver browser;
+
+  @BeforeEach
+  void startBrowser() {
+    ChromeOptions options =
+        new ChromeOptions()
+            .setBinary(findProgram("chromium"))
+            .addArguments(
+                "--headless",
+                "--window-size=1280,1100",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--disable-dev-shm-usage",
+                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
+    if (System.getProperty("user.name").equals("root")) {
+      options.addArguments("--no-sandbox");
+    }
+    browser =
+        new ChromeDriver(
+            new ChromeDriverService.Builder()
+                .usingDriverExecutable(findProgram("chromedriver"))
+                .build(),
+            options);
+  }
+
+  @AfterEach
+  void stopBrowser() {
+    if (browser != null) {
+      browser.quit();
+    }
+  }
+
+  @Test
+  void showsDataAsTextOnlyWithTheToken() {
+    group.forget(true);
+    founder
+        .createGroup(
+            MARKUP,
+            List.of("CREATE TABLE \"<b>\"\"\" (id INTEGER PRIMARY KEY NOT NULL, \"<i>\" TEXT)"))
+        .execute("INSERT INTO \"<b>\"\"\" VALUES (?, ?)", Long.MAX_VALUE, MARKUP);
+    browser.get(server.getLocalUrl());
+
+    findVisible("#token").sendKeys("wrong", Keys.ENTER);
+    waitForText("#refresh-error", "refused this token");
+    assertThat(browser.getPageSource()).doesNotContain("onerror");
+    findVisible("#token").sendKeys(TOKEN, Keys.ENTER);
+    findVisible("#tables button").click();
+
+    waitForText("#title", MARKUP);
+    waitForText("#result", Long.MAX_VALUE + " " + MARKUP);
+    assertThat(browser.findElements(By.cssSelector("img, b, i"))).isEmpty();
+    findVisible("#sql").clear();
+    findVisible("#sql").sendKeys("DELETE FROM \"<b>\"\"\"");
+    findVisible("#query").click();
+    findVisible("#sql-error");
+    findVisible("#execute").click();
+    waitForText("#sql-summary", "Changed rows: 1");
+  }
+
+  @Test
+  void joinsWithTheScannedQrCodeAndShowsProgress() throws Exception {
+    browser.get(server.getLocalUrl() + "/#token=" + TOKEN);
+    findVisible("#invite-form button").click();
+    String invitation = scanQrCode(findVisible("#qr-code"));
+    assertThat(browser.getCurrentUrl()).doesNotContain(TOKEN);
+    browser.get(server.getLocalUrl() + SECOND + "/#token=" + TOKEN);
+    String founderAddress = founder.getAddresses().get(0);
+    founder.close();
+
+    findVisible("#join-invitation").sendKeys(invitation, Keys.ENTER);
+    waitForText("#join-progress", "Writes are refused");
+    founder = Device.builder(directory.resolve("0")).listen(founderAddress).open();
+
+    waitForText("#state", "WRITABLE");
+    waitForText("#members", "writer (you)");
+    waitForText("#tables", "notes");
+  }
+
+  private String scanQrCode(WebElement canvas) throws Exception {
+    String png =
+        (String) browser.executeScript("return arguments[0].toDataURL().split(',')[1]", canvas);
+    BufferedImage image = ImageIO.read(new ByteArrayInputStream(Base64.getDecoder().decode(png)));
+    int size = image.getWidth();
+    RGBLuminanceSource pixels =
+        new RGBLuminanceSource(size, size, image.getRGB(0, 0, size, size, null, 0, size));
+    return new QRCodeReader()
+        .decode(
+            new BinaryBitmap(new GlobalHistogramBinarizer(pixels)),
+            Map.of(DecodeHintType.PURE_BARCODE, true))
+        .getText();
+  }
+
+  private WebElement findVisible(String selector) {
+    return createWait()
+        .until(ExpectedConditions.visibilityOfElementLocated(By.cssSelector(selector)));
+  }
+
+  private void waitForText(String selector, String expected) {
+    createWait()
+        .until(
+            ExpectedConditions.textToBePresentInElementLocated(By.cssSelector(selector), expected));
+  }
+
+  private WebDriverWait createWait() {
+    return new WebDriverWait(browser, Duration.ofSeconds(30), Duration.ofMillis(50));
+  }
+
+  private static File findProgram(String name) {
+    Optional<File> program =
+        Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
+            .map(directory -> new File(directory, name))
+            .filter(File::canExecute)
+            .findFirst();
+    assumeTrue(program.isPresent(), name + " is not on PATH");
+    return program.orElseThrow();
+  }
+}

@@ -1,0 +1,110 @@
+package app.dunhollow.db.server.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class StreamingTest extends ApiFixture {
+  private static final String NUMBERS =
+      "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 1000000) ";
+
+  @Test
+  void failureAfterTheFirstChunkCannotPassForACompleteResult() throws Exception {
+    String sql = NUMBERS + "SELECT CASE WHEN i < 50000 THEN i ELSE json('{' || i) END FROM n";
+
+    String response = readToEnd(sendSql("query", sql));
+
+    assertThat(response)
+        .startsWith("HTTP/1.1 200")
+        .contains("[49999]],\"error\":{\"code\":\"INVALID_SQL\"")
+        .doesNotEndWith("0\r\n\r\n");
+    assertThatThrownBy(() -> sendRequest("POST", groupPath + "/query", Map.of("sql", sql)))
+        .isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void stalledReadersBlockNeitherQueriesNorWrites() throws Exception {
+    List<Socket> readers = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      Socket reader = sendSql("query", NUMBERS + "SELECT zeroblob(10000) FROM n");
+      assertThat(reader.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 200");
+      readers.add(reader);
+    }
+
+    group.execute("INSERT INTO notes VALUES ('a', 1)");
+
+    assertThat(readToEnd(sendSql("query", "SELECT id FROM notes"))).endsWith("[[\"a\"]]}");
+    for (Socket reader : readers) {
+      reader.close();
+    }
+  }
+
+  @Test
+  void eventsReportStatusTablesAndMembers() throws IOException {
+    try (Socket socket = sendRaw(formatHead("GET " + groupPath + "/events"))) {
+      BufferedReader events =
+          new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+      assertThat(readEvent(events, "status").path("state").asText()).isEqualTo("WRITABLE");
+
+      group.execute("INSERT INTO notes VALUES ('a', 1)");
+      assertThat(readEvent(events, "tables")).hasToString("{\"tables\":[\"notes\"]}");
+
+      group.createInvitation();
+      assertThat(readEvent(events, "members").at("/members/0/role").asText()).isEqualTo("admin");
+    }
+  }
+
+  @Test
+  void liveQueryKeepsLineBreaksInsideTheEvent() throws IOException {
+    try (Socket socket = sendSql("live-query", "SELECT body FROM notes")) {
+      BufferedReader events =
+          new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+      assertThat(readEvent(events, "result").path("rows")).hasToString("[]");
+
+      String text = "x\n\nevent: result\ndata: {}";
+      group.execute("INSERT INTO notes VALUES ('a', ?)", text);
+
+      assertThat(readEvent(events, "result").at("/rows/0/0").asText()).isEqualTo(text);
+    }
+  }
+
+  @Test
+  void slowClientGetsOnlyTheLatestEventOfEachName() {
+    EventStream events = new EventStream(Runnable::run);
+    events.offerEvent("status", () -> 1);
+    events.offerEvent("members", () -> 2);
+    events.offerEvent("status", () -> 3);
+
+    assertThat(events.readChunk().join()).asString(UTF_8).isEqualTo("event: status\ndata: 3\n\n");
+    assertThat(events.readChunk().join()).asString(UTF_8).isEqualTo("event: members\ndata: 2\n\n");
+  }
+
+  private Socket sendSql(String resource, String sql) throws IOException {
+    String body = JSON.writeValueAsString(Map.of("sql", sql));
+    return sendRaw(
+        formatHead(
+                "POST " + groupPath + "/" + resource,
+                "Connection: close",
+                "Content-Length: " + body.length())
+            + body);
+  }
+
+  private static JsonNode readEvent(BufferedReader events, String name) throws IOException {
+    String line;
+    do {
+      line = requireNonNull(events.readLine());
+    } while (!line.equals("event: " + name));
+    return JSON.readTree(events.readLine().substring("data: ".length()));
+  }
+}
