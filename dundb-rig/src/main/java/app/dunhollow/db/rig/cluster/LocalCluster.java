@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalCluster implements AutoCloseable {
   private static final String LOOPBACK = "127.0.0.1";
+  private static final int MIN_PORT = 10_000;
+  private static final int FIRST_EPHEMERAL_PORT = 32_768;
+  private static final int MAX_BIND_ATTEMPTS = 100;
 
   /** A relay that listens on {@code address}. */
   public record Relay(ChildProcess process, String address) {}
@@ -112,15 +116,22 @@ public final class LocalCluster implements AutoCloseable {
     this.logDirectory = Files.createDirectories(logDirectory);
   }
 
-  /** Returns a loopback {@code host:port} that is free now and was not returned before. */
+  /**
+   * Returns a loopback {@code host:port} that is free now and was not returned before. The port is
+   * below the ephemeral range, so no outgoing connection takes it while its process is down.
+   */
   public synchronized String allocateAddress() {
-    while (true) {
-      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        if (allocatedPorts.add(socket.getLocalPort())) {
-          return LOOPBACK + ":" + socket.getLocalPort();
+    for (int attempt = 1; ; attempt++) {
+      int port = ThreadLocalRandom.current().nextInt(MIN_PORT, FIRST_EPHEMERAL_PORT);
+      try {
+        new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+        if (allocatedPorts.add(port)) {
+          return LOOPBACK + ":" + port;
         }
       } catch (IOException e) {
-        throw new UncheckedIOException(e);
+        if (attempt >= MAX_BIND_ATTEMPTS) {
+          throw new UncheckedIOException("No free port after " + attempt + " attempts", e);
+        }
       }
     }
   }

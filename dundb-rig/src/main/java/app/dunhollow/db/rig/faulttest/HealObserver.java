@@ -6,7 +6,9 @@ import app.dunhollow.db.rig.checker.HistoryChecker;
 import app.dunhollow.db.rig.cluster.EmulatedDevice;
 import app.dunhollow.db.rig.cluster.Tasks;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -37,16 +39,15 @@ final class HealObserver {
   private void observeGroup(TestGroup group, long deadlineMicros) {
     CompletableFuture<Void> probes = Tasks.runAsync(() -> probeUntilEqual(group, deadlineMicros));
     sleepUntil(deadlineMicros);
-    boolean equal = readMembers(group, ReadKind.DEADLINE);
+    List<EmulatedDevice> outliers = readMembers(group, ReadKind.DEADLINE);
     probes.join();
-    if (!equal) {
-      for (EmulatedDevice member : group.getMembers()) {
-        LOGGER.info(
-            "Rows differ in {}; {} with delay {} ms has {} commits and status {}",
+    if (!outliers.isEmpty()) {
+      for (EmulatedDevice member : outliers) {
+        LOGGER.warn(
+            "Rows differ in {} on {}, delay {} ms: {}",
             group.name,
             member.getName(),
             member.machine().getDelay().toMillis(),
-            recorder.probeCommitCount(member, group),
             recorder.readStatus(member, group));
       }
       probeUntilEqual(group, deadlineMicros + SETTLE_TIMEOUT_MICROS);
@@ -69,13 +70,17 @@ final class HealObserver {
     }
   }
 
-  /** Returns whether all members returned the same rows. */
-  private boolean readMembers(TestGroup group, ReadKind kind) {
+  /** Returns the members whose rows differ from the largest result. */
+  private List<EmulatedDevice> readMembers(TestGroup group, ReadKind kind) {
     List<EmulatedDevice> members = group.getMembers();
-    List<Event.Read> reads =
+    List<Map<String, String>> results =
         Tasks.mapInParallel(
-            members.size(), index -> recorder.readGroup(members.get(index), group, kind));
-    return reads.stream().map(Event.Read::cells).distinct().count() <= 1;
+            members.size(), index -> recorder.readGroup(members.get(index), group, kind).cells());
+    Map<String, String> largest =
+        results.stream().max(Comparator.comparingInt(Map::size)).orElse(Map.of());
+    return members.stream()
+        .filter(member -> !results.get(members.indexOf(member)).equals(largest))
+        .toList();
   }
 
   private void sleepUntil(long timeMicros) {

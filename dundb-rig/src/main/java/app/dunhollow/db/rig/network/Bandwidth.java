@@ -16,7 +16,7 @@ final class Bandwidth {
    * Reserves capacity for bytes that have been waiting since {@code readyNanos}, and returns when
    * their transmission ends. The present time plays no part, so a late timer loses no capacity.
    */
-  long reserveTransmission(long readyNanos, int byteCount) {
+  synchronized long reserveTransmission(long readyNanos, int byteCount) {
     double rate = megabitsPerSecond;
     if (rate <= 0) {
       return readyNanos;

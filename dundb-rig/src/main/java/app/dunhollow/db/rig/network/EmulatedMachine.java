@@ -106,7 +106,7 @@ public final class EmulatedMachine {
     return 2 * Math.max(delay.toNanos(), peer.delay.toNanos());
   }
 
-  void recordDial() {
+  synchronized void recordDial() {
     if (firstDialNanos == null) {
       firstDialNanos = System.nanoTime();
     }
@@ -117,7 +117,7 @@ public final class EmulatedMachine {
   }
 
   /** Counts and returns how many of {@code byteCount} arriving bytes precede the stall. */
-  int acceptBytes(int byteCount) {
+  synchronized int acceptBytes(int byteCount) {
     long remainingCount = Math.max(0, maxReceivedByteCount - receivedByteCount.get());
     int acceptedCount = (int) Math.min(byteCount, remainingCount);
     receivedByteCount.addAndGet(acceptedCount);

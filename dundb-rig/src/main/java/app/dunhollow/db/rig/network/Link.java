@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One emulated connection: two sockets and a {@link Pipe} each way. Confined to the event loop. */
+/** One emulated connection: two sockets and a {@link Pipe} each way. Confined to one event loop. */
 final class Link {
   private static final Logger LOGGER = LoggerFactory.getLogger(Link.class);
 
@@ -64,10 +64,15 @@ final class Link {
     return filter.test(client) || filter.test(server);
   }
 
-  /** Sends a TCP reset to both ends. */
+  /** Sends a TCP reset to both ends. May be called from any thread. */
   void reset() {
-    resetChannel(clientChannel);
-    resetChannel(serverChannel);
+    clientChannel
+        .eventLoop()
+        .execute(
+            () -> {
+              resetChannel(clientChannel);
+              resetChannel(serverChannel);
+            });
   }
 
   static void scheduleAt(Channel channel, long deadlineNanos, Runnable task) {

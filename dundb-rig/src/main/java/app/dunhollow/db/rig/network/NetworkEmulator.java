@@ -18,7 +18,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,20 +29,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Emulates slow and faulty links between {@link EmulatedMachine}s on real TCP connections, which
- * enter through a SOCKS5 proxy or a forwarded port. Thread-safe; one thread moves all bytes.
+ * enter through a SOCKS5 proxy or a forwarded port. Thread-safe.
  */
 public final class NetworkEmulator implements AutoCloseable {
   /** Small, so that a sender notices a bandwidth cap instead of filling a kernel buffer. */
   private static final int RECEIVE_BUFFER_BYTES = 128 * 1024;
 
-  private final EventLoopGroup eventLoop =
+  /** One thread is saturated by the connection attempts of 40 partitioned devices. */
+  private static final int THREAD_COUNT = 4;
+
+  private final EventLoopGroup eventLoops =
       new MultiThreadIoEventLoopGroup(
-          1, new DefaultThreadFactory("emulator", true), NioIoHandler.newFactory());
+          THREAD_COUNT, new DefaultThreadFactory("emulator", true), NioIoHandler.newFactory());
   private final Map<String, EmulatedMachine> machinesByName = new ConcurrentHashMap<>();
   private final Map<String, EmulatedMachine> machinesByAddress = new ConcurrentHashMap<>();
   private final Map<Object, BiPredicate<EmulatedMachine, EmulatedMachine>> cuts =
       new ConcurrentHashMap<>();
-  private final Set<Link> links = new LinkedHashSet<>();
+  private final Set<Link> links = ConcurrentHashMap.newKeySet();
   private @Nullable String proxyAddress;
 
   /** Adds a machine that accepts no connections. */
@@ -100,12 +102,12 @@ public final class NetworkEmulator implements AutoCloseable {
 
   /** Resets every connection from or to a machine that matches {@code filter}. */
   public void resetLinks(Predicate<EmulatedMachine> filter) {
-    eventLoop.submit(() -> resetLinksNow(filter)).syncUninterruptibly();
+    links.stream().filter(link -> link.hasEndpoint(filter)).forEach(Link::reset);
   }
 
   @Override
   public void close() {
-    eventLoop.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+    eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
   }
 
   /**
@@ -123,16 +125,11 @@ public final class NetworkEmulator implements AutoCloseable {
         });
   }
 
-  /** Runs {@code task} on the event loop. */
+  /** Runs {@code task} on an event loop. */
   void scheduleTask(double delaySeconds, Runnable task) {
-    eventLoop
+    eventLoops
         .schedule(task, (long) (delaySeconds * 1e9), TimeUnit.NANOSECONDS)
         .addListener(Link::logFailure);
-  }
-
-  /** Must run on the event loop. */
-  void resetLinksNow(Predicate<EmulatedMachine> filter) {
-    links.stream().filter(link -> link.hasEndpoint(filter)).toList().forEach(Link::reset);
   }
 
   @Nullable EmulatedMachine findMachine(String name) {
@@ -159,7 +156,7 @@ public final class NetworkEmulator implements AutoCloseable {
   private int bindServer(String address, Consumer<Channel> initializer) {
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(eventLoop)
+            .group(eventLoops)
             .channel(NioServerSocketChannel.class)
             .childOption(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
             .childHandler(

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One direction of an emulated connection. Each segment waits for bandwidth, then for the delay.
  * Only one segment at a time holds a reservation, so a machine's connections share it equally.
- * Confined to the emulator's event loop.
+ * Confined to its link's event loop.
  */
 final class Pipe extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int SEGMENT_BYTES = 8 * 1024;

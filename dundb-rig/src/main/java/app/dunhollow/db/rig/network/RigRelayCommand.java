@@ -8,9 +8,9 @@ import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.rig.command.ServerCommand;
 import app.dunhollow.db.server.relay.RelayServer;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -91,8 +91,7 @@ public final class RigRelayCommand extends ServerCommand {
     machine.setBandwidth(bandwidthMegabits, bandwidthMegabits);
     if (dropAfterSeconds > 0) {
       network.scheduleTask(
-          random.nextExponential() * dropAfterSeconds,
-          () -> network.resetLinksNow(machine::equals));
+          random.nextExponential() * dropAfterSeconds, () -> network.resetLinks(machine::equals));
     }
   }
 
@@ -101,7 +100,7 @@ public final class RigRelayCommand extends ServerCommand {
   }
 
   private void startPartition(NetworkEmulator network, Random random) {
-    Map<EmulatedMachine, Boolean> cutByMachine = new HashMap<>();
+    Map<EmulatedMachine, Boolean> cutByMachine = new ConcurrentHashMap<>();
     Cancellable partition =
         network.cutLinks(
             (sender, receiver) ->
