@@ -96,6 +96,7 @@ final class Donor {
     Session session =
         new Session(context, channel, Route.getDefaultInstance(), Session.ACTIVE_ROUTE);
     session.markJoinTarget();
+    context.lastJoinMillis = context.getNowMillis();
     session.applyHoldings(request.getHoldings());
     boolean startsEmpty = request.getHoldings().getTipsCount() == 0;
     StoredSnapshot snapshot =

@@ -53,6 +53,7 @@ final class LogSender {
 
   private boolean restarted;
   private boolean endAnnounced;
+  private long announcedCommitBytes;
 
   LogSender(
       SyncContext context, Channel channel, Confirmations confirmations, SnapshotSender snapshots) {
@@ -132,6 +133,11 @@ final class LogSender {
     if (position == previousEnd) {
       position = log.getEnd();
     }
+  }
+
+  /** Returns whether the peer was told the end of the log, and no commit has followed. */
+  boolean lacksOnlyControls() {
+    return endAnnounced && announcedCommitBytes == log.getLastItem().getTotalCommitBytes();
   }
 
   boolean hasSentAll() {
@@ -251,6 +257,7 @@ final class LogSender {
       batch.setConfirmationRequested(true);
     }
     endAnnounced = hasSentAll();
+    announcedCommitBytes = log.getLastItem().getTotalCommitBytes();
     batch
         .setPosition(announcedPosition)
         .setMore(!endAnnounced)

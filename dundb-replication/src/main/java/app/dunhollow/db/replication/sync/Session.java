@@ -199,10 +199,17 @@ final class Session implements ChannelHandler {
   }
 
   /** Sends whatever is due. The log must be durable. */
-  void sendPending(long awaitedPosition) {
+  void sendPending(long awaitedPosition, boolean holdControls) {
     if (resumeMillis != Long.MAX_VALUE && context.isDue(resumeMillis)) {
       resumeMillis = Long.MAX_VALUE;
       requestFrontier();
+    }
+    if (holdControls
+        && !peerIsHost
+        && !isServingJoin()
+        && sender.lacksOnlyControls()
+        && !confirmations.isReplyOwed()) {
+      return;
     }
     if (sending && trusted && !paused) {
       sender.sendItems(Math.max(awaitedPosition, joinTargetPosition));

@@ -28,7 +28,7 @@ final class SnapshotScheduler {
   private static final long MIN_QUIET_TAIL_BYTES = 16 * 1024;
   private static final long QUIET_MILLIS = 1_000;
 
-  /** Under continuous writes, the tail may grow this many times larger before a rebuild. */
+  /** Under continuous writes and without joins, the tail may grow this many times larger. */
   private static final int BUSY_TAIL_FACTOR = 8;
 
   private static final long MIN_BUSY_INTERVAL_MILLIS = 10_000;
@@ -83,7 +83,9 @@ final class SnapshotScheduler {
       askedWriter = null;
       startWeight = -1;
     }
-    if (getTailRatio() < 1) {
+    if (getTailRatio() < 1
+        || context.sessions.stream().allMatch(Session::isPeerHost)
+        || !isRebuildDue()) {
       return;
     }
     List<Session> writers = new ArrayList<>(context.sessions);
@@ -93,7 +95,7 @@ final class SnapshotScheduler {
                 || !session.isCaughtUp()
                 || !session.getSender().hasSentAll()
                 || !context.isWriter(session.getPeer()));
-    if (!writers.isEmpty() && isRebuildDue()) {
+    if (!writers.isEmpty()) {
       recordStart();
       askedWriter = writers.get(context.machine.environment().random().nextInt(writers.size()));
       askedWriter
@@ -152,7 +154,7 @@ final class SnapshotScheduler {
       return false;
     }
     return context.isDue(lastCommitMillis + QUIET_MILLIS)
-        || (getTailRatio() >= BUSY_TAIL_FACTOR
+        || ((getTailRatio() >= BUSY_TAIL_FACTOR || context.lastJoinMillis > lastStartMillis)
             && context.isDue(lastStartMillis + MIN_BUSY_INTERVAL_MILLIS));
   }
 

@@ -49,6 +49,9 @@ final class SyncContext {
   /** What this machine announces on a session that it does not need. */
   Route defaultRoute;
 
+  /** When this machine last accepted a join. */
+  long lastJoinMillis = Long.MIN_VALUE;
+
   boolean topologyChanged = true;
   @Nullable ReplicaError lastError;
 

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SyncEngine {
   private static final long PROGRESS_SAVE_DELAY_MILLIS = 1_000;
+  private static final int MIN_SESSIONS_FOR_HOLD = 100;
+  private static final long CONTROL_HOLD_MILLIS = 1_000;
 
   private final SyncContext context;
   private final GroupState state;
@@ -37,6 +39,8 @@ public final class SyncEngine {
   private @Nullable ReinstatementProbe reinstatementProbe;
   private GateRecord.Phase phase = GateRecord.Phase.NONE;
   private long membershipVersion;
+  private long releasedLogEnd;
+  private long releaseMillis = Long.MAX_VALUE;
   private long progressSaveMillis = Long.MAX_VALUE;
 
   /**
@@ -213,6 +217,23 @@ public final class SyncEngine {
     context.topologyChanged = true;
   }
 
+  /**
+   * In a classroom, each admission would cost every member a message and an fsync. So a machine
+   * with many sessions lets control records wait briefly for the next commit.
+   */
+  private boolean isHoldingControls() {
+    long logEnd = state.getLog().getEnd();
+    if (context.sessions.size() >= MIN_SESSIONS_FOR_HOLD && logEnd != releasedLogEnd) {
+      releaseMillis = Math.min(releaseMillis, context.getNowMillis() + CONTROL_HOLD_MILLIS);
+      if (!context.isDue(releaseMillis)) {
+        return true;
+      }
+    }
+    releasedLogEnd = logEnd;
+    releaseMillis = Long.MAX_VALUE;
+    return false;
+  }
+
   private void updateSessions(Topology currentTopology) {
     if (context.topologyChanged) {
       context.topologyChanged = false;
@@ -226,10 +247,12 @@ public final class SyncEngine {
         hostTopology == null
             ? context.progress.getUnreplicatedEnd()
             : context.progress.getAwaitedPosition();
+    boolean holdControls = isHoldingControls();
     for (Session session : context.sessions) {
       session.getConfirmations().recordMajorityPosition(majorityPosition);
       try {
-        session.sendPending(hostTopology == null || session.isPeerHost() ? awaitedPosition : 0);
+        session.sendPending(
+            hostTopology == null || session.isPeerHost() ? awaitedPosition : 0, holdControls);
       } catch (CorruptRecordException e) {
         // The sender stays at the corrupt record, and continues when a peer has replaced it.
         context.repair.scheduleRepair(e, context.getNowMillis());
