@@ -2,6 +2,7 @@ package app.dunhollow.db.replication.sync;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.Membership;
@@ -12,6 +13,7 @@ import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.state.EntryValidator;
 import app.dunhollow.db.replication.state.GroupState;
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,10 @@ final class CommitFilter {
   private final GroupState state;
   private final Channel channel;
   private final Map<MachineId, ByteString> firstRefusedHashes = new LinkedHashMap<>();
+
+  /** A later commit of a refused author means that another peer has vouched for it. */
+  private final Map<MachineId, Long> positionsAtRefusal = new HashMap<>();
+
   private @Nullable RefusedInputException quotaRefusal;
   private long refusedBytes;
   private boolean reportOwed;
@@ -65,6 +71,7 @@ final class CommitFilter {
     if (firstRefusedHashes.containsKey(author)
         || (!fromDonor && !membership.acceptsCommit(author, needsAdmin, channel.getPeer()))) {
       reportOwed |= firstRefusedHashes.putIfAbsent(author, hash) == null;
+      positionsAtRefusal.putIfAbsent(author, getLastCommitPosition(author));
       return false;
     }
     if (quotaRefusal == null) {
@@ -95,6 +102,8 @@ final class CommitFilter {
     if (firstRefusedHashes.keySet().stream()
             .anyMatch(
                 author -> membership.canVouch(author) || membership.canVouch(channel.getPeer()))
+        || positionsAtRefusal.entrySet().stream()
+            .anyMatch(refusal -> getLastCommitPosition(refusal.getKey()) > refusal.getValue())
         || (quotaRefusal != null
             && context.quota.findExcess(channel.getPeer(), refusedBytes) == null)) {
       channel.close();
@@ -140,5 +149,9 @@ final class CommitFilter {
         channel.close();
       }
     }
+  }
+
+  private long getLastCommitPosition(MachineId author) {
+    return state.getAncestry().getLastPosition(new ChainId(author, false));
   }
 }

@@ -85,7 +85,7 @@ final class Connectivity {
     return !world.getLink(first, second).isCut() && !world.getLink(second, first).isCut();
   }
 
-  private boolean wouldDial(SimulatedMachine dialer, SimulatedMachine target) {
+  boolean wouldDial(SimulatedMachine dialer, SimulatedMachine target) {
     if (target instanceof SimulatedHost || dialer instanceof SimulatedHost) {
       return target instanceof SimulatedHost;
     }

@@ -34,7 +34,11 @@ final class DeviceDatabase {
   private final GroupDatabase database;
 
   DeviceDatabase(
-      Machine machine, GroupId groupId, Path directory, UnaryOperator<GroupStore> wrapStore) {
+      Machine machine,
+      GroupId groupId,
+      Path directory,
+      UnaryOperator<GroupStore> wrapStore,
+      Runnable statusHandler) {
     AtomicReference<GroupStore> innerStore = new AtomicReference<>();
     UnaryOperator<GroupStore> captureAndWrap =
         store -> {
@@ -43,7 +47,11 @@ final class DeviceDatabase {
         };
     engine =
         new GroupEngine(
-            machine, groupId, directory.resolve("group.db"), captureAndWrap, EngineListener.NONE);
+            machine,
+            groupId,
+            directory.resolve("group.db"),
+            captureAndWrap,
+            new EngineListener(statusHandler, event -> {}));
     database = (GroupDatabase) requireNonNull(innerStore.get());
   }
 

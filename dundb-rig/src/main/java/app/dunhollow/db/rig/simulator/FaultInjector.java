@@ -164,6 +164,7 @@ final class FaultInjector {
 
   private void recordDiskLoss(SimulatedMachine machine, RareState kind) {
     world.hasReplacedDisks = true;
+    world.hostDiskLossCount += machine instanceof SimulatedHost ? 1 : 0;
     BitSet survivors = new BitSet();
     world.getMachines().forEach(other -> survivors.or(other.getHeldWrites()));
     BitSet destroyed = world.ledger.retainSurvivors(survivors);

@@ -21,7 +21,12 @@ final class FinalCheck {
   /** Longer than every retry interval of an idle group. */
   private static final long QUIET_MILLIS = 6_000;
 
-  private static final int MAX_QUIET_ATTEMPTS = 12;
+  private static final long JOIN_TIMEOUT_MILLIS = 72_000;
+
+  /**
+   * A relayed pair may probe for a direct connection, and move to it, five minutes after a heal.
+   */
+  private static final long QUIESCENCE_TIMEOUT_MILLIS = 360_000;
 
   private final World world;
   private final MembershipChecker membershipChecker;
@@ -33,7 +38,7 @@ final class FinalCheck {
 
   /** Runs until no disk has been written for {@link #QUIET_MILLIS} and no join can proceed. */
   void waitUntilQuiet() {
-    for (int attempt = 1; ; attempt++) {
+    for (long elapsedMillis = QUIET_MILLIS; ; elapsedMillis += QUIET_MILLIS) {
       long commitCount = countCommits();
       long payloadBytes = countPayloadBytesBetweenMembers();
       world.scheduler.advanceTime(QUIET_MILLIS);
@@ -43,12 +48,12 @@ final class FinalCheck {
       if (addedCommits == 0 && addedBytes == 0 && joiners.isEmpty()) {
         return;
       }
-      boolean hasTime = attempt < MAX_QUIET_ATTEMPTS;
+
       Invariant.JOIN_COMPLETES.check(
-          hasTime || joiners.isEmpty(),
+          elapsedMillis < JOIN_TIMEOUT_MILLIS || joiners.isEmpty(),
           () -> joiners + " did not finish: " + joiners.get(0).getReplica().getStatus());
       Invariant.QUIESCENCE.check(
-          hasTime,
+          elapsedMillis < QUIESCENCE_TIMEOUT_MILLIS,
           () ->
               "%d commits and %d payload bytes in %d ms"
                   .formatted(addedCommits, addedBytes, QUIET_MILLIS));
@@ -56,8 +61,19 @@ final class FinalCheck {
   }
 
   void checkFinalState() {
-    for (List<SimulatedMachine> component :
-        new Connectivity(world).findComponents(findRemovedDevices())) {
+    Connectivity connectivity = new Connectivity(world);
+    Set<MachineId> removed = findRemovedDevices();
+    List<List<SimulatedMachine>> components = connectivity.findComponents(removed);
+    world.trace.countStateIf(components.size() > 1, RareState.ENDED_WITHOUT_KNOWN_ADDRESS);
+    for (SimulatedDevice device : world.devices) {
+      if (device.isMember() && removed.contains(device.getId())) {
+        components.stream()
+            .flatMap(List::stream)
+            .filter(peer -> connectivity.wouldDial(device, peer))
+            .forEach(peer -> checkRemovalIsUnknown(device, peer));
+      }
+    }
+    for (List<SimulatedMachine> component : components) {
       membershipChecker.checkEqualMembership(component);
       checkEqualWrites(component);
     }
@@ -68,6 +84,12 @@ final class FinalCheck {
     Invariant.NO_LOST_WRITE.check(lost.isEmpty(), () -> "No machine holds the writes " + lost);
     world.devices.forEach(this::checkRejection);
     world.getMachines().forEach(this::countStoredStates);
+  }
+
+  private void checkRemovalIsUnknown(SimulatedDevice device, SimulatedMachine peer) {
+    Invariant.EQUAL_MEMBERSHIP.check(
+        !world.readMembership(List.of(peer, device)).isRemoved(device.getId()),
+        () -> peer + " has not told " + device + " of its removal");
   }
 
   private void checkEqualWrites(List<SimulatedMachine> component) {

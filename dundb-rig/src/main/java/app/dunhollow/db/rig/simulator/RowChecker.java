@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * Judges a device's rows against the writes that it holds. It knows what each author had seen, but
@@ -22,13 +23,15 @@ final class RowChecker {
   /**
    * Checks the {@code view} of a synced {@code device}.
    *
-   * @param awaitsKey whether the device holds entries that it cannot decrypt yet
+   * @param mayArriveLate the writes that can be missing before their successors: their key has not
+   *     arrived, or their author has lost its role and no writer has vouched for them yet
    */
-  void checkView(String device, DeviceView view, boolean awaitsKey) {
+  void checkView(String device, DeviceView view, Predicate<Write> mayArriveLate) {
     List<Write> held = view.writes().stream().mapToObj(ledger::getWrite).toList();
     for (Write write : held) {
       BitSet missing = WriteLedger.findMissing(write.seen(), view.writes());
-      if (awaitsKey && !missing.isEmpty()) {
+      if (!missing.isEmpty()
+          && missing.stream().mapToObj(ledger::getWrite).allMatch(mayArriveLate)) {
         return;
       }
       Invariant.CAUSAL_CLOSURE.check(

@@ -12,6 +12,7 @@ import java.util.List;
  * @param relayedPercent the share of devices that are reachable only through the relay
  * @param paddingBytes the largest filler of a write; large writes cause snapshots
  * @param changesMembership whether the workload has roles, use limits, revocations and removals
+ * @param extraOutageMillis how much longer the faults of the last round stay
  */
 record Scenario(
     int hostCount,
@@ -24,10 +25,12 @@ record Scenario(
     int paddingBytes,
     boolean changesMembership,
     int faultPercent,
+    int extraOutageMillis,
     List<Fault> faults) {
   private static final int MAX_MACHINE_COUNT = 40;
 
-  static Scenario generate(Choices choices) {
+  /** The rare long outage is drawn from {@code rareChoices}, so that it shifts no other draw. */
+  static Scenario generate(Choices choices, Choices rareChoices) {
     int hostCount = choices.pickOne(List.of(0, 0, 1, 3, 3));
     int maxDelayMillis = choices.pickOne(List.of(50, 450, 900, 900));
     return new Scenario(
@@ -43,6 +46,7 @@ record Scenario(
         choices.pickOne(List.of(0, 2_000, 4_000, 16_000)),
         choices.drawPercent(30),
         choices.drawInt(5, 35),
+        rareChoices.drawPercent(3) ? rareChoices.drawInt(60_000, 600_000) : 0,
         Arrays.stream(Fault.values()).filter(fault -> choices.drawPercent(55)).toList());
   }
 }

@@ -100,10 +100,9 @@ final class SimulatedDevice extends SimulatedMachine {
     DeviceView current = getDatabase().readView();
     if (synced) {
       BitSet missing = WriteLedger.findMissing(view.writes(), current.writes());
-      // A reader that holds a refused commit of a removed device erases its copy and syncs again.
-      boolean mayRebuild = getState() == JoinState.READ_ONLY && world.hasRevocations;
+
       Invariant.DURABLE_WRITES.check(
-          missing.isEmpty() || mayRebuild, () -> this + " has lost " + missing);
+          missing.isEmpty() || mayRebuild(), () -> this + " has lost " + missing);
       Invariant.WRITABLE_ONCE_SYNCED.check(
           getState() == JoinState.WRITABLE
               || (getState() == JoinState.READ_ONLY && world.scenario.changesMembership())
@@ -113,10 +112,19 @@ final class SimulatedDevice extends SimulatedMachine {
       checkOpenedGate(current);
     }
     view = current;
-    if (synced) {
-      world.rowChecker.checkView(toString(), view, getDatabase().isAwaitingKey());
+    if (synced && !(mayRebuild() && view.tables().isEmpty())) {
+      boolean awaitsKey = getDatabase().isAwaitingKey();
+      world.rowChecker.checkView(
+          toString(),
+          view,
+          write -> awaitsKey || world.findRestrictedDevices().contains(write.author()));
     }
     return view;
+  }
+
+  /** A reader that holds a refused commit of a removed device erases its copy and syncs again. */
+  private boolean mayRebuild() {
+    return getState() == JoinState.READ_ONLY && world.hasRevocations;
   }
 
   /** Records that this disk must hold {@code write} from now on. */
@@ -144,7 +152,11 @@ final class SimulatedDevice extends SimulatedMachine {
   void startProcess(Machine machine) {
     database =
         new DeviceDatabase(
-            machine, world.getGroupId(), directory, store -> new FaultyStore(store, this));
+            machine,
+            world.getGroupId(),
+            directory,
+            store -> new FaultyStore(store, this),
+            this::observeOpenedGate);
     Replica replica = getReplica();
     machine.network().acceptStreams(new ReplicaRouter(groupId -> replica));
     observedCommitCount = -1;
@@ -193,6 +205,13 @@ final class SimulatedDevice extends SimulatedMachine {
     invitations.addAll(contents.invitations());
   }
 
+  /** Checks the gate in the millisecond in which it opens, before later data can hide a fault. */
+  private void observeOpenedGate() {
+    if (!synced && isMember()) {
+      world.scheduler.execute(this::observe);
+    }
+  }
+
   private void checkOpenedGate(DeviceView current) {
     synced = true;
     if (invitations.isEmpty()) {
@@ -209,8 +228,10 @@ final class SimulatedDevice extends SimulatedMachine {
       invitation.admittedDevices().add(getId());
     }
     int maxUses = invitation.options().maxUses();
+    boolean exceeded = maxUses > 0 && invitation.admittedDevices().size() > maxUses;
+    world.trace.countStateIf(exceeded, RareState.USE_FORGOTTEN_BY_REPLACED_DISK);
     Invariant.USE_LIMIT.check(
-        maxUses == 0 || invitation.admittedDevices().size() <= maxUses,
+        !exceeded || !world.canCountUses(),
         () -> invitation.issued() + " with maxUses=" + maxUses + " also admitted " + this);
     world.trace.logEvent(this + " has synced");
     world.trace.countState(RareState.JOIN_COMPLETED);

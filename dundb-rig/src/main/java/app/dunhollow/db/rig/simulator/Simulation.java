@@ -80,10 +80,13 @@ public final class Simulation {
         runStep();
       }
       world.scheduler.advanceTime(choices.drawLogUniform(MAX_OUTAGE_MILLIS));
-      faults.heal(70, 60);
+      if (round == world.scenario.roundCount() - 1) {
+        world.scheduler.advanceTime(world.scenario.extraOutageMillis());
+      }
+      faults.heal(/* fullNetworkPercent= */ 70, /* machinePercent= */ 60);
       awaitConvergence(choices.drawPercent(30));
     }
-    faults.heal(100, 100);
+    faults.heal(/* fullNetworkPercent= */ 100, /* machinePercent= */ 100);
     awaitConvergence(false);
     finalCheck.waitUntilQuiet();
     if (members.confirmDevices()) {

@@ -12,6 +12,7 @@ final class SimulationReport {
   private final PrintWriter output;
   private long seedCount;
   private long failureCount;
+  private long traceHashSum;
   private long virtualMillis;
   private long slowestHealMillis;
 
@@ -22,6 +23,7 @@ final class SimulationReport {
   /** Adds {@code result}, and prints it at once if it is a failure. */
   synchronized void addResult(SeedResult result) {
     seedCount++;
+    traceHashSum += result.traceHash();
     virtualMillis += result.virtualMillis();
     slowestHealMillis = Math.max(slowestHealMillis, result.slowestHealMillis());
     result.stateCounts().forEach((state, count) -> eventCounts.merge(state, count, Long::sum));
@@ -49,6 +51,7 @@ final class SimulationReport {
     output.printf(
         "Slowest convergence after a full heal, transfer time excluded: %d ms%n",
         slowestHealMillis);
+    output.printf("Trace hash: %016x%n", traceHashSum);
     output.printf(
         "%d seeds, %d failed, %d virtual seconds in %d s%n",
         seedCount, failureCount, virtualMillis / 1_000, elapsed.toSeconds());

@@ -55,13 +55,14 @@ final class World {
   /** Whether a disk has been erased, restored or cloned. */
   boolean hasReplacedDisks;
 
+  int hostDiskLossCount;
   int createdDeviceCount;
   private @Nullable Founding founding;
 
   World(long seed, Path directory, @Nullable Consumer<String> traceOutput) {
     this.directory = directory;
     choices = new Choices(seed);
-    scenario = Scenario.generate(choices);
+    scenario = Scenario.generate(choices, new Choices(~seed));
     network = new VirtualNetwork(scheduler, choices.createRandom());
     trace = new Trace(scheduler, traceOutput);
   }
@@ -76,6 +77,11 @@ final class World {
 
   HostList getHostList() {
     return requireNonNull(requireNonNull(founding).getHosting()).getHostList();
+  }
+
+  /** Returns false once the record of a use may have been lost by a majority of its admitters. */
+  boolean canCountUses() {
+    return hosts.isEmpty() ? !hasReplacedDisks : hostDiskLossCount <= hosts.size() / 2;
   }
 
   Identity generateIdentity() {

@@ -26,7 +26,7 @@ class RowCheckerTest {
 
   @Test
   void eitherConcurrentUpdateMayWinButNotBoth() {
-    checker.checkView("first", createView(1L, 0, 1, 2), false);
+    checker.checkView("first", createView(1L, 0, 1, 2), write -> false);
 
     assertViolates(Invariant.EQUAL_WRITES_EQUAL_ROWS, createView(2L, 0, 1, 2));
   }
@@ -73,7 +73,7 @@ class RowCheckerTest {
   }
 
   private void assertViolates(Invariant expected, DeviceView view) {
-    assertThatThrownBy(() -> checker.checkView("device", view, false))
+    assertThatThrownBy(() -> checker.checkView("device", view, write -> false))
         .isInstanceOfSatisfying(
             Invariant.Violation.class,
             violation -> assertThat(violation.invariant).isEqualTo(expected));
