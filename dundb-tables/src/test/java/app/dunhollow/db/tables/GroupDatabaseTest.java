@@ -115,6 +115,19 @@ class GroupDatabaseTest extends TwoDeviceFixture {
   }
 
   @Test
+  void failedTransactionKeepsEarlierUncommittedChanges() {
+    first.execute(CHORES, "INSERT INTO chores VALUES ('a', 'kept', 1)");
+    second.database.applyCommit(first.id, first.commits.get(0).payload(), false);
+    assertThatThrownBy(
+            () ->
+                second.execute(
+                    "UPDATE chores SET title = 'undone'", "UPDATE chores SET points = -1"))
+        .isInstanceOf(ConstraintViolationException.class);
+    second.execute();
+    assertThat(second.query("SELECT title FROM chores")).isEqualTo("[[kept]]");
+  }
+
+  @Test
   void clearErasesRowsFromTheDisk() throws IOException {
     first.execute(
         CHORES, withNumbers(1_000) + "INSERT INTO chores SELECT n, 'confidential', 1 FROM numbers");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import app.dunhollow.db.error.LimitExceededException;
 import app.dunhollow.db.tables.sql.ParsedStatement;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,16 @@ class LimitsTest extends TwoDeviceFixture {
     assertThatThrownBy(() -> first.query("SELECT 1" + ", zeroblob(2e7)".repeat(20)))
         .isInstanceOf(LimitExceededException.class)
         .hasMessageContaining("" + Limits.MAX_RESULT_ROW_BYTES);
+  }
+
+  @Test
+  void tooManySchemaObjectsAreRefused() {
+    List<String> views = new ArrayList<>();
+    for (int index = 1; index < Limits.MAX_SCHEMA_OBJECTS; index++) {
+      views.add("CREATE VIEW v" + index + " AS SELECT 1");
+    }
+    first.runTransaction(transaction -> transaction.ensureSchema(views));
+    assertRefused("CREATE INDEX by_a ON items (a)", Limits.MAX_SCHEMA_OBJECTS);
   }
 
   @Test

@@ -64,7 +64,7 @@ public final class LocalTransaction {
     this.merger = merger;
     encoder = new PayloadEncoder(versions.getAuthor());
     references = new ReferenceChecks(connection);
-    savepoint = store.createSavepoint();
+    savepoint = store.createOutermostSavepoint();
   }
 
   /** Runs one query, row change or schema change. */

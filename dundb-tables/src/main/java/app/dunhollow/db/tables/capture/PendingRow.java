@@ -11,8 +11,8 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -76,8 +76,8 @@ final class PendingRow {
   /** Returns the change at {@code version}, and puts the resulting state into {@code newStates}. */
   RowUpdate createUpdate(TableRows rows, Version version, Map<ByteString, RowState> newStates) {
     RowState held = rows.decodeState(metadata, () -> row);
-    Map<String, @Nullable Object> values = new HashMap<>();
-    Map<String, Cell> cells = new HashMap<>();
+    Map<String, @Nullable Object> values = new LinkedHashMap<>();
+    Map<String, Cell> cells = new LinkedHashMap<>();
     for (int index = 0; kind != Base.Kind.DELETE && index < row.size(); index++) {
       String column = table.getValueColumns().get(index).id();
       if (kind != Base.Kind.INSERT && updatedColumns.contains(column)) {

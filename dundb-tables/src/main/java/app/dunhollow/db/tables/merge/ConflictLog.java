@@ -18,6 +18,14 @@ import org.jspecify.annotations.Nullable;
 /** Stores the conflicts of this device, and derives those that are conditions of the tables. */
 public final class ConflictLog {
   private static final long MAX_LISTED_COUNT = 10_000;
+  private static final long MAX_LISTED_BYTES = 16 * 1024 * 1024;
+  private static final String SELECT_OLDEST =
+      """
+      WITH sizes AS (
+        SELECT id, length(key) + length(lost_values) AS size FROM _dundb_conflicts ORDER BY id LIMIT ?),
+      offsets AS (SELECT id, sum(size) OVER (ORDER BY id) - size AS start FROM sizes)
+      SELECT * FROM _dundb_conflicts WHERE id IN (SELECT id FROM offsets WHERE start < ?) ORDER BY id
+      """;
 
   private final SqlConnection connection;
   private final Clock clock;
@@ -31,8 +39,7 @@ public final class ConflictLog {
   public List<TableConflict> listConflicts(Catalog catalog) {
     List<TableConflict> conflicts = new ArrayList<>();
     for (List<Object> row :
-        connection.queryRows(
-            "SELECT * FROM _dundb_conflicts ORDER BY id LIMIT ?", MAX_LISTED_COUNT)) {
+        connection.queryRows(SELECT_OLDEST, MAX_LISTED_COUNT, MAX_LISTED_BYTES)) {
       conflicts.add(
           new TableConflict(
               (Long) row.get(0),

@@ -49,8 +49,12 @@ public enum Affinity {
   }
 
   private static boolean canBeNumber(String text) {
-    return text.indexOf(0) >= 0
-        || text.chars()
-            .allMatch(character -> character <= ' ' || "0123456789+-.eE".indexOf(character) >= 0);
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      if (character > ' ' && "0123456789+-.eE".indexOf(character) < 0) {
+        return text.indexOf(0) >= 0;
+      }
+    }
+    return true;
   }
 }

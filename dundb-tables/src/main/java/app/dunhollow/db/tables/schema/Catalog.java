@@ -38,6 +38,7 @@ public final class Catalog {
   private final Map<ByteString, CatalogTable> tablesById = new LinkedHashMap<>();
   private final Map<String, CatalogTable> visibleTables = new LinkedHashMap<>();
   private final Map<String, Definition> indexesAndViews = new LinkedHashMap<>();
+  private final List<CatalogTable> droppedTables = new ArrayList<>();
   private final Set<String> droppedNames = new HashSet<>();
 
   /** {@code hasRows} tells whether the dropped table with an id has rows, and so stays visible. */
@@ -62,6 +63,7 @@ public final class Catalog {
       }
     }
     assignNames(hasRows);
+    tablesById.values().stream().filter(CatalogTable::isDropped).forEach(droppedTables::add);
     indexesAndViews.keySet().removeAll(visibleTables.keySet());
     indexesAndViews
         .values()
@@ -88,6 +90,10 @@ public final class Catalog {
   /** Returns all tables, hidden ones too, in the order of their creation. */
   public Collection<CatalogTable> getAllTables() {
     return tablesById.values();
+  }
+
+  public Collection<CatalogTable> getDroppedTables() {
+    return droppedTables;
   }
 
   public Collection<CatalogTable> getVisibleTables() {

@@ -8,7 +8,9 @@ import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.tables.row.Values;
 import app.dunhollow.db.tables.sql.Parameters;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.Paths;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -50,6 +52,7 @@ public final class SqlConnection implements AutoCloseable {
 
   private @Nullable RowCursor timedCursor;
   private boolean rolledBack;
+  private boolean written;
   private long generatedUuidCount;
 
   /** Opens {@code file}. A writing connection is always inside a transaction. */
@@ -68,7 +71,12 @@ public final class SqlConnection implements AutoCloseable {
       config.setJournalSizeLimit(MAX_IDLE_WAL_BYTES);
       config.enableRecursiveTriggers(true);
       config.setLegacyAlterTable(true);
-      config.setTempStore(SQLiteConfig.TempStore.MEMORY);
+      // A savepoint's journal must be able to spill to a file: in memory, each statement would walk
+      // all of it. SQLite's default directories may not be writable for an app.
+      String temporaryDirectory = System.getProperty("java.io.tmpdir");
+      if (Files.isWritable(Paths.get(temporaryDirectory))) {
+        config.setTempStoreDirectory(temporaryDirectory.replace("'", "''"));
+      }
     }
     try {
       connection = (SQLiteConnection) config.createConnection("jdbc:sqlite:" + file.toUri());
@@ -86,7 +94,13 @@ public final class SqlConnection implements AutoCloseable {
 
   /** Runs an internal statement. Parameters are of the types of {@link Values}. */
   public void execute(String sql, @Nullable Object... parameters) {
+    written = true;
     query(sql, parameters).close();
+  }
+
+  /** Returns whether {@link #execute} has run in the open transaction. */
+  boolean hasWritten() {
+    return written;
   }
 
   /** Runs {@code insertSql}, which ends before VALUES, for {@code rows} of equal length. */
@@ -191,6 +205,7 @@ public final class SqlConnection implements AutoCloseable {
   public void commit() {
     execute("COMMIT");
     execute("BEGIN");
+    written = false;
   }
 
   /** Rewrites the file and its WAL without deleted content. Nothing may be uncommitted. */
@@ -219,6 +234,7 @@ public final class SqlConnection implements AutoCloseable {
       // SAVEPOINT opens a transaction if SQLite has already ended the previous one.
       statement.executeUpdate("SAVEPOINT rollback_all; ROLLBACK; BEGIN");
       rolledBack = false;
+      written = false;
     } catch (SQLException e) {
       throw SqlErrors.toStorageException(e);
     }

@@ -133,8 +133,8 @@ public final class TableStore {
 
   /** Shows each dropped table that has rows, and hides each that has none. */
   public void updateDroppedTables() {
-    if (catalog.getAllTables().stream()
-        .anyMatch(table -> table.isDropped() && table.isHidden() == hasRows(table.getId()))) {
+    if (catalog.getDroppedTables().stream()
+        .anyMatch(table -> table.isHidden() == hasRows(table.getId()))) {
       replaceCatalog(catalog.getChanges());
     }
   }
@@ -142,7 +142,15 @@ public final class TableStore {
   /** Starts a savepoint. Savepoints end in reverse order. */
   public Savepoint createSavepoint() {
     connection.execute("SAVEPOINT nested");
-    return new Savepoint();
+    return new Savepoint(true);
+  }
+
+  /**
+   * Starts a savepoint while there is no other. If nothing is uncommitted, the open transaction
+   * serves as one, so that SQLite need not journal each page that changes.
+   */
+  public Savepoint createOutermostSavepoint() {
+    return connection.hasWritten() ? createSavepoint() : new Savepoint(false);
   }
 
   /** Reloads the caches after a rollback. */
@@ -157,8 +165,16 @@ public final class TableStore {
     private final int initialIdCount = ids.getSize();
     private final int initialTriggerCount = triggeredTables.size();
 
+    private final boolean nested;
+
+    private Savepoint(boolean nested) {
+      this.nested = nested;
+    }
+
     public void release() {
-      connection.execute("RELEASE nested");
+      if (nested) {
+        connection.execute("RELEASE nested");
+      }
     }
 
     /** Undoes all changes since this savepoint, and ends it. */
@@ -167,8 +183,12 @@ public final class TableStore {
         return;
       }
       try {
-        connection.execute("ROLLBACK TO nested");
-        release();
+        if (nested) {
+          connection.execute("ROLLBACK TO nested");
+          release();
+        } else {
+          connection.rollback();
+        }
         if (catalog != initialCatalog
             || ids.getSize() != initialIdCount
             || triggeredTables.size() != initialTriggerCount) {
