@@ -38,7 +38,13 @@ public final class MultiplexedNetwork implements PeerNetwork, AutoCloseable {
             () -> updateAllLinks(PeerLink::handleTick),
             () -> !links.isEmpty());
     context =
-        new LinkContext(transport, environment, timer, new AtomicReference<>(), new AtomicLong());
+        new LinkContext(
+            transport,
+            environment,
+            timer,
+            new AtomicReference<>(),
+            new AtomicLong(),
+            Collections.newSetFromMap(new ConcurrentHashMap<>()));
   }
 
   @Override

@@ -33,6 +33,15 @@ final class PeerDialer {
 
   private static final int FIRST_FRAME_STREAM_COUNT = 128;
 
+  /**
+   * With more unreachable peers than this, a round uses only one of a peer's relays and ends old
+   * attempts. A device cut off from 40 members would otherwise hold 1,000 sockets.
+   */
+  private static final int MAX_UNRESTRICTED_PEER_COUNT = 8;
+
+  /** This many rounds outlast a connection and a handshake at a round-trip time of 1.8 s. */
+  private static final int RESTRICTED_ROUND_COUNT = 6;
+
   private record PendingStream(
       MultiplexedStream stream, List<Address> addresses, Set<Address> unrefusedAddresses) {}
 
@@ -43,11 +52,13 @@ final class PeerDialer {
   private List<Address> latestAddresses = List.of();
   private long nextRoundMillis;
   private int roundCount;
+  private int nextRelayIndex;
   private boolean roundQueued;
 
   PeerDialer(PeerLink link, LinkContext context) {
     this.link = link;
     this.context = context;
+    nextRelayIndex = link.getPeer().bytes().byteAt(0);
   }
 
   /** Remembers where a relayed peer might be reachable directly. */
@@ -137,8 +148,24 @@ final class PeerDialer {
     synchronized (link) {
       segments.removeIf(segment -> !isStreamPending(segment.getStreamId()));
       if (hasPendingStreams() || link.needsDirectConnection()) {
-        listAddresses().forEach(address -> link.dial(address, segments));
+        dialAddresses(listAddresses(), segments);
       }
+    }
+  }
+
+  private void dialAddresses(List<Address> addresses, List<LinkSegment> segments) {
+    boolean restricted =
+        context.unreachablePeers().size() > MAX_UNRESTRICTED_PEER_COUNT
+            && context.unreachablePeers().contains(link.getPeer());
+    List<Address> relays =
+        addresses.stream().filter(Address::isRelayed).collect(Collectors.toList());
+    if (restricted && !relays.isEmpty()) {
+      addresses.removeAll(relays);
+      addresses.add(relays.get(Math.floorMod(nextRelayIndex++, relays.size())));
+    }
+    addresses.forEach(address -> link.dial(address, segments));
+    if (restricted) {
+      link.limitAttempts(1 + RESTRICTED_ROUND_COUNT * addresses.size());
     }
   }
 

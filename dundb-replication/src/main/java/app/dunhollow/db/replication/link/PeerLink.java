@@ -7,6 +7,7 @@ import app.dunhollow.db.core.net.ConnectionListener;
 import app.dunhollow.db.core.runtime.SerialExecutor;
 import app.dunhollow.db.replication.link.wire.LinkSegment;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -93,6 +94,15 @@ final class PeerLink {
     addConnection().dial(address, openingSegments);
   }
 
+  /** Keeps the newest attempts, and the oldest, so that a very slow link still connects. */
+  void limitAttempts(int maxCount) {
+    List<MultiplexedConnection> attempts = new ArrayList<>(connections);
+    attempts.removeIf(connection -> !connection.isDialing());
+    while (attempts.size() > maxCount) {
+      attempts.remove(1).close("Attempt cancelled");
+    }
+  }
+
   void addDiscoveredAddress(Address address) {
     lastActiveMillis = context.timer().getTickTimeMillis();
     if (dialer.addDiscoveredAddress(address)) {
@@ -167,6 +177,11 @@ final class PeerLink {
 
   /** Runs all periodic work, and closes this link once it has been unused for long enough. */
   void handleTick() {
+    if (dialer.hasPendingStreams()) {
+      context.unreachablePeers().add(peer);
+    } else {
+      context.unreachablePeers().remove(peer);
+    }
     long nowMillis = context.timer().getTickTimeMillis();
     if (connections.isEmpty() && !dialer.hasPendingStreams()) {
       closed |= nowMillis - lastActiveMillis > RETENTION_MILLIS;

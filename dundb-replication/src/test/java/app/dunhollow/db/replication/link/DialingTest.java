@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Endpoint;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -70,6 +71,26 @@ class DialingTest extends LinkFixture {
     network.healAllLinks();
 
     assertWithin(1_000 + 3_600, () -> !opened.messages.isEmpty());
+  }
+
+  @Test
+  void machineCutOffFromFortyPeersLimitsItsSocketsAndHealsThroughEitherRelay() {
+    Address workingRelay = Address.parse("relay+tcp://working:1");
+    Address stoppedRelay = Address.parse("relay+tcp://stopped:1");
+    List<RecordingListener> streams = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      LinkMachine peer = addMachine(stoppedRelay.uri(), workingRelay.uri());
+      network.cutLinks(client.transport, peer.transport);
+      streams.add(client.openStream(peer));
+    }
+    scheduler.advanceTime(60_000);
+    assertThat(client.transport.getConnectionCount()).isBetween(40, 7 * 40);
+
+    network.setRelayRunning(stoppedRelay, false);
+    network.healAllLinks();
+
+    assertWithin(
+        2_000 + 3_600, () -> streams.stream().noneMatch(opened -> opened.messages.isEmpty()));
   }
 
   @Test
