@@ -38,6 +38,7 @@ public final class DefaultDevice implements Device {
   /** Releases the resources, latest first. */
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
 
+  private final JoinWarmUp warmUp;
   private final Machine machine;
   private final CallbackExecutors executors;
   private final DeviceNetwork network;
@@ -48,6 +49,13 @@ public final class DefaultDevice implements Device {
       DataDirectory directory =
           DataDirectory.open(options.dataDirectory, "device", DIRECTORY_FORMAT_VERSION);
       closeActions.push(directory::close);
+      GroupFiles files = new GroupFiles(directory.getPath().resolve("groups"));
+      List<GroupId> groupIds = files.recoverGroups();
+      warmUp = new JoinWarmUp(directory.getPath().resolve("warm-up"));
+      closeActions.push(warmUp::close);
+      if (groupIds.isEmpty()) {
+        warmUp.startOnce();
+      }
       ThreadPools threadPools = options.threadPools;
       if (threadPools == null) {
         threadPools = new ThreadPools();
@@ -61,10 +69,9 @@ public final class DefaultDevice implements Device {
       network = new DeviceNetwork(options, identity, environment);
       closeActions.push(network::close);
       machine = new Machine(identity, environment, network.getPeerNetwork());
-      GroupFiles files = new GroupFiles(directory.getPath().resolve("groups"));
       registry = new GroupRegistry(machine, files, executors, options.fleet);
       closeActions.push(registry::close);
-      registry.resumeGroups();
+      registry.resumeGroups(groupIds);
       machine.network().acceptStreams(new ReplicaRouter(registry::findReplica));
     } catch (RuntimeException e) {
       close();
@@ -107,6 +114,7 @@ public final class DefaultDevice implements Device {
 
   @Override
   public Group joinGroup(String invitation) {
+    warmUp.cancel();
     return registry.joinGroup(Invitation.parse(invitation));
   }
 
@@ -187,6 +195,7 @@ public final class DefaultDevice implements Device {
   }
 
   private Founding createFounding(@Nullable MachineId recoveryKey) {
+    warmUp.cancel();
     return Arguments.parseArgument(
         "fleet",
         () ->

@@ -50,8 +50,8 @@ final class GroupRegistry {
     this.fleet = fleet;
   }
 
-  synchronized void resumeGroups() {
-    for (GroupId groupId : files.recoverGroups()) {
+  synchronized void resumeGroups(List<GroupId> groupIds) {
+ for (GroupId groupId : groupIds) {
       try {
         resumeGroup(groupId);
       } catch (DunDbException e) {

@@ -181,7 +181,7 @@ public final class GroupEngine {
         status.memberId(),
         GroupState.valueOf(status.state().name()),
         synced || tableCount > 0 ? tableCount : null,
-        synced ? tableCount : 0,
+        synced ? tableCount : database.getInstalledTableNames().size(),
         status.bytesReceived(),
         status.bytesTotal(),
         status.connectedPeerCount(),

@@ -46,6 +46,10 @@ public final class GroupLock {
 
   boolean acquireIfOpen() {
     checkNotOwner();
+    // After the close, the threads that would pass the ownership on may be gone.
+    if (closed) {
+ return false;
+}
     executor.acquire();
     if (closed) {
       executor.release();

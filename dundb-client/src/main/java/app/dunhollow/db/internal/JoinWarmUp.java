@@ -1,0 +1,151 @@
+package app.dunhollow.db.internal;
+
+import org.sqlite.SQLiteConfig;
+import java.sql.SQLException;
+import java.sql.SQLException;
+import app.dunhollow.db.tables.storage.SqlErrors;
+import app.dunhollow.db.core.net.Address;
+import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicBoolean;
+import app.dunhollow.db.internal.engine.CommitReceipt;
+import java.util.Deque;
+import app.dunhollow.db.internal.engine.EngineListener;
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.replication.membership.Founding;
+import app.dunhollow.db.internal.engine.GroupEngine;
+import app.dunhollow.db.internal.files.GroupFiles;
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.InvitationOptions;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.link.MultiplexedNetwork;
+import java.nio.file.Path;
+import java.util.Random;
+import app.dunhollow.db.replication.ReplicaRouter;
+import app.dunhollow.db.core.net.Transport;
+import app.dunhollow.db.core.net.VirtualNetwork;
+import app.dunhollow.db.core.runtime.VirtualScheduler;
+
+/**
+ * Runs one small join between two temporary engines on a virtual network, in the background. In a
+ * new JVM, most of the first join's time would otherwise go to loading classes and native libraries.
+ * It runs once per process, on a device without groups; journal/cold-start.md has the measurements.
+ */
+final class JoinWarmUp {
+  private static final Logger LOG = LoggerFactory.getLogger(JoinWarmUp.class);
+  private static final AtomicBoolean STARTED = new AtomicBoolean();
+  private static final long VIRTUAL_STEP_MILLIS = 2_000;
+  private static final List<String> SCHEMA =
+      List.of(
+          "CREATE TABLE items (id TEXT PRIMARY KEY, name TEXT NOT NULL, size INTEGER, weight REAL)",
+          "CREATE INDEX items_by_size ON items (size)");
+  private static final String INSERT_ROWS =
+      "WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < ?)"
+          + " INSERT INTO items SELECT uuid(), 'item ' || uuid(), n, n / 3.0 FROM numbers";
+
+  /** Enough for the founder to build a snapshot. */
+  private static final int ROW_COUNT = 500;
+
+  private final Path directory;
+  private final Thread thread = new Thread(this::runAndCleanUp, "dundb-warm-up");
+  private final Deque<Runnable> cleanupActions = new ArrayDeque<>();
+  private volatile boolean cancelled;
+
+  JoinWarmUp(Path directory) {
+    this.directory = directory;
+  }
+
+  void startOnce() {
+    if (!STARTED.getAndSet(true)) {
+      thread.setDaemon(true);
+      thread.setUncaughtExceptionHandler((failed, cause) -> LOG.warn("Join warm-up failed", cause));
+      thread.start();
+    }
+  }
+
+  /** Skips the remaining steps, which would only compete with real work. */
+  void cancel() {
+    cancelled = true;
+  }
+
+  /** Returns after the temporary files are gone. */
+  void close() {
+    cancel();
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void runAndCleanUp() {
+    try {
+      runJoin();
+    } finally {
+      cleanupActions.forEach(Runnable::run);
+      cleanupActions.clear();
+    }
+  }
+
+  private void runJoin() {
+    loadSqlite();
+    if (cancelled) {
+ return;
+}
+    VirtualScheduler scheduler = new VirtualScheduler();
+    Environment environment = new Environment(scheduler, new Random(0), scheduler);
+    VirtualNetwork network = new VirtualNetwork(scheduler, environment.random());
+    Machine machine = createMachine("founder", network, environment);
+    Founding founding =
+        Founding.create(machine.identity(), machine.network().getLocalAddresses(), null, environment.random());
+    GroupEngine founder = openEngine("founder", machine, founding.getGroupId());
+    if (cancelled) {
+ return;
+}
+    founder.foundGroup(founding, "Warm-up", SCHEMA);
+    insertRows(founder, ROW_COUNT);
+    String invitation = founder.getMembership().createInvitation(InvitationOptions.DEFAULT).text();
+    if (scheduler.runUntil(() -> cancelled, VIRTUAL_STEP_MILLIS)) {
+      return;
+    }
+    insertRows(founder, 1);
+    GroupEngine joiner = openEngine("joiner", createMachine("joiner", network, environment), founding.getGroupId());
+    joiner.joinGroup(Invitation.parse(invitation));
+    if (!scheduler.runUntil(() -> cancelled, VIRTUAL_STEP_MILLIS)) {
+      insertRows(joiner, 1);
+    }
+  }
+
+  /** Comes first, because the opening thread is meanwhile loading the cryptography and Netty. */
+  private static void loadSqlite() {
+    try {
+      new SQLiteConfig().createConnection("jdbc:sqlite::memory:").close();
+    } catch (SQLException e) {
+      throw SqlErrors.toStorageException(e);
+    }
+  }
+
+  private GroupEngine openEngine(String name, Machine machine, GroupId groupId) {
+    GroupFiles files = new GroupFiles(directory.resolve(name));
+    files.recoverGroups().forEach(files::deleteGroup);
+    cleanupActions.push(() -> files.deleteGroup(groupId));
+    GroupEngine engine = new GroupEngine(machine, groupId, files.getDatabaseFile(groupId), store -> store, EngineListener.NONE);
+    cleanupActions.push(engine::close);
+    machine.network().acceptStreams(new ReplicaRouter(id -> engine.getReplica()));
+    return engine;
+  }
+
+  private static Machine createMachine(String name, VirtualNetwork network, Environment environment) {
+    Identity identity = Identity.generate(environment.random());
+    Transport transport = network.attach(identity.getId(), List.of(Address.parse(name + ".invalid:1")));
+    return new Machine(identity, environment, new MultiplexedNetwork(transport, environment));
+  }
+
+  private static void insertRows(GroupEngine engine, int rowCount) {
+    CommitReceipt.awaitReceipt(engine.runTransaction(null, transaction -> transaction.execute(INSERT_ROWS, rowCount)));
+  }
+}
