@@ -188,6 +188,7 @@ public interface Group {
   /**
    * Ends the membership of this device's member. The local data stays readable until {@link
    * #forget}, and the departure is delivered, after all earlier writes, when a peer is reachable.
+   * Forgetting the group before that leaves the member in the list of the others.
    */
   void leave();
 
@@ -200,6 +201,9 @@ public interface Group {
    */
   void forget(boolean discardUnreplicated);
 
-  /** Deletes this group for everyone: hosts and members erase it as they learn. Needs an admin. */
+  /**
+   * Deletes this group for everyone: hosts and members erase it as they learn. {@link
+   * #awaitReplicated} tells when the deletion has left this device. Needs an admin.
+   */
   void delete();
 }

@@ -22,5 +22,12 @@ public enum GroupState {
   /** The invitation was refused; {@link GroupStatus#lastError} has the reason. */
   REJECTED,
   /** The device was removed or has left, or the group was deleted. */
-  REMOVED
+  REMOVED;
+
+  /**
+   * Returns whether the join is still in progress, so that a write is refused as not yet synced.
+   */
+  public boolean isJoining() {
+    return this == CONNECTING || this == AWAITING_FOUNDING_RECORD || this == FETCHING_HISTORIES;
+  }
 }

@@ -165,12 +165,28 @@ class MemberManagementTest {
     assertThat(findFilesWithText("Private title")).isEmpty();
   }
 
+  @Test
+  void deletionCannotBeForgottenBeforeItIsReplicated() {
+    Group founder = devices.foundGroup();
+    devices.joinGroup("member", founder.createInvitation());
+    devices.getDevice("member").close();
+    founder.delete();
+    assertThatThrownBy(() -> founder.forget(false)).hasMessageContaining("discardUnreplicated");
+
+    Group member = devices.restartDevice("member");
+    assertThat(founder.awaitReplicated(TIMEOUT).replicated()).isTrue();
+    founder.forget(false);
+    assertThat(member.getTableNames()).isEmpty();
+  }
+
   private List<Path> findFilesWithText(String text) throws IOException {
     List<Path> matches = new ArrayList<>();
-    try (Stream<Path> files = Files.walk(directory)) {
-      for (Path file : files.filter(Files::isRegularFile).toList()) {
-        if (Files.readString(file, StandardCharsets.ISO_8859_1).contains(text)) {
-          matches.add(file);
+    for (String name : List.of("founder", "member")) {
+      try (Stream<Path> files = Files.list(devices.getDirectory(name).resolve("groups"))) {
+        for (Path file : files.toList()) {
+          if (Files.readString(file, StandardCharsets.ISO_8859_1).contains(text)) {
+            matches.add(file);
+          }
         }
       }
     }

@@ -41,7 +41,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -50,12 +49,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Implements {@link Group} by connecting its engine to the app's threads and listeners. */
 final class DefaultGroup implements Group {
-  private static final Set<GroupState> JOINING_STATES =
-      Set.of(
-          GroupState.CONNECTING,
-          GroupState.AWAITING_FOUNDING_RECORD,
-          GroupState.FETCHING_HISTORIES);
-
   private final GroupRegistry registry;
   private final StatusPublisher statusPublisher;
   private final ChangePublisher changePublisher;
@@ -321,11 +314,11 @@ final class DefaultGroup implements Group {
   }
 
   private static boolean endsWritableWait(GroupStatus status) {
-    return !JOINING_STATES.contains(status.state());
+    return !status.state().isJoining();
   }
 
   private static boolean endsReplicatedWait(GroupStatus status) {
-    return status.replicated() || isExcluded(status);
+    return status.replicated() || (isExcluded(status) && !GroupEngine.isDeleted(status));
   }
 
   private static boolean endsCaughtUpWait(GroupStatus status) {

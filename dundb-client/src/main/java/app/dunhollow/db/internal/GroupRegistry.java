@@ -51,7 +51,7 @@ final class GroupRegistry {
   }
 
   synchronized void resumeGroups(List<GroupId> groupIds) {
- for (GroupId groupId : groupIds) {
+    for (GroupId groupId : groupIds) {
       try {
         resumeGroup(groupId);
       } catch (DunDbException e) {

@@ -1,39 +1,39 @@
 package app.dunhollow.db.internal;
 
-import org.sqlite.SQLiteConfig;
-import java.sql.SQLException;
-import java.sql.SQLException;
-import app.dunhollow.db.tables.storage.SqlErrors;
-import app.dunhollow.db.core.net.Address;
-import java.util.ArrayDeque;
-import java.util.concurrent.atomic.AtomicBoolean;
-import app.dunhollow.db.internal.engine.CommitReceipt;
-import java.util.Deque;
-import app.dunhollow.db.internal.engine.EngineListener;
-import app.dunhollow.db.core.runtime.Environment;
-import app.dunhollow.db.replication.membership.Founding;
-import app.dunhollow.db.internal.engine.GroupEngine;
-import app.dunhollow.db.internal.files.GroupFiles;
-import app.dunhollow.db.core.id.GroupId;
-import app.dunhollow.db.core.crypto.Identity;
-import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.InvitationOptions;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import app.dunhollow.db.replication.Machine;
-import app.dunhollow.db.replication.link.MultiplexedNetwork;
-import java.nio.file.Path;
-import java.util.Random;
-import app.dunhollow.db.replication.ReplicaRouter;
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Transport;
 import app.dunhollow.db.core.net.VirtualNetwork;
+import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
+import app.dunhollow.db.internal.engine.CommitReceipt;
+import app.dunhollow.db.internal.engine.EngineListener;
+import app.dunhollow.db.internal.engine.GroupEngine;
+import app.dunhollow.db.internal.files.GroupFiles;
+import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.ReplicaRouter;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.link.MultiplexedNetwork;
+import app.dunhollow.db.replication.membership.Founding;
+import app.dunhollow.db.tables.storage.SqlErrors;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.sqlite.SQLiteConfig;
 
 /**
  * Runs one small join between two temporary engines on a virtual network, in the background. In a
- * new JVM, most of the first join's time would otherwise go to loading classes and native libraries.
- * It runs once per process, on a device without groups; journal/cold-start.md has the measurements.
+ * new JVM, most of the first join's time would otherwise go to loading classes and native
+ * libraries. It runs once per process, on a device without groups; journal/cold-start.md has the
+ * measurements.
  */
 final class JoinWarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(JoinWarmUp.class);
@@ -82,42 +82,47 @@ final class JoinWarmUp {
     }
   }
 
-  private void runAndCleanUp() {
+  /** Returns whether the temporary joiner reached its first write. */
+  boolean runAndCleanUp() {
     try {
-      runJoin();
+      return runJoin();
     } finally {
       cleanupActions.forEach(Runnable::run);
       cleanupActions.clear();
     }
   }
 
-  private void runJoin() {
+  private boolean runJoin() {
     loadSqlite();
     if (cancelled) {
- return;
-}
+      return false;
+    }
     VirtualScheduler scheduler = new VirtualScheduler();
     Environment environment = new Environment(scheduler, new Random(0), scheduler);
     VirtualNetwork network = new VirtualNetwork(scheduler, environment.random());
     Machine machine = createMachine("founder", network, environment);
     Founding founding =
-        Founding.create(machine.identity(), machine.network().getLocalAddresses(), null, environment.random());
+        Founding.create(
+            machine.identity(), machine.network().getLocalAddresses(), null, environment.random());
     GroupEngine founder = openEngine("founder", machine, founding.getGroupId());
     if (cancelled) {
- return;
-}
+      return false;
+    }
     founder.foundGroup(founding, "Warm-up", SCHEMA);
     insertRows(founder, ROW_COUNT);
     String invitation = founder.getMembership().createInvitation(InvitationOptions.DEFAULT).text();
     if (scheduler.runUntil(() -> cancelled, VIRTUAL_STEP_MILLIS)) {
-      return;
+      return false;
     }
     insertRows(founder, 1);
-    GroupEngine joiner = openEngine("joiner", createMachine("joiner", network, environment), founding.getGroupId());
+    GroupEngine joiner =
+        openEngine("joiner", createMachine("joiner", network, environment), founding.getGroupId());
     joiner.joinGroup(Invitation.parse(invitation));
-    if (!scheduler.runUntil(() -> cancelled, VIRTUAL_STEP_MILLIS)) {
-      insertRows(joiner, 1);
+    if (scheduler.runUntil(() -> cancelled, VIRTUAL_STEP_MILLIS)) {
+      return false;
     }
+    insertRows(joiner, 1);
+    return true;
   }
 
   /** Comes first, because the opening thread is meanwhile loading the cryptography and Netty. */
@@ -133,19 +138,24 @@ final class JoinWarmUp {
     GroupFiles files = new GroupFiles(directory.resolve(name));
     files.recoverGroups().forEach(files::deleteGroup);
     cleanupActions.push(() -> files.deleteGroup(groupId));
-    GroupEngine engine = new GroupEngine(machine, groupId, files.getDatabaseFile(groupId), store -> store, EngineListener.NONE);
+    GroupEngine engine =
+        new GroupEngine(
+            machine, groupId, files.getDatabaseFile(groupId), store -> store, EngineListener.NONE);
     cleanupActions.push(engine::close);
     machine.network().acceptStreams(new ReplicaRouter(id -> engine.getReplica()));
     return engine;
   }
 
-  private static Machine createMachine(String name, VirtualNetwork network, Environment environment) {
+  private static Machine createMachine(
+      String name, VirtualNetwork network, Environment environment) {
     Identity identity = Identity.generate(environment.random());
-    Transport transport = network.attach(identity.getId(), List.of(Address.parse(name + ".invalid:1")));
+    Transport transport =
+        network.attach(identity.getId(), List.of(Address.parse(name + ".invalid:1")));
     return new Machine(identity, environment, new MultiplexedNetwork(transport, environment));
   }
 
   private static void insertRows(GroupEngine engine, int rowCount) {
-    CommitReceipt.awaitReceipt(engine.runTransaction(null, transaction -> transaction.execute(INSERT_ROWS, rowCount)));
+    CommitReceipt.awaitReceipt(
+        engine.runTransaction(null, transaction -> transaction.execute(INSERT_ROWS, rowCount)));
   }
 }

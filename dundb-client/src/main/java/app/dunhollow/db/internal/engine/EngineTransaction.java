@@ -57,6 +57,11 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
     transaction.seed(database.parseStatement(insert.sql()), insert.parameters());
   }
 
+  /** Lets an import insert children before their parents. */
+  public synchronized void skipReferenceChecks() {
+    transaction.skipReferenceChecks();
+  }
+
   /** Ends the transaction, and returns after its changes are on disk. */
   public void commit() {
     CommitReceipt.awaitReceipt(commitAsync());

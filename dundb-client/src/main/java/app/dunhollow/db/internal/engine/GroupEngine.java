@@ -90,11 +90,16 @@ public final class GroupEngine {
     reader = new GroupReader(database, replica, lock, membership);
   }
 
-  /** Returns whether the gate is still closed in {@code state}. */
-  static boolean isJoining(JoinState state) {
-    return state == JoinState.CONNECTING
-        || state == JoinState.AWAITING_FOUNDING_RECORD
-        || state == JoinState.FETCHING_HISTORIES;
+  static GroupState toGroupState(JoinState state) {
+    return GroupState.valueOf(state.name());
+  }
+
+  /**
+   * Returns whether the group was deleted. Its control records, the deletion included, still sync.
+   */
+  public static boolean isDeleted(GroupStatus status) {
+    return status.lastError() != null
+        && status.lastError().code().equals(ReplicaError.GROUP_DELETED.code());
   }
 
   /** Starts to sync. Returns false if a crash came before the group's first commit. */
@@ -168,7 +173,8 @@ public final class GroupEngine {
 
   public GroupStatus getStatus() {
     ReplicaStatus status = replica.getStatus();
-    boolean synced = !isJoining(status.state()) && status.state() != JoinState.REJECTED;
+    boolean synced =
+        !toGroupState(status.state()).isJoining() && status.state() != JoinState.REJECTED;
     int tableCount = database.getCatalog().getVisibleTables().size();
     Long syncedAtMillis =
         status.caughtUp()
@@ -179,7 +185,7 @@ public final class GroupEngine {
         groupId.toString(),
         machine.identity().getId().toString(),
         status.memberId(),
-        GroupState.valueOf(status.state().name()),
+        toGroupState(status.state()),
         synced || tableCount > 0 ? tableCount : null,
         synced ? tableCount : database.getInstalledTableNames().size(),
         status.bytesReceived(),
@@ -217,6 +223,10 @@ public final class GroupEngine {
     lock.runExclusively(
         () -> {
           replica.flush();
+          if (isDeleted(getStatus()) && !replica.getStatus().replicated()) {
+            throw new InvalidRequestException(
+                "The group's deletion is not yet replicated; wait, or set discardUnreplicated");
+          }
           long commitCount = replica.getStatus().unreplicatedCommitCount();
           if (commitCount > 0) {
             throw new InvalidRequestException(

@@ -48,8 +48,8 @@ public final class GroupLock {
     checkNotOwner();
     // After the close, the threads that would pass the ownership on may be gone.
     if (closed) {
- return false;
-}
+      return false;
+    }
     executor.acquire();
     if (closed) {
       executor.release();

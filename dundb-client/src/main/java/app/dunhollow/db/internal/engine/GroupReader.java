@@ -134,7 +134,7 @@ public final class GroupReader {
     try {
       return getOpenDatabase().openCursor(query.sql(), query.parameters());
     } catch (InvalidSqlException e) {
-      if (GroupEngine.isJoining(state) && isMissingDefinition(e)) {
+      if (GroupEngine.toGroupState(state).isJoining() && isMissingDefinition(e)) {
         throw new NotYetSyncedException(
             "Query rejected, not yet synced: state=" + state + ", " + e.getMessage(), e);
       }

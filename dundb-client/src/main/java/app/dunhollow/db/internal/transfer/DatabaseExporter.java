@@ -3,6 +3,9 @@ package app.dunhollow.db.internal.transfer;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.internal.files.PrivateFiles;
 import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.schema.Column;
+import app.dunhollow.db.tables.schema.Definition;
+import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.storage.RowCursor;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import app.dunhollow.db.tables.storage.SqlErrors;
@@ -14,6 +17,8 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteConfig;
 
@@ -46,7 +51,7 @@ public final class DatabaseExporter {
       // Constraints apply to local writes only, so merged rows need not satisfy them.
       executeStatement(target, "PRAGMA ignore_check_constraints = ON");
       target.setAutoCommit(false);
-      for (String sql : source.getCatalog().toSql()) {
+      for (String sql : listDefinitions(source)) {
         executeStatement(target, sql);
       }
       for (CatalogTable table : source.getCatalog().getVisibleTables()) {
@@ -54,6 +59,41 @@ public final class DatabaseExporter {
       }
       target.commit();
     }
+  }
+
+  private static List<String> listDefinitions(TableStore source) {
+    List<String> definitions = new ArrayList<>();
+    for (CatalogTable table : source.getCatalog().getVisibleTables()) {
+      Definition.Table definition = table.getDefinition();
+      List<Column> columns = new ArrayList<>(definition.columns());
+      columns.replaceAll(column -> relaxNotNull(source.getConnection(), table.getName(), column));
+      definitions.add(
+          new Definition.Table(
+                  table.getName(), columns, definition.keyIds(), definition.foreignKeys())
+              .toSql());
+    }
+    source
+        .getCatalog()
+        .getIndexesAndViews()
+        .forEach(definition -> definitions.add(definition.toSql()));
+    return definitions;
+  }
+
+  /** SQLite cannot suspend NOT NULL, so a column in which a merge left a NULL loses it. */
+  private static Column relaxNotNull(SqlConnection source, String table, Column column) {
+    String findNull =
+        "SELECT 1 FROM " + Names.quote(table) + " WHERE " + Names.quote(column.name()) + " IS NULL";
+    boolean notNull = column.notNull() && source.queryValue(findNull) == null;
+    return new Column(
+        column.name(),
+        column.id(),
+        column.type(),
+        column.affinity(),
+        column.collation(),
+        column.defaultSql(),
+        column.constantDefault(),
+        notNull,
+        column.checks());
   }
 
   private static void copyTable(SqlConnection source, String table, Connection target)

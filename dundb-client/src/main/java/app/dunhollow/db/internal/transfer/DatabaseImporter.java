@@ -75,6 +75,7 @@ public final class DatabaseImporter implements AutoCloseable {
         boolean hasMoreRows = true;
         while (hasMoreRows) {
           try (EngineTransaction transaction = engine.beginTransaction()) {
+            transaction.skipReferenceChecks();
             hasMoreRows = copyBatch(rows, insertSql, transaction);
             transaction.commit();
           }

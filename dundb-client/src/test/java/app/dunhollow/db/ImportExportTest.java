@@ -1,0 +1,131 @@
+package app.dunhollow.db;
+
+import static app.dunhollow.db.TestDevices.queryColumn;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import app.dunhollow.db.error.ConstraintViolationException;
+import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.error.UnsupportedSchemaException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jdbi.v3.core.Handle;
+import org.jdbi.v3.core.Jdbi;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+class ImportExportTest {
+  @TempDir Path directory;
+  @RegisterExtension final TestDevices devices = new TestDevices(() -> directory);
+
+  @Test
+  void importedDatabaseReachesAJoinerAndExportsUnchanged() {
+    Path source =
+        createDatabase(
+            "CREATE TABLE \"odd \"\"tasks\" (id INTEGER PRIMARY KEY, list TEXT NOT NULL REFERENCES lists,"
+                + " successor INTEGER REFERENCES \"odd \"\"tasks\", payload BLOB)",
+            "CREATE TABLE lists (name TEXT PRIMARY KEY, weight REAL DEFAULT 1.5) WITHOUT ROWID",
+            "CREATE INDEX by_weight ON lists (weight)",
+            "CREATE VIEW report AS SELECT id, name, weight, successor, quote(payload) AS payload"
+                + " FROM \"odd \"\"tasks\" JOIN lists ON list = name ORDER BY id",
+            "INSERT INTO lists (name) VALUES ('Küche')",
+            "INSERT INTO \"odd \"\"tasks\" VALUES (1, 'Küche', 2, x'00ff'), (2, 'Küche', 1, x'')");
+    Group founder = devices.openDevice("founder").importGroup("Home", source);
+    Path export = directory.resolve("export?.db");
+
+    devices.joinGroup("joiner", founder.createInvitation()).exportDatabase(export);
+
+    for (String sql :
+        List.of(
+            "SELECT * FROM report",
+            "SELECT type, name FROM sqlite_schema WHERE sql NOTNULL ORDER BY name")) {
+      assertThat(queryFile(export, sql)).isNotEmpty().isEqualTo(queryFile(source, sql));
+    }
+    assertThatThrownBy(() -> founder.exportDatabase(export)).hasMessageContaining("exists");
+    assertThat(
+            devices.getDevice("founder").importGroup("Copy", export).query("SELECT * FROM report"))
+        .isEqualTo(founder.query("SELECT * FROM report"));
+  }
+
+  @Test
+  void importListsEveryUnsupportedDefinition() {
+    Path source =
+        createDatabase(
+            "CREATE TABLE keyless (a)",
+            "CREATE TABLE counted (id INTEGER PRIMARY KEY AUTOINCREMENT)",
+            "CREATE TABLE people (id TEXT PRIMARY KEY, email TEXT)",
+            "CREATE UNIQUE INDEX by_email ON people (email)",
+            "CREATE TRIGGER audit AFTER INSERT ON people BEGIN SELECT 1; END");
+    assertThatThrownBy(() -> devices.openDevice("founder").importGroup("Home", source))
+        .isInstanceOf(UnsupportedSchemaException.class)
+        .hasMessageContainingAll(
+            "table keyless", "table counted", "index by_email", "trigger audit");
+    assertThat(devices.getDirectory("founder").resolve("groups")).isEmptyDirectory();
+  }
+
+  @Test
+  void importOfABadRowOrFileLeavesNoGroup() throws IOException {
+    Device device = devices.openDevice("founder");
+    Path nullKey =
+        createDatabase("CREATE TABLE t (id TEXT PRIMARY KEY)", "INSERT INTO t VALUES (NULL)");
+    assertThatThrownBy(() -> device.importGroup("Home", nullKey))
+        .isInstanceOf(ConstraintViolationException.class);
+    for (Path file :
+        List.of(
+            directory.resolve("missing"),
+            Files.writeString(directory.resolve("text"), "x".repeat(999)))) {
+      assertThatThrownBy(() -> device.importGroup("Home", file))
+          .isInstanceOf(InvalidRequestException.class);
+    }
+    assertThat(devices.getDirectory("founder").resolve("groups")).isEmptyDirectory();
+  }
+
+  @Test
+  void importSplitsADatabaseThatExceedsOneCommit() {
+    Path source =
+        createDatabase(
+            "CREATE TABLE photos (id INTEGER PRIMARY KEY, content BLOB)",
+            "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 80)"
+                + " INSERT INTO photos SELECT i, randomblob(500000) FROM n");
+    Group group = devices.openDevice("founder").importGroup("Home", source);
+    assertThat(queryColumn(group, "SELECT sum(length(content)) FROM photos"))
+        .containsExactly(40_000_000L);
+  }
+
+  @Test
+  void exportKeepsMergedRowsThatViolateAConcurrentConstraint() throws Exception {
+    Group founder = devices.foundGroup();
+    devices.joinGroup("joiner", founder.createInvitation());
+    devices.getDevice("joiner").close();
+    founder.execute("CREATE TABLE notes (id TEXT PRIMARY KEY, body TEXT NOT NULL)");
+    devices.getDevice("founder").close();
+    Group joiner = devices.restartDevice("joiner");
+    joiner.execute("CREATE TABLE notes (id TEXT PRIMARY KEY)");
+    Commit commit = joiner.execute("INSERT INTO notes VALUES ('a')");
+    Group merged = devices.restartDevice("founder");
+    assertThat(commit.whenReplicated()).succeedsWithin(TestDevices.TIMEOUT);
+
+    merged.exportDatabase(directory.resolve("export.db"));
+
+    assertThat(queryFile(directory.resolve("export.db"), "SELECT id FROM notes WHERE body IS NULL"))
+        .containsExactly(Map.of("id", "a"));
+  }
+
+  private Path createDatabase(String... statements) {
+    Path file = directory.resolve("source.db");
+    try (Handle handle = Jdbi.open("jdbc:sqlite:" + file.toUri())) {
+      List.of(statements).forEach(handle::execute);
+    }
+    return file;
+  }
+
+  private static List<Map<String, Object>> queryFile(Path file, String sql) {
+    try (Handle handle = Jdbi.open("jdbc:sqlite:" + file.toUri())) {
+      return handle.select(sql).mapToMap().list();
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package app.dunhollow.db.internal.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.SqlStatement;
+import app.dunhollow.db.TestDevices;
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.net.Transport;
+import app.dunhollow.db.core.net.VirtualNetwork;
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.core.runtime.VirtualScheduler;
+import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.link.MultiplexedNetwork;
+import app.dunhollow.db.replication.membership.Founding;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GroupCommitTest {
+  @TempDir Path directory;
+
+  private final AtomicInteger storeCommitCount = new AtomicInteger();
+  private volatile boolean diskFull;
+  private GroupEngine engine;
+
+  @BeforeEach
+  void foundGroup() {
+    VirtualScheduler scheduler = new VirtualScheduler();
+    Environment environment = new Environment(scheduler, new Random(1), scheduler);
+    Identity identity = Identity.generate(environment.random());
+    Transport transport =
+        new VirtualNetwork(scheduler, environment.random()).attach(identity.getId(), List.of());
+    Machine machine =
+        new Machine(identity, environment, new MultiplexedNetwork(transport, environment));
+    Founding founding = Founding.create(identity, List.of(), null, environment.random());
+    engine =
+        new GroupEngine(
+            machine,
+            founding.getGroupId(),
+            directory.resolve("group.db"),
+            this::interceptCommits,
+            EngineListener.NONE);
+    engine.foundGroup(founding, "Home", TestDevices.SCHEMA);
+    storeCommitCount.set(0);
+  }
+
+  @AfterEach
+  void closeEngine() {
+    engine.close();
+  }
+
+  @Test
+  void overlappingWritersShareOneStoreCommitAndAreAcknowledgedOnlyAfterIt() {
+    for (Future<CommitReceipt> receipt : writeOverlapping()) {
+      assertThat(receipt).succeedsWithin(TestDevices.TIMEOUT);
+    }
+    assertThat(storeCommitCount).hasValue(1);
+    assertThat(queryTitles()).containsExactly("First", "Second");
+  }
+
+  @Test
+  void failedStoreCommitFailsEveryWriterOfItsBatchAndWritingResumes() {
+    diskFull = true;
+    for (Future<CommitReceipt> receipt : writeOverlapping()) {
+      assertThat(receipt)
+          .failsWithin(TestDevices.TIMEOUT)
+          .withThrowableThat()
+          .withCauseInstanceOf(StorageException.class);
+    }
+    diskFull = false;
+    assertThat(insertChore("Third", () -> {})).isCompleted();
+    assertThat(queryTitles()).containsExactly("Third");
+  }
+
+  /** Ends one transaction while a second thread is waiting to begin its own. */
+  private List<Future<CommitReceipt>> writeOverlapping() {
+    CompletableFuture<Void> secondMayCommit = new CompletableFuture<>();
+    FutureTask<CommitReceipt> second =
+        new FutureTask<>(() -> insertChore("Second", secondMayCommit::join).get());
+    CompletableFuture<CommitReceipt> first =
+        insertChore(
+            "First",
+            () -> {
+              new Thread(second).start();
+              while (!engine.getReplica().getExecutor().hasWaitingThreads()) {
+                Thread.onSpinWait();
+              }
+            });
+    try {
+      assertThat(first).isNotDone();
+      assertThat(queryTitles()).isEmpty();
+    } finally {
+      secondMayCommit.complete(null);
+    }
+    return List.of(second, first);
+  }
+
+  private CompletableFuture<CommitReceipt> insertChore(String title, Runnable beforeCommit) {
+    return engine.runTransaction(
+        null,
+        transaction -> {
+          transaction.execute(TestDevices.INSERT_CHORE, title);
+          beforeCommit.run();
+        });
+  }
+
+  private List<Object> queryTitles() {
+    return TestDevices.getFirstColumn(
+        engine.getReader().runQuery(SqlStatement.of(TestDevices.SELECT_TITLES)));
+  }
+
+  private GroupStore interceptCommits(GroupStore store) {
+    return (GroupStore)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {GroupStore.class},
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("commit")) {
+                storeCommitCount.incrementAndGet();
+                if (diskFull) {
+                  throw StorageException.forFullDisk("Injected by the test", null);
+                }
+              }
+              return method.invoke(store, arguments);
+            });
+  }
+}
