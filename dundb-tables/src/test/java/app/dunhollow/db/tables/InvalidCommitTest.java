@@ -7,7 +7,9 @@ import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.tables.merge.TableConflict;
 import app.dunhollow.db.tables.row.BinaryWriter;
+import app.dunhollow.db.tables.row.Version;
 import com.google.protobuf.ByteString;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -44,6 +46,20 @@ class InvalidCommitTest extends TwoDeviceFixture {
           .hasSameSizeAs(payloads)
           .allMatch(conflict -> conflict.kind() == TableConflict.Kind.INVALID_COMMIT);
     }
+  }
+
+  @Test
+  void smallPayloadCannotRepeatALongVersionInEveryRow() {
+    BinaryWriter version = new BinaryWriter();
+    version.writeVersion(new Version(Long.MAX_VALUE, BigInteger.ONE.shiftLeft(800_000), AUTHOR, 0));
+    // Deletes of the key ('a'): the first defines the table id and the version, 400 refer to them.
+    applyToBothDevices(
+        ByteString.fromHex("0100000010" + "ab".repeat(16) + "03026100020000")
+            .concat(version.toByteString())
+            .concat(ByteString.fromHex("000000030261000200".repeat(400) + "0000")));
+    first.execute();
+    assertThat(first.database.listConflicts().get(0).lostValues())
+        .containsEntry("reason", "too many values");
   }
 
   @Test

@@ -166,14 +166,20 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
   }
 
   private Version readVersion() {
-    return readReference(
-        versions,
-        () -> {
-          ByteString otherAuthor = reader.readBytes();
-          checkData(
-              otherAuthor.isEmpty() || otherAuthor.size() == MachineId.LENGTH, "invalid author");
-          return reader.readVersion(otherAuthor.isEmpty() ? author : new MachineId(otherAuthor));
-        });
+    Version version =
+        readReference(
+            versions,
+            () -> {
+              ByteString otherAuthor = reader.readBytes();
+              checkData(
+                  otherAuthor.isEmpty() || otherAuthor.size() == MachineId.LENGTH,
+                  "invalid author");
+              return reader.readVersion(
+                  otherAuthor.isEmpty() ? author : new MachineId(otherAuthor));
+            });
+    valueCount += CommitPayload.countOverflowValues(version);
+    checkData(valueCount <= Limits.MAX_COMMIT_VALUES, "too many values");
+    return version;
   }
 
   private <T> T readReference(List<T> items, Supplier<T> readItem) {

@@ -29,7 +29,7 @@ public final class PayloadEncoder {
   private final Map<String, Integer> columns = new HashMap<>();
   private final Map<Version, Integer> versions = new HashMap<>();
   private int rowCount;
-  private int valueCount;
+  private long valueCount;
 
   public PayloadEncoder(MachineId author) {
     this.author = author;
@@ -118,6 +118,7 @@ public final class PayloadEncoder {
   }
 
   private void writeVersion(Version version) {
+    valueCount += CommitPayload.countOverflowValues(version);
     if (writeReference(versions, version)) {
       writer.writeBytes(
           version.author().equals(author) ? ByteString.EMPTY : version.author().bytes());
