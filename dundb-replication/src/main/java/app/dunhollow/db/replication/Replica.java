@@ -23,6 +23,7 @@ import app.dunhollow.db.replication.sync.Channel;
 import app.dunhollow.db.replication.sync.OpeningMessage;
 import app.dunhollow.db.replication.sync.SyncEngine;
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +110,31 @@ public final class Replica {
   public void open() {
     getEngine().requestHostSync();
     flush();
+  }
+
+  /**
+   * On a host: stores the log on the group's other reachable hosts, and fetches the records at
+   * {@code corruptKeys} from them where that is possible.
+   */
+  public CompletableFuture<HostSyncResult> syncWithHosts(List<ByteString> corruptKeys) {
+    CompletableFuture<HostSyncResult> result = new CompletableFuture<>();
+    runEvent(() -> getEngine().syncWithHosts(corruptKeys, result));
+    if (engine == null) {
+      result.complete(HostSyncResult.FAILED);
+    }
+    return result;
+  }
+
+  /** On a host: acts on a change of the {@link HostPolicy}. */
+  public void refreshHostPolicy() {
+    if (engine != null) {
+      runEvent(engine::refreshHostPolicy);
+    }
+  }
+
+  /** Returns a digest of the frontier, including the entries that are about to be committed. */
+  public ByteString computeFrontierDigest() {
+    return getEngine().getState().getAncestry().computeFrontierDigest();
   }
 
   /** Stores a new group: its founding record, its first commit and that commit's rows, at once. */

@@ -8,5 +8,9 @@ import picocli.CommandLine.Command;
     description = "Manages the keys and the host list of a fleet.",
     subcommands = {
       FleetInitCommand.class,
+      FleetSubcommand.Add.class,
+      FleetSubcommand.Drain.class,
+      FleetSubcommand.Replace.class,
+      FleetSubcommand.Status.class,
     })
 public final class FleetCommand {}

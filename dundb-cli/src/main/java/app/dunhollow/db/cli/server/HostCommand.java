@@ -73,7 +73,7 @@ public final class HostCommand extends ServerCommand {
     }
     PrometheusMeterRegistry registry = MetricsServer.createRegistry();
     host.bindTo(registry);
-    MetricsServer server = closeOnStop(MetricsServer.start(metrics, registry, () -> true));
+    MetricsServer server = closeOnStop(MetricsServer.start(metrics, registry, host::isReady));
     return addresses + " metrics=" + metrics.getServerUri().getHost() + ":" + server.getPort();
   }
 }

@@ -46,6 +46,11 @@ public final class ThreadPoolScheduler implements Scheduler, AutoCloseable {
     backgroundWorkers.execute(() -> runTask(task));
   }
 
+  /** Returns the number of tasks that wait for a worker thread. */
+  public int getQueueDepth() {
+    return workers.getQueue().size();
+  }
+
   @Override
   public void close() {
     timer.shutdownNow();

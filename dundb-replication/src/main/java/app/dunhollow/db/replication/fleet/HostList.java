@@ -14,6 +14,7 @@ import app.dunhollow.db.replication.fleet.wire.ListedHost;
 import app.dunhollow.db.replication.fleet.wire.SignedHostList;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -142,6 +143,17 @@ public final class HostList {
 
   /** Returns the hosts of {@code groupId} by rendezvous hashing, best rank first. */
   public List<Endpoint> selectHosts(GroupId groupId) {
+    return rankHosts(groupId).stream().map(host -> decodeHost(host).endpoint()).collect(toList());
+  }
+
+  /** Returns the ids of {@link #selectHosts} without parsing any address. */
+  public List<MachineId> selectHostIds(GroupId groupId) {
+    return rankHosts(groupId).stream()
+        .map(host -> new MachineId(host.getMachineId()))
+        .collect(toList());
+  }
+
+  private Collection<ListedHost> rankHosts(GroupId groupId) {
     NavigableMap<ByteString, ListedHost> hostsByScore = new TreeMap<>(Bytes.ORDER);
     for (ListedHost host : body.getHostsList()) {
       hostsByScore.put(
@@ -150,9 +162,7 @@ public final class HostList {
         hostsByScore.pollLastEntry();
       }
     }
-    return hostsByScore.values().stream()
-        .map(host -> decodeHost(host).endpoint())
-        .collect(toList());
+    return hostsByScore.values();
   }
 
   public SignedHostList toDocument() {

@@ -1,11 +1,13 @@
 package app.dunhollow.db.replication.log;
 
+import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.replication.proto.BranchPoint;
 import app.dunhollow.db.replication.proto.BranchRecord;
 import app.dunhollow.db.replication.proto.IndexRecord;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * inside a branch are in an index on disk.
  */
 public final class Ancestry {
+  private static final int DIGEST_LENGTH = 16;
+
   private final RecordStore store;
   private final List<BranchRecord> branches;
   private final Map<ChainId, List<Integer>> branchesByChain = new HashMap<>();
@@ -89,6 +93,17 @@ public final class Ancestry {
       }
     }
     return tips;
+  }
+
+  /** Returns the XOR of the first 16 bytes of each tip's hash, which no arrival order changes. */
+  public ByteString computeFrontierDigest() {
+    byte[] digest = new byte[DIGEST_LENGTH];
+    for (BranchRecord record : branches) {
+      for (int index = 0; record.getTip() && index < digest.length; index++) {
+        digest[index] ^= record.getLast().getHash().byteAt(index);
+      }
+    }
+    return Bytes.wrap(digest);
   }
 
   public List<EntryId> getTips(ChainId chain) {

@@ -138,6 +138,14 @@ public final class RecordStore {
         });
   }
 
+  /** Returns whether {@code stored}, a value of the underlying store, matches its checksum. */
+  public static boolean hasValidChecksum(ByteString key, ByteString stored) {
+    int length = stored.size() - Integer.BYTES;
+    return length >= 0
+        && stored.substring(length).asReadOnlyByteBuffer().getInt()
+            == computeChecksum(key, stored.substring(0, length));
+  }
+
   public boolean hasChanges() {
     return !changes.isEmpty();
   }
@@ -157,15 +165,10 @@ public final class RecordStore {
   }
 
   private static ByteString verifyChecksum(ByteString key, ByteString stored) {
-    int length = stored.size() - Integer.BYTES;
-    if (length < 0) {
+    if (!hasValidChecksum(key, stored)) {
       throw new CorruptRecordException(key);
     }
-    ByteString value = stored.substring(0, length);
-    if (stored.substring(length).asReadOnlyByteBuffer().getInt() != computeChecksum(key, value)) {
-      throw new CorruptRecordException(key);
-    }
-    return value;
+    return stored.substring(0, stored.size() - Integer.BYTES);
   }
 
   private static int computeChecksum(ByteString key, ByteString value) {

@@ -44,6 +44,10 @@ final class Donor {
 
   /** Accepts or rejects {@code request} and returns null, or returns the reply that parks it. */
   @Nullable JoinParked serveJoin(Channel channel, JoinRequest request) {
+    JoinParked redirection = redirectToOwners();
+    if (redirection != null) {
+      return redirection;
+    }
     if (!canDonate()) {
       return JoinParked.getDefaultInstance();
     }
@@ -127,6 +131,20 @@ final class Donor {
     }
   }
 
+  /** On a host that does not own the group: names those that do, for an older invitation. */
+  private @Nullable JoinParked redirectToOwners() {
+    if (context.hostPolicy == null) {
+      return null;
+    }
+    List<Endpoint> owners =
+        state.hasFounding()
+            ? state.getMembership().getHosts()
+            : context.hostPolicy.getHostList().selectHosts(state.getGroupId());
+    return owners.stream().anyMatch(owner -> owner.id().equals(context.self))
+        ? null
+        : createParking(owners);
+  }
+
   /** Names synced members that can relieve this device. */
   private JoinParked listAlternatives() {
     List<Endpoint> candidates = new ArrayList<>();
@@ -140,11 +158,15 @@ final class Donor {
       }
     }
     Collections.shuffle(candidates, context.machine.environment().random());
+    return createParking(candidates.subList(0, Math.min(candidates.size(), ALTERNATIVE_COUNT)));
+  }
+
+  private static JoinParked createParking(List<Endpoint> donors) {
     JoinParked.Builder parked = JoinParked.newBuilder();
-    for (Endpoint device : candidates.subList(0, Math.min(candidates.size(), ALTERNATIVE_COUNT))) {
+    for (Endpoint donor : donors) {
       JoinParked.Donor.Builder alternative =
-          JoinParked.Donor.newBuilder().setId(device.id().bytes());
-      device.addresses().forEach(address -> alternative.addAddresses(address.uri()));
+          JoinParked.Donor.newBuilder().setId(donor.id().bytes());
+      donor.addresses().forEach(address -> alternative.addAddresses(address.uri()));
       parked.addAlternatives(alternative);
     }
     return parked.build();

@@ -23,6 +23,7 @@ final class HostTopology extends Topology {
   /** When each host that has no session counts as unreachable. */
   private final Map<MachineId, Long> unreachableMillis = new HashMap<>();
 
+  private final List<HostSync> syncs = new ArrayList<>(0);
   private final HostPolicy policy;
   private boolean syncRequested;
   private long syncDeadlineMillis;
@@ -39,6 +40,28 @@ final class HostTopology extends Topology {
   void requestSync() {
     syncRequested = true;
     syncDeadlineMillis = Long.MAX_VALUE;
+  }
+
+  void addSync(HostSync sync) {
+    syncs.add(sync);
+    context.topologyChanged = true;
+  }
+
+  void completeSyncs() {
+    context.topologyChanged |= syncs.removeIf(HostSync::tryComplete);
+  }
+
+  void abortSyncs() {
+    syncs.forEach(HostSync::abort);
+  }
+
+  /** Returns the prefix of this log that the other hosts are asked to confirm at once. */
+  long getAwaitedPosition() {
+    long position = context.progress.getAwaitedPosition();
+    for (HostSync sync : syncs) {
+      position = Math.max(position, sync.getTargetPosition());
+    }
+    return position;
   }
 
   boolean isSyncPending() {
@@ -70,6 +93,7 @@ final class HostTopology extends Topology {
     otherHosts.removeIf(host -> host.id().equals(context.self));
     boolean inUse =
         !context.parkedRequests.isEmpty()
+            || !syncs.isEmpty()
             || context.limitedAdmissions.isActive()
             || sessionsByPeer.values().stream().anyMatch(session -> !session.isPeerHost());
     if (inUse) {

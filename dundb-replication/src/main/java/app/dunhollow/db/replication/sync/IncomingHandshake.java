@@ -152,7 +152,8 @@ final class IncomingHandshake implements ChannelHandler {
   }
 
   private boolean includesPeer(Membership membership) {
-    return membership.getRole(channel.getPeer()) != null || membership.isHost(channel.getPeer());
+    return membership.getRole(channel.getPeer()) != null
+        || membership.hasBeenHost(channel.getPeer());
   }
 
   private Membership createMembership(ByteString foundingBytes) {

@@ -60,6 +60,10 @@ final class RecordRepair {
     nextRequestMillis = nowMillis;
   }
 
+  boolean isPending() {
+    return !requests.isEmpty();
+  }
+
   void sendRequests(SyncContext context) {
     while (!requests.isEmpty() && !context.sessions.isEmpty() && context.isDue(nextRequestMillis)) {
       nextRequestMillis = context.getNowMillis() + REQUEST_INTERVAL_MILLIS;

@@ -123,6 +123,10 @@ final class Session implements ChannelHandler {
     return receiver.isCaughtUp();
   }
 
+  boolean isOfferingSnapshot() {
+    return snapshotSender.hasOptionalOffer();
+  }
+
   boolean isServingJoin() {
     return confirmations.getPeerStoredPosition() < joinTargetPosition;
   }

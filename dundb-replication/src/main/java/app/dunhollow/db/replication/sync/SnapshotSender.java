@@ -37,6 +37,10 @@ final class SnapshotSender {
     return orderedOffer != null;
   }
 
+  boolean hasOptionalOffer() {
+    return optionalOffer != null;
+  }
+
   void offerRequired(StoredSnapshot snapshot) {
     orderedOffer = sendOffer(snapshot, SnapshotOffer.Mode.REQUIRED);
   }

@@ -1,6 +1,7 @@
 package app.dunhollow.db.replication.sync;
 
 import app.dunhollow.db.replication.HostPolicy;
+import app.dunhollow.db.replication.HostSyncResult;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.ReplicaStatus;
@@ -12,6 +13,7 @@ import app.dunhollow.db.replication.state.GroupState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +97,24 @@ public final class SyncEngine {
     }
   }
 
+  /** See {@code Replica.syncWithHosts}. */
+  public void syncWithHosts(
+      List<ByteString> corruptKeys, CompletableFuture<HostSyncResult> result) {
+    if (hostTopology == null || !state.hasFounding()) {
+      result.complete(HostSyncResult.FAILED);
+      return;
+    }
+    hostTopology.addSync(new HostSync(context, result));
+    for (ByteString key : corruptKeys) {
+      context.repair.scheduleRepair(new CorruptRecordException(key), context.getNowMillis());
+    }
+  }
+
+  /** Makes the next commit compare the group's hosts with the policy's host list. */
+  public void refreshHostPolicy() {
+    membershipVersion = 0;
+  }
+
   public void reportError(ReplicaError error) {
     context.lastError = error;
   }
@@ -131,6 +151,9 @@ public final class SyncEngine {
     if (topology != null && context.canSync()) {
       updateSessions(topology);
       snapshotScheduler.update();
+      if (hostTopology != null) {
+        hostTopology.completeSyncs();
+      }
     }
     context.repair.sendRequests(context);
     context.limitedAdmissions.sendMessages();
@@ -178,6 +201,9 @@ public final class SyncEngine {
     context.cancelTimer();
     duties.stop();
     snapshotScheduler.close();
+    if (hostTopology != null) {
+      hostTopology.abortSyncs();
+    }
   }
 
   private boolean hasMembershipChanged() {
@@ -191,7 +217,8 @@ public final class SyncEngine {
     if (context.hostPolicy != null) {
       ByteString record =
           state.getMembership().createHostListRecord(context.hostPolicy.getHostList());
-      if (record != null) {
+      // No peer would accept the record from a drained host that this log does not name yet.
+      if (record != null && state.getMembership().acceptsRecord(context.self, record)) {
         state.appendControl(record);
       }
     } else if (state.getGate().isSynced()) {
@@ -246,7 +273,7 @@ public final class SyncEngine {
     long awaitedPosition =
         hostTopology == null
             ? context.progress.getUnreplicatedEnd()
-            : context.progress.getAwaitedPosition();
+            : hostTopology.getAwaitedPosition();
     boolean holdControls = isHoldingControls();
     for (Session session : context.sessions) {
       session.getConfirmations().recordMajorityPosition(majorityPosition);

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -38,6 +39,20 @@ public record FleetDirectory(Path path) {
 
   public Path getHostKeyFile(String stableId) {
     return path.resolve(stableId + ".key");
+  }
+
+  /** Returns the present hosts, followed by the former ones, latest first. */
+  public List<FleetHost> listKnownHosts() {
+    HostList current = FleetFiles.readHostList(getHostListFile());
+    Set<FleetHost> hosts = new LinkedHashSet<>(current.getHosts());
+    for (long version = current.getVersion() - 1; version >= FIRST_LIST_VERSION; version--) {
+      hosts.addAll(FleetFiles.readHostList(getArchivedListFile(version)).getHosts());
+    }
+    return List.copyOf(hosts);
+  }
+
+  Path getArchivedListFile(long version) {
+    return path.resolve("history").resolve("fleet-v" + version + ".json");
   }
 
   /**
@@ -79,7 +94,7 @@ public record FleetDirectory(Path path) {
     return hostList;
   }
 
-  private static void checkAddresses(List<Address> hostAddresses, List<Address> relays) {
+  static void checkAddresses(List<Address> hostAddresses, List<Address> relays) {
     List<Address> addresses = new ArrayList<>(hostAddresses);
     addresses.addAll(relays);
     Set<Address> distinctAddresses = new HashSet<>();

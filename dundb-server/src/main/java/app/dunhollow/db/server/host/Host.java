@@ -10,6 +10,7 @@ import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.internal.files.DataDirectory;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.fleet.FleetHost;
+import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.link.MultiplexedNetwork;
 import app.dunhollow.db.transport.NettyTransport;
 import io.micrometer.core.instrument.Gauge;
@@ -28,9 +29,10 @@ public final class Host implements MeterBinder, AutoCloseable {
   private static final int WORKER_COUNT = 64;
 
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
-  private final StorageEngine storage;
+
   private final NettyTransport transport;
-  private final HostedGroups groups;
+  private final HostService service;
+  private final ThreadPoolScheduler scheduler;
 
   /**
    * Starts a host.
@@ -39,25 +41,30 @@ public final class Host implements MeterBinder, AutoCloseable {
    *     directory is in use
    */
   public Host(HostOptions options) {
-    NettyTransport.Builder transportBuilder = configureTransport(options);
+    HostListFiles listFiles = new HostListFiles(options.dataDirectory(), options.key().getId());
+    NettyTransport.Builder transportBuilder =
+        configureTransport(options, listFiles.readOwnEntry(options.hostList()));
     try {
       DataDirectory directory =
           DataDirectory.open(options.dataDirectory(), "host", DATA_FORMAT_VERSION);
       closeActions.push(directory::close);
-      storage = new RocksDbEngine(directory.getPath().resolve("groups"));
+      HostList hostList = listFiles.readNewestList(options.hostList());
+      listFiles.saveList(hostList);
+      HostStorage storage = new RocksDbEngine(directory.getPath().resolve("groups"));
       closeActions.push(storage::close);
-      ThreadPoolScheduler scheduler = new ThreadPoolScheduler(WORKER_COUNT);
+      scheduler = new ThreadPoolScheduler(WORKER_COUNT);
       closeActions.push(scheduler::close);
       transport = transportBuilder.open();
       closeActions.push(transport::close);
       Environment environment = new Environment(Clock.SYSTEM, new SecureRandom(), scheduler);
       MultiplexedNetwork network = new MultiplexedNetwork(transport, environment);
-      groups =
-          new HostedGroups(
+      service =
+          new HostService(
               new Machine(options.key(), environment, network),
-              options.hostList(),
-              storage::getStore);
-      closeActions.push(() -> groups.closeReplicas().join());
+              hostList,
+              storage,
+              listFiles::saveList);
+      closeActions.push(() -> service.closeReplicas().join());
       closeActions.push(network::close);
     } catch (RuntimeException e) {
       close();
@@ -69,13 +76,19 @@ public final class Host implements MeterBinder, AutoCloseable {
     return requireNonNull(transport.getListenAddress());
   }
 
+  /** See {@link HostService#isReady}. */
+  public boolean isReady() {
+    return service.isReady();
+  }
+
   @Override
   public void bindTo(MeterRegistry registry) {
-    Gauge.builder("dundb.stored.groups", storage::getGroupCount)
-        .description("Groups on disk")
+    service.bindTo(registry);
+    Gauge.builder("dundb.connections", transport::getConnectionCount)
+        .description("Open connections")
         .register(registry);
-    Gauge.builder("dundb.loaded.groups", groups::getLoadedGroupCount)
-        .description("Groups in memory")
+    Gauge.builder("dundb.worker.queue.depth", scheduler::getQueueDepth)
+        .description("Groups that wait for a worker thread")
         .register(registry);
   }
 
@@ -91,16 +104,8 @@ public final class Host implements MeterBinder, AutoCloseable {
     }
   }
 
-  private static NettyTransport.Builder configureTransport(HostOptions options) {
-    FleetHost listedHost = options.hostList().findHost(options.key().getId());
-    if (listedHost == null) {
-      throw new InvalidRequestException(
-          "Host key "
-              + options.key().getId()
-              + " is not in version "
-              + options.hostList().getVersion()
-              + " of the host list");
-    }
+  private static NettyTransport.Builder configureTransport(
+      HostOptions options, FleetHost listedHost) {
     NettyTransport.Builder builder =
         NettyTransport.builder(options.key())
             .listen(

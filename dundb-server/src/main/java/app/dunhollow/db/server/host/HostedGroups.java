@@ -2,38 +2,70 @@ package app.dunhollow.db.server.host;
 
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.replication.HostSyncResult;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.Replica;
-import app.dunhollow.db.replication.ReplicaListener;
 import app.dunhollow.db.replication.ReplicaRouter;
 import app.dunhollow.db.replication.fleet.HostList;
+import app.dunhollow.db.replication.link.PeerNetwork;
+import app.dunhollow.db.replication.link.PeerStream;
+import app.dunhollow.db.replication.link.StreamListener;
+import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
  * The replicas that a host holds in memory. A stream loads its group, and an idle group is
  * unloaded. Thread-safe; no method blocks, so it also runs in the simulator.
  */
-public final class HostedGroups {
+public final class HostedGroups implements PeerNetwork.StreamAcceptor {
   /** An idle replica stays loaded this long, so that a burst of short streams loads it once. */
   static final long IDLE_TIMEOUT_MILLIS = 10_000;
 
   /** Above this number of loaded replicas, an idle one is unloaded at once. */
   private static final int MAX_CACHED_GROUP_COUNT = 30_000;
 
+  /** Receives events on the executor of the group. */
+  interface Listener {
+    default void onStoreFailed(GroupId groupId) {}
+
+    /** This host stores the group, and the group's records do not name it as a host. */
+    default void onNotOwned(GroupId groupId) {}
+  }
+
   private final Machine machine;
   private final FleetPolicy policy;
   private final Function<GroupId, GroupStore> getStore;
-  private final Map<GroupId, LoadedGroup> groups = new ConcurrentHashMap<>();
+  private final ReplicaRouter router = new ReplicaRouter(id -> getGroup(id).getReplica());
+  private final Map<GroupId, HostedGroup> groups = new ConcurrentHashMap<>();
 
-  /** Starts to accept the streams of {@code machine}. {@code getStore} must not block. */
+  /** An erasure loses votes on limited invitations, so it counts as a restart of that group. */
+  private final Map<GroupId, Long> erasedAtMillis = new ConcurrentHashMap<>();
+
+  private volatile Listener listener = new Listener() {};
+
+  /**
+   * Starts to accept the streams of {@code machine}, with a fixed host list and without the
+   * background work of {@link HostService}. {@code getStore} must not block.
+   */
   public HostedGroups(Machine machine, HostList hostList, Function<GroupId, GroupStore> getStore) {
+    this(machine, new FleetPolicy(hostList), getStore);
+    machine.network().acceptStreams(this);
+  }
+
+  HostedGroups(Machine machine, FleetPolicy policy, Function<GroupId, GroupStore> getStore) {
     this.machine = machine;
-    this.policy = new FleetPolicy(hostList);
+    this.policy = policy;
     this.getStore = getStore;
-    machine.network().acceptStreams(new ReplicaRouter(this::getReplica));
+  }
+
+  @Override
+  public StreamListener acceptStream(PeerStream stream, ByteString openingMessage) {
+    return router.acceptStream(stream, openingMessage);
   }
 
   public int getLoadedGroupCount() {
@@ -44,51 +76,113 @@ public final class HostedGroups {
   public CompletableFuture<Void> closeReplicas() {
     return CompletableFuture.allOf(
         groups.values().stream()
-            .map(
-                group ->
-                    CompletableFuture.runAsync(group.replica::close, group.replica.getExecutor()))
+            .map(HostedGroup::getReplica)
+            .map(replica -> CompletableFuture.runAsync(replica::close, replica.getExecutor()))
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  private Replica getReplica(GroupId groupId) {
-    return groups.computeIfAbsent(groupId, LoadedGroup::new).replica;
+  void setListener(Listener newListener) {
+    listener = newListener;
   }
 
-  /** Runs on the executor of its replica. */
-  private final class LoadedGroup implements ReplicaListener {
-    private final GroupId groupId;
-    private final Replica replica;
+  Listener getListener() {
+    return listener;
+  }
 
-    /** False for a group id that only a stranger has named. */
-    private boolean stored;
-
-    private boolean unloadScheduled;
-
-    LoadedGroup(GroupId groupId) {
-      this.groupId = groupId;
-      replica = Replica.forHost(machine, groupId, getStore.apply(groupId), policy, this);
+  /** Makes the loaded groups adopt the policy's host list. The others do so when they load. */
+  void refreshHostList() {
+    for (HostedGroup group : groups.values()) {
+      group.getReplica().getExecutor().execute(group.getReplica()::refreshHostPolicy);
     }
+  }
 
-    @Override
-    public void onMembershipChanged() {
-      stored = true;
-    }
+  /** Loads the group and calls {@link Replica#syncWithHosts}. */
+  CompletableFuture<HostSyncResult> syncGroup(GroupId groupId, List<ByteString> corruptKeys) {
+    Replica replica = getGroup(groupId).getReplica();
+    return CompletableFuture.completedFuture(corruptKeys)
+        .thenComposeAsync(replica::syncWithHosts, replica.getExecutor());
+  }
 
-    @Override
-    public void onIdle() {
-      if (!unloadScheduled) {
-        unloadScheduled = true;
-        boolean cached = stored && groups.size() <= MAX_CACHED_GROUP_COUNT;
-        replica.getExecutor().schedule(cached ? IDLE_TIMEOUT_MILLIS : 0, this::unloadIfIdle);
-      }
-    }
+  /**
+   * Runs {@code eraseStore} once all present hosts of a group that this host no longer owns have
+   * stored it. Returns false if that has to be tried again.
+   */
+  CompletableFuture<Boolean> handOverGroup(GroupId groupId, Runnable eraseStore) {
+    HostedGroup group = getGroup(groupId);
+    Replica replica = group.getReplica();
+    // The result is handled inside the replica's pass, so no entry can arrive before the digest.
+    return CompletableFuture.completedFuture(replica)
+        .thenComposeAsync(
+            loaded ->
+                loaded
+                    .syncWithHosts(List.of())
+                    .thenCompose(result -> eraseIfHandedOver(groupId, group, result, eraseStore)),
+            replica.getExecutor());
+  }
 
-    private void unloadIfIdle() {
-      if (replica.closeIfIdle()) {
-        groups.remove(groupId, this);
-      } else {
-        unloadScheduled = false;
-      }
+  /** Ends the streams of the group, and runs {@code eraseStore} before it can load again. */
+  CompletableFuture<Boolean> eraseGroup(GroupId groupId, Runnable eraseStore) {
+    HostedGroup group = getGroup(groupId);
+    return eraseIf(groupId, group, () -> true, eraseStore);
+  }
+
+  long getIdleTimeoutMillis() {
+    return groups.size() <= MAX_CACHED_GROUP_COUNT ? IDLE_TIMEOUT_MILLIS : 0;
+  }
+
+  void removeGroup(GroupId groupId, HostedGroup group) {
+    groups.remove(groupId, group);
+  }
+
+  private CompletableFuture<Boolean> eraseIfHandedOver(
+      GroupId groupId, HostedGroup group, HostSyncResult result, Runnable eraseStore) {
+    if (result.hosts().isEmpty()) {
+      return CompletableFuture.completedFuture(false);
     }
+    Replica replica = group.getReplica();
+    if (!policy.isOwnFleet(replica.getMembership().getHosting())) {
+      // The group stays, because only its records can tell an offline member of the other fleet.
+      return CompletableFuture.completedFuture(true);
+    }
+    if (result.usedByOthers() || !result.confirmedHosts().equals(result.hosts())) {
+      return CompletableFuture.completedFuture(false);
+    }
+    ByteString digest = replica.computeFrontierDigest();
+    return eraseIf(
+        groupId, group, () -> replica.computeFrontierDigest().equals(digest), eraseStore);
+  }
+
+  private CompletableFuture<Boolean> eraseIf(
+      GroupId groupId, HostedGroup group, BooleanSupplier condition, Runnable eraseStore) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          if (!group.equals(groups.get(groupId)) || !condition.getAsBoolean()) {
+            return false;
+          }
+          try {
+            group.getReplica().close();
+            policy.clearCaughtUp(groupId);
+            erasedAtMillis.put(groupId, machine.environment().clock().getWallMillis());
+            eraseStore.run();
+            return true;
+          } finally {
+            removeGroup(groupId, group);
+          }
+        },
+        group.getReplica().getExecutor());
+  }
+
+  private HostedGroup getGroup(GroupId groupId) {
+    return groups.computeIfAbsent(groupId, this::createGroup);
+  }
+
+  private HostedGroup createGroup(GroupId groupId) {
+    Long erasedMillis = erasedAtMillis.get(groupId);
+    Machine groupMachine =
+        erasedMillis == null
+            ? machine
+            : new Machine(
+                machine.identity(), machine.environment(), machine.network(), erasedMillis);
+    return new HostedGroup(this, groupMachine, groupId, getStore.apply(groupId), policy);
   }
 }

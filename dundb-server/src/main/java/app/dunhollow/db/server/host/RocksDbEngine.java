@@ -5,11 +5,14 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.internal.files.PrivateFiles;
+import app.dunhollow.db.server.proto.GroupSummary;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -39,13 +42,14 @@ import org.rocksdb.WriteOptions;
  * commits. See journal/host-storage-engine.md.
  *
  * <pre>
- * 0x00, group id       -> empty; lists the groups without reading their data
+ * 0x00, group id       -> digest; lists the groups without reading their data
  * 0x01, group id, key  -> value
  * </pre>
  */
-public final class RocksDbEngine implements StorageEngine {
+public final class RocksDbEngine implements HostStorage {
   private static final ByteString GROUP_PREFIX = ByteString.copyFrom(new byte[] {0});
   private static final ByteString DATA_PREFIX = ByteString.copyFrom(new byte[] {1});
+  private static final ByteString SMALLEST_BYTE = ByteString.copyFrom(new byte[] {0});
   private static final long BLOCK_CACHE_BYTES = 256L * 1024 * 1024;
   private static final int BLOOM_BITS_PER_KEY = 10;
 
@@ -90,6 +94,32 @@ public final class RocksDbEngine implements StorageEngine {
   @Override
   public long getGroupCount() {
     return groupCount.get();
+  }
+
+  @Override
+  public List<GroupSummary> listSummaries(ByteString afterGroupId, int limit) {
+    List<GroupSummary> summaries = new ArrayList<>();
+    callDatabase(
+        () ->
+            scanRange(
+                GROUP_PREFIX.concat(afterGroupId).concat(SMALLEST_BYTE),
+                DATA_PREFIX,
+                (key, digest) -> {
+                  summaries.add(
+                      GroupSummary.newBuilder()
+                          .setGroupId(key.substring(GROUP_PREFIX.size()))
+                          .setDigest(digest)
+                          .build());
+                  return summaries.size() < limit;
+                }));
+    return summaries;
+  }
+
+  @Override
+  public void eraseGroup(GroupId groupId) {
+    if (callDatabase(new Store(groupId)::deleteKeys)) {
+      groupCount.decrementAndGet();
+    }
   }
 
   @Override
@@ -193,7 +223,7 @@ public final class RocksDbEngine implements StorageEngine {
 
     @Override
     public @Nullable ByteString get(ByteString key) {
-      byte[] value = callDatabase(() -> database.get(prefix.concat(key).toByteArray()));
+      byte[] value = callDatabase(() -> database.get(encodeKey(key)));
       return value == null ? null : Bytes.wrap(value);
     }
 
@@ -215,6 +245,30 @@ public final class RocksDbEngine implements StorageEngine {
       }
     }
 
+    private byte[] encodeKey(ByteString key) {
+      return key.equals(DIGEST_KEY) ? groupKey : prefix.concat(key).toByteArray();
+    }
+
+    /**
+     * Returns whether the group was stored. Deletes each key, because every range tombstone in the
+     * memtable would slow down the reads of all groups.
+     */
+    private boolean deleteKeys() throws RocksDBException {
+      if (database.get(groupKey) == null) {
+        return false;
+      }
+      List<ByteString> keys = new ArrayList<>();
+      scanRange(prefix, prefix.concat(END_KEY), (key, value) -> keys.add(key));
+      try (WriteBatch batch = new WriteBatch()) {
+        batch.delete(groupKey);
+        for (ByteString key : keys) {
+          batch.delete(key.toByteArray());
+        }
+        database.write(writeOptions, batch);
+      }
+      return true;
+    }
+
     /** Returns whether this is the first commit of the group. */
     private boolean writeChanges(SortedMap<ByteString, ByteString> changes)
         throws RocksDBException {
@@ -224,7 +278,7 @@ public final class RocksDbEngine implements StorageEngine {
           batch.put(groupKey, new byte[0]);
         }
         for (Map.Entry<ByteString, ByteString> change : changes.entrySet()) {
-          byte[] key = prefix.concat(change.getKey()).toByteArray();
+          byte[] key = encodeKey(change.getKey());
           if (change.getValue().isEmpty()) {
             batch.delete(key);
           } else {

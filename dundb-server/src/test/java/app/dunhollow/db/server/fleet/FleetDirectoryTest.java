@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.replication.fleet.FleetHost;
 import app.dunhollow.db.replication.fleet.HostList;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,6 +32,27 @@ class FleetDirectoryTest {
   void createFleet(@TempDir Path directory) throws IOException {
     fleet = new FleetDirectory(directory.resolve("fleet"));
     fleet.createFleet(HOSTS, RELAYS, 1000, random);
+  }
+
+  @Test
+  void editsSignNewVersionsAndRememberFormerHosts() throws IOException {
+    assertThatThrownBy(() -> new FleetEditor(fleet).drainHost("host-0"))
+        .hasMessageContaining("would leave 1 hosts");
+    assertThatThrownBy(() -> new FleetEditor(fleet).addHost(HOSTS.get(0), random))
+        .hasMessageContaining("listed twice");
+    new FleetEditor(fleet).addHost(Address.parse("127.0.0.1:7403"), random);
+    new FleetEditor(fleet).addHost(Address.parse("127.0.0.1:7404"), random);
+    new FleetEditor(fleet).drainHost("host-3");
+    new FleetEditor(fleet).addHost(Address.parse("127.0.0.1:7405"), random);
+    Path keyFile = new FleetEditor(fleet).replaceHost("host-0", HOSTS.get(0), random);
+
+    HostList list = FleetFiles.readCredential(fleet.getCredentialFile()).getHostList();
+    assertThat(list.getVersion()).isEqualTo(6);
+    assertThat(list.getHosts())
+        .extracting(FleetHost::stableId)
+        .containsExactlyInAnyOrder("host-0", "host-1", "host-2", "host-4");
+    assertThat(list.findHost(FleetFiles.readKey(keyFile).getId()).stableId()).isEqualTo("host-0");
+    assertThat(fleet.listKnownHosts()).hasSize(6);
   }
 
   @Test

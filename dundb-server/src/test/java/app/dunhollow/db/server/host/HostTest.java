@@ -24,9 +24,10 @@ class HostTest {
   @TempDir Path directory;
   private final Random random = new Random(1);
   private final Identity key = Identity.generate(random);
+  private final Identity operator = Identity.generate(random);
   private final HostList hostList =
       HostList.create(
-          Identity.generate(random),
+          operator,
           1,
           List.of(new FleetHost("host-0", new Endpoint(key.getId(), List.of(EPHEMERAL_ADDRESS)))),
           List.of());
@@ -51,6 +52,23 @@ class HostTest {
     assertThatThrownBy(() -> startHost(Identity.generate(random), "data", null))
         .hasMessageContaining("is not in version 1 of the host list");
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void restartKeepsANewerListAndADrainedHostKeepsItsAddress() {
+    Endpoint other = new Endpoint(Identity.generate(random).getId(), List.of(EPHEMERAL_ADDRESS));
+    HostList drained =
+        HostList.create(operator, 2, List.of(new FleetHost("host-1", other)), List.of());
+    HostListFiles files = new HostListFiles(directory, key.getId());
+    files.saveList(hostList);
+    files.saveList(drained);
+
+    assertThat(files.readNewestList(hostList).getVersion()).isEqualTo(2);
+    assertThat(files.readOwnEntry(drained)).isEqualTo(hostList.getHosts().get(0));
+    HostList foreign =
+        HostList.create(Identity.generate(random), 3, hostList.getHosts(), List.of());
+    assertThatThrownBy(() -> files.readNewestList(foreign))
+        .hasMessageContaining("belongs to the fleet");
   }
 
   @Test

@@ -8,6 +8,7 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.core.storage.MemoryGroupStore;
 import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -62,6 +63,32 @@ class RocksDbEngineTest {
   }
 
   @Test
+  void listsDigestsInPagesAndErasesOnlyOneGroup() {
+    ByteString key = RecordType.LOG.createKey(1);
+    try (HostStorage engine = new RocksDbEngine(directory)) {
+      for (int index = 0; index < GROUP_COUNT; index++) {
+        SortedMap<ByteString, ByteString> changes = new TreeMap<>(Bytes.ORDER);
+        changes.put(HostStorage.DIGEST_KEY, ByteString.copyFromUtf8("digest" + index));
+        changes.put(key, key);
+        engine.getStore(createGroupId(index)).commit(changes);
+      }
+      assertThat(engine.listSummaries(createGroupId(0).bytes(), 1))
+          .extracting(summary -> summary.getDigest().toStringUtf8())
+          .containsExactly("digest1");
+      engine.eraseGroup(createGroupId(1));
+      engine.eraseGroup(createGroupId(1));
+      assertThat(engine.getGroupCount()).isEqualTo(2);
+    }
+    try (HostStorage engine = new RocksDbEngine(directory)) {
+      assertThat(engine.listSummaries(ByteString.EMPTY, GROUP_COUNT))
+          .extracting(summary -> new GroupId(summary.getGroupId()))
+          .containsExactly(createGroupId(0), createGroupId(2));
+      assertThat(engine.getStore(createGroupId(1)).get(key)).isNull();
+      assertThat(engine.getStore(createGroupId(2)).get(key)).isEqualTo(key);
+    }
+  }
+
+  @Test
   void callAfterCloseFails() {
     StorageEngine engine = new RocksDbEngine(directory);
     GroupStore store = engine.getStore(createGroupId(0));
@@ -82,7 +109,7 @@ class RocksDbEngineTest {
   private SortedMap<ByteString, ByteString> generateChanges() {
     SortedMap<ByteString, ByteString> changes = new TreeMap<>(Bytes.ORDER);
     for (int valueLength : new int[] {0, 50, 300, 5000}) {
-      byte[] key = new byte[random.nextInt(4)];
+      byte[] key = new byte[1 + random.nextInt(3)];
       for (int index = 0; index < key.length; index++) {
         key[index] = KEY_ALPHABET[random.nextInt(KEY_ALPHABET.length)];
       }

@@ -1,0 +1,149 @@
+package app.dunhollow.db.cli.server;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.cli.ExitCode;
+import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.server.fleet.FleetDirectory;
+import app.dunhollow.db.server.fleet.FleetEditor;
+import app.dunhollow.db.server.fleet.FleetStatus;
+import app.dunhollow.db.server.proto.FleetResponse;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** A command on an existing fleet, which ends by sending the host list to every host. */
+abstract class FleetSubcommand implements Callable<Integer> {
+  private static final String ROW_FORMAT = "%-10s %-28s %-12s %5s %8s %8s%n";
+
+  @Spec private @Nullable CommandSpec spec;
+
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "The directory of `fleet init`.")
+  private @Nullable Path directory;
+
+  @Option(
+      names = "--proxy",
+      paramLabel = "URI",
+      description = "socks5://[USER:PASSWORD@]ADDR, for the connections to the hosts.")
+  private @Nullable String proxyUri;
+
+  /** Changes the files of {@code fleet}, and describes the next step on {@code output}. */
+  abstract void editFleet(FleetDirectory fleet, PrintWriter output) throws IOException;
+
+  int getExitCode(FleetStatus status) {
+    return 0;
+  }
+
+  @Override
+  public final Integer call() throws IOException {
+    FleetDirectory fleet = new FleetDirectory(requireNonNull(directory));
+    PrintWriter output = requireNonNull(spec).commandLine().getOut();
+    editFleet(fleet, output);
+    FleetStatus status = FleetStatus.publishAndQuery(fleet, proxyUri);
+    output.printf(ROW_FORMAT, "HOST", "ADDRESS", "STATE", "LIST", "GROUPS", "PENDING");
+    status.entries().forEach(entry -> printEntry(entry, output));
+    output.println(
+        "Host list version "
+            + status.hostList().getVersion()
+            + (status.isSettled() ? ", settled" : ", not settled"));
+    return getExitCode(status);
+  }
+
+  static void printStartCommand(FleetDirectory fleet, Path keyFile, PrintWriter output) {
+    output.printf(
+        "Start the new host with: dundb host --fleet %s --key %s --data-dir DIR%n",
+        fleet.getHostListFile(), keyFile);
+  }
+
+  private static void printEntry(FleetStatus.Entry entry, PrintWriter output) {
+    String stableId = entry.host().stableId();
+    String address = entry.host().endpoint().addresses().get(0).uri();
+    FleetResponse response = entry.response();
+    if (response == null) {
+      String state = entry.listed() ? "unreachable" : "retired";
+      output.printf(ROW_FORMAT, stableId, address, state, "-", "-", "-");
+      return;
+    }
+    long groupCount = response.getStatus().getStoredGroupCount();
+    String unlistedState = groupCount == 0 ? "drained" : "draining";
+    output.printf(
+        ROW_FORMAT,
+        stableId,
+        address,
+        entry.listed() ? "serving" : unlistedState,
+        response.getListVersion(),
+        groupCount,
+        response.getStatus().getPendingRepairCount());
+  }
+
+  /** {@code dundb fleet add}. */
+  @Command(name = "add", description = "Adds a host, which takes over its share of the groups.")
+  static final class Add extends FleetSubcommand {
+    @Parameters(paramLabel = "ADDR", description = "The address at which devices reach the host.")
+    private String address = "";
+
+    @Override
+    void editFleet(FleetDirectory fleet, PrintWriter output) throws IOException {
+      Path keyFile = new FleetEditor(fleet).addHost(Address.parse(address), new SecureRandom());
+      printStartCommand(fleet, keyFile, output);
+    }
+  }
+
+  /** {@code dundb fleet drain}. */
+  @Command(name = "drain", description = "Moves the groups of a host to the other hosts.")
+  static final class Drain extends FleetSubcommand {
+    @Parameters(paramLabel = "HOST", description = "The host's stable id, such as host-2.")
+    private String stableId = "";
+
+    @Override
+    void editFleet(FleetDirectory fleet, PrintWriter output) throws IOException {
+      new FleetEditor(fleet).drainHost(stableId);
+      output.println("Keep " + stableId + " running until `fleet status` shows it as drained.");
+    }
+  }
+
+  /** {@code dundb fleet replace}. */
+  @Command(name = "replace", description = "Moves all groups of a host to one new machine.")
+  static final class Replace extends FleetSubcommand {
+    @Parameters(index = "0", paramLabel = "HOST", description = "The host's stable id.")
+    private String stableId = "";
+
+    @Parameters(index = "1", paramLabel = "ADDR", description = "The new machine's address.")
+    private String address = "";
+
+    @Override
+    void editFleet(FleetDirectory fleet, PrintWriter output) throws IOException {
+      Path keyFile =
+          new FleetEditor(fleet).replaceHost(stableId, Address.parse(address), new SecureRandom());
+      printStartCommand(fleet, keyFile, output);
+    }
+  }
+
+  /** {@code dundb fleet status}. */
+  @Command(
+      name = "status",
+      description =
+          "Sends the host list to every host and prints their state. Exits with 75 until the"
+              + " fleet has settled.")
+  static final class Status extends FleetSubcommand {
+    @Override
+    void editFleet(FleetDirectory fleet, PrintWriter output) {}
+
+    @Override
+    int getExitCode(FleetStatus status) {
+      return status.isSettled() ? 0 : ExitCode.RETRYABLE.getValue();
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package app.dunhollow.db.replication.sync;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.HostSyncResult;
+import app.dunhollow.db.replication.membership.Membership;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** One request to store a host's log and current snapshot on the group's other hosts. */
+final class HostSync {
+  /** Runs only while no stream is held back by flow control, so a large group can finish. */
+  private static final long CONFIRMATION_TIMEOUT_MILLIS = 15_000;
+
+  private final SyncContext context;
+  private final CompletableFuture<HostSyncResult> result;
+  private long targetPosition = -1;
+  private long deadlineMillis;
+  private boolean usedByOthers;
+
+  HostSync(SyncContext context, CompletableFuture<HostSyncResult> result) {
+    this.context = context;
+    this.result = result;
+    deadlineMillis = context.getNowMillis() + CONFIRMATION_TIMEOUT_MILLIS;
+  }
+
+  /** Returns the end of the log at the first call, which must follow a commit. */
+  long getTargetPosition() {
+    if (targetPosition < 0) {
+      targetPosition = context.state.getLog().getEnd();
+    }
+    return targetPosition;
+  }
+
+  /** Completes the result once every reachable host has confirmed, and returns whether it did. */
+  boolean tryComplete() {
+    Membership membership = context.state.getMembership();
+    usedByOthers |=
+        context.channels.stream().anyMatch(channel -> !membership.isHost(channel.getPeer()));
+    List<MachineId> hosts = new ArrayList<>();
+    List<MachineId> confirmedHosts = new ArrayList<>();
+    boolean pending = context.repair.isPending();
+    for (Endpoint host : membership.getHosts()) {
+      hosts.add(host.id());
+      if (hasConfirmed(host.id())) {
+        confirmedHosts.add(host.id());
+      } else if (!host.id().equals(context.self)) {
+        pending |= !context.defaultRoute.getUnreachableHostsList().contains(host.id().bytes());
+      }
+    }
+    if (context.sessions.stream()
+        .anyMatch(
+            session -> session.isPeerHost() && !session.getChannel().getStream().isWritable())) {
+      deadlineMillis = context.getNowMillis() + CONFIRMATION_TIMEOUT_MILLIS;
+    }
+    if (pending && !context.isDue(deadlineMillis)) {
+      return false;
+    }
+    result.complete(new HostSyncResult(hosts, confirmedHosts, usedByOthers));
+    return true;
+  }
+
+  void abort() {
+    result.complete(HostSyncResult.FAILED);
+  }
+
+  private boolean hasConfirmed(MachineId host) {
+    boolean confirmed = false;
+    for (Session session : context.sessions) {
+      if (session.getPeer().equals(host)) {
+        if (session.isOfferingSnapshot()) {
+          return false;
+        }
+        confirmed |= session.getConfirmations().getPeerStoredPosition() >= getTargetPosition();
+      }
+    }
+    return confirmed;
+  }
+}

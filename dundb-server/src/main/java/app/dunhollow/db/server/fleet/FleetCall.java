@@ -1,0 +1,95 @@
+package app.dunhollow.db.server.fleet;
+
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.core.runtime.Scheduler;
+import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.link.PeerStream;
+import app.dunhollow.db.replication.link.StreamListener;
+import app.dunhollow.db.server.proto.FleetRequest;
+import app.dunhollow.db.server.proto.FleetResponse;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request to a host and its response, on a stream of its own. Every request is idempotent. See
+ * docs/format-fleet.md.
+ */
+public final class FleetCall implements StreamListener {
+  /** Covers a connection and a handshake at 900 ms of delay. */
+  public static final long CONNECT_TIMEOUT_MILLIS = 5_000;
+
+  /** The stream type and the protocol version. */
+  private static final ByteString HEADER = ByteString.copyFrom(new byte[] {2, 1});
+
+  private final CompletableFuture<FleetResponse> response = new CompletableFuture<>();
+  private volatile boolean connected;
+
+  private FleetCall() {}
+
+  /**
+   * Calls {@code host}. The result fails with an {@link IOException} if the host is unreachable or
+   * goes silent.
+   */
+  public static CompletableFuture<FleetResponse> callHost(
+      Machine caller, Endpoint host, FleetRequest request) {
+    FleetCall call = new FleetCall();
+    ByteString openingMessage = HEADER.concat(request.toByteString());
+    PeerStream stream = caller.network().openStream(host, () -> openingMessage, call);
+    Scheduler scheduler = caller.environment().scheduler();
+    Cancellable timeout = scheduler.schedule(CONNECT_TIMEOUT_MILLIS, call::failUnlessConnected);
+    return call.response.whenCompleteAsync(
+        (response, failure) -> {
+          timeout.cancel();
+          stream.close();
+        },
+        scheduler);
+  }
+
+  /** Returns null unless {@code openingMessage} is a well-formed request of this version. */
+  public static @Nullable FleetRequest parseRequest(ByteString openingMessage) {
+    try {
+      return openingMessage.startsWith(HEADER)
+          ? FleetRequest.parseFrom(openingMessage.substring(HEADER.size()))
+          : null;
+    } catch (InvalidProtocolBufferException e) {
+      return null;
+    }
+  }
+
+  @Override
+  public void onConnected() {
+    connected = true;
+  }
+
+  @Override
+  public void onDialFailed(String reason) {
+    onClose(reason);
+  }
+
+  @Override
+  public void onMessage(ByteString message) {
+    try {
+      response.complete(FleetResponse.parseFrom(message));
+    } catch (InvalidProtocolBufferException e) {
+      response.completeExceptionally(e);
+    }
+  }
+
+  @Override
+  public void onWritable() {}
+
+  @Override
+  public void onClose(String reason) {
+    response.completeExceptionally(new IOException(reason));
+  }
+
+  private void failUnlessConnected() {
+    if (!connected) {
+      onClose("No connection within " + CONNECT_TIMEOUT_MILLIS + " ms");
+    }
+  }
+}

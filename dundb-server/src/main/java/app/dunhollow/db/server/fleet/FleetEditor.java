@@ -1,0 +1,111 @@
+package app.dunhollow.db.server.fleet;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.internal.files.PrivateFiles;
+import app.dunhollow.db.replication.fleet.FleetCredential;
+import app.dunhollow.db.replication.fleet.FleetHost;
+import app.dunhollow.db.replication.fleet.HostList;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+
+/**
+ * Signs the next version of a fleet's host list. Each method throws {@link
+ * InvalidRequestException}, and writes nothing, if the change is invalid.
+ */
+public final class FleetEditor {
+  private final FleetDirectory directory;
+  private final Identity operator;
+  private final HostList current;
+  private final List<FleetHost> hosts;
+
+  /** Reads the files of {@code directory}. An editor makes one change. */
+  public FleetEditor(FleetDirectory directory) {
+    this.directory = directory;
+    operator = FleetFiles.readKey(directory.getOperatorKeyFile());
+    current = FleetFiles.readHostList(directory.getHostListFile());
+    hosts = new ArrayList<>(current.getHosts());
+    if (!operator.getId().equals(current.getOperator())) {
+      throw new InvalidRequestException(
+          directory.getHostListFile() + " is not signed by " + directory.getOperatorKeyFile());
+    }
+  }
+
+  /** Adds a host under a stable id that was never used, and returns its key file. */
+  public Path addHost(Address address, Random random) throws IOException {
+    Set<String> usedIds = new HashSet<>();
+    directory.listKnownHosts().forEach(host -> usedIds.add(host.stableId()));
+    String stableId = "host-" + usedIds.size();
+    return addMachine(stableId, address, directory.getHostKeyFile(stableId), random);
+  }
+
+  /** Gives the groups of {@code stableId} to a new machine, and returns its key file. */
+  public Path replaceHost(String stableId, Address address, Random random) throws IOException {
+    removeHost(stableId);
+    Path keyFile = directory.getHostKeyFile(stableId + ".v" + (current.getVersion() + 1));
+    return addMachine(stableId, address, keyFile, random);
+  }
+
+  /** Spreads the groups of {@code stableId} over the other hosts. */
+  public void drainHost(String stableId) throws IOException {
+    removeHost(stableId);
+    if (hosts.size() < HostList.HOSTS_PER_GROUP) {
+      throw new InvalidRequestException(
+          "Draining "
+              + stableId
+              + " would leave "
+              + hosts.size()
+              + " hosts, expected at least "
+              + HostList.HOSTS_PER_GROUP
+              + "; add a host first, or use `fleet replace`");
+    }
+    writeList(readCredential());
+  }
+
+  private void removeHost(String stableId) {
+    if (!hosts.removeIf(host -> host.stableId().equals(stableId))) {
+      throw new InvalidRequestException(
+          "Unknown host "
+              + stableId
+              + ", expected one of "
+              + hosts.stream().map(FleetHost::stableId).toList());
+    }
+  }
+
+  private Path addMachine(String stableId, Address address, Path keyFile, Random random)
+      throws IOException {
+    List<Address> addresses = new ArrayList<>(List.of(address));
+    hosts.forEach(host -> addresses.addAll(host.endpoint().addresses()));
+    FleetDirectory.checkAddresses(addresses, current.getRelays());
+    FleetCredential credential = readCredential();
+    // The file exists if an earlier attempt was interrupted.
+    Identity key = Files.exists(keyFile) ? FleetFiles.readKey(keyFile) : Identity.generate(random);
+    hosts.add(new FleetHost(stableId, new Endpoint(key.getId(), List.of(address))));
+    FleetFiles.writeKey(keyFile, key);
+    writeList(credential);
+    return keyFile;
+  }
+
+  private FleetCredential readCredential() {
+    return FleetFiles.readCredential(directory.getCredentialFile());
+  }
+
+  private void writeList(FleetCredential credential) throws IOException {
+    HostList next = HostList.create(operator, current.getVersion() + 1, hosts, current.getRelays());
+    Path archivedFile = directory.getArchivedListFile(current.getVersion());
+    PrivateFiles.createDirectories(requireNonNull(archivedFile.getParent()));
+    FleetFiles.writeHostList(archivedFile, current);
+    FleetFiles.writeHostList(directory.getHostListFile(), next);
+    FleetFiles.writeCredential(directory.getCredentialFile(), credential.withHostList(next));
+  }
+}

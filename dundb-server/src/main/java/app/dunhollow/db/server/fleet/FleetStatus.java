@@ -1,0 +1,68 @@
+package app.dunhollow.db.server.fleet;
+
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.runtime.Clock;
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.core.runtime.ThreadPoolScheduler;
+import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.fleet.FleetHost;
+import app.dunhollow.db.replication.fleet.HostList;
+import app.dunhollow.db.replication.link.MultiplexedNetwork;
+import app.dunhollow.db.server.proto.FleetRequest;
+import app.dunhollow.db.server.proto.FleetResponse;
+import app.dunhollow.db.transport.NettyTransport;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What the hosts of a fleet report to its operator. */
+public record FleetStatus(HostList hostList, List<Entry> entries) {
+  /**
+   * One present or former host.
+   *
+   * @param response null if the host is unreachable
+   */
+  public record Entry(FleetHost host, boolean listed, @Nullable FleetResponse response) {}
+
+  /** Sends the list of {@code directory} to every present and former host, and awaits them all. */
+  public static FleetStatus publishAndQuery(FleetDirectory directory, @Nullable String proxyUri) {
+    Identity operator = FleetFiles.readKey(directory.getOperatorKeyFile());
+    HostList list = FleetFiles.readHostList(directory.getHostListFile());
+    FleetRequest request =
+        FleetRequest.newBuilder()
+            .setListVersion(list.getVersion())
+            .setHostList(list.toByteString())
+            .build();
+    NettyTransport.Builder builder = NettyTransport.builder(operator);
+    try (ThreadPoolScheduler scheduler = new ThreadPoolScheduler(1);
+        NettyTransport transport = (proxyUri == null ? builder : builder.proxy(proxyUri)).open()) {
+      Environment environment = new Environment(Clock.SYSTEM, new SecureRandom(), scheduler);
+      try (MultiplexedNetwork network = new MultiplexedNetwork(transport, environment)) {
+        Machine machine = new Machine(operator, environment, network);
+        List<CompletableFuture<Entry>> entries = new ArrayList<>();
+        for (FleetHost host : directory.listKnownHosts()) {
+          boolean listed = list.findHost(host.endpoint().id()) != null;
+          entries.add(
+              FleetCall.callHost(machine, host.endpoint(), request)
+                  .handle((response, failure) -> new Entry(host, listed, response)));
+        }
+        return new FleetStatus(list, entries.stream().map(CompletableFuture::join).toList());
+      }
+    }
+  }
+
+  /** Returns whether every listed host is up to date, and no running host has work left. */
+  public boolean isSettled() {
+    return entries.stream()
+        .allMatch(
+            entry ->
+                entry.response() == null
+                    ? !entry.listed()
+                    : entry.response().getListVersion() == hostList.getVersion()
+                        && entry.response().getStatus().getPendingRepairCount() == 0
+                        && (entry.listed()
+                            || entry.response().getStatus().getStoredGroupCount() == 0));
+  }
+}

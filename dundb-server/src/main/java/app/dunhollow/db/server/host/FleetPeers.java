@@ -1,0 +1,160 @@
+package app.dunhollow.db.server.host;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.runtime.SerialExecutor;
+import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.fleet.FleetHost;
+import app.dunhollow.db.replication.fleet.HostList;
+import app.dunhollow.db.server.fleet.FleetCall;
+import app.dunhollow.db.server.proto.FleetRequest;
+import app.dunhollow.db.server.proto.FleetResponse;
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Polls the other hosts: exchanges the newest host list, and tracks which of them are reachable.
+ * Confined to the host's maintenance executor, except where noted.
+ */
+final class FleetPeers {
+  static final long POLL_INTERVAL_MILLIS = 1_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(FleetPeers.class);
+
+  /** Receives events on the maintenance executor. */
+  interface Listener {
+    /** {@code peer} has restarted or become reachable, and so may lack entries. */
+    void onPeerReturned(MachineId peer);
+
+    void onPeerLost();
+
+    /** Called before {@code list} takes effect; an exception keeps the previous list. */
+    void saveHostList(HostList list);
+
+    void onHostListChanged();
+  }
+
+  private final Machine machine;
+  private final FleetPolicy policy;
+  private final SerialExecutor executor;
+  private final Listener listener;
+  private final Set<MachineId> polledPeers = new HashSet<>();
+  private final Map<MachineId, FleetResponse> lastResponses = new HashMap<>();
+  private final Set<MachineId> unreachablePeers = ConcurrentHashMap.newKeySet();
+
+  FleetPeers(Machine machine, FleetPolicy policy, SerialExecutor executor, Listener listener) {
+    this.machine = machine;
+    this.policy = policy;
+    this.executor = executor;
+    this.listener = listener;
+  }
+
+  /** Returns the other listed hosts whose latest poll has not failed. Any thread. */
+  List<MachineId> listReachablePeers() {
+    return listPeers().stream().filter(this::isReachable).toList();
+  }
+
+  /** Any thread. */
+  boolean isSelfListed() {
+    return policy.getHostList().findHost(machine.identity().getId()) != null;
+  }
+
+  /** Any thread. */
+  boolean isReachable(MachineId peer) {
+    return !unreachablePeers.contains(peer);
+  }
+
+  /** Calls {@code peer}, and passes its response, or null on failure, to {@code handler}. */
+  void callPeer(
+      MachineId peer, FleetRequest.Builder request, Consumer<@Nullable FleetResponse> handler) {
+    HostList list = policy.getHostList();
+    FleetHost host = list.findHost(peer);
+    if (host == null) {
+      executor.execute(() -> handler.accept(null));
+      return;
+    }
+    var unused =
+        FleetCall.callHost(
+                machine, host.endpoint(), request.setListVersion(list.getVersion()).build())
+            .whenComplete((response, failure) -> executor.execute(() -> handler.accept(response)));
+  }
+
+  /** Polls every peer now, and again after each {@link #POLL_INTERVAL_MILLIS}. */
+  void pollPeers() {
+    executor.schedule(POLL_INTERVAL_MILLIS, this::pollPeers);
+    HostList list = policy.getHostList();
+    for (MachineId peer : listPeers()) {
+      if (polledPeers.add(peer)) {
+        FleetRequest.Builder request = FleetRequest.newBuilder();
+        FleetResponse last = lastResponses.get(peer);
+        if (last != null && last.getListVersion() < list.getVersion()) {
+          request.setHostList(list.toByteString());
+        }
+        callPeer(peer, request, response -> handlePollResponse(peer, response));
+      }
+    }
+  }
+
+  /** Adopts {@code signedList} if it is a newer list of this fleet's operator. */
+  void offerHostList(ByteString signedList) {
+    HostList current = policy.getHostList();
+    if (signedList.isEmpty() || signedList.equals(current.toByteString())) {
+      return;
+    }
+    HostList list;
+    try {
+      list = HostList.parse(signedList);
+    } catch (IllegalArgumentException e) {
+      LOG.debug("Ignored a host list: reason={}", e.getMessage());
+      return;
+    }
+    if (list.getOperator().equals(current.getOperator())
+        && list.getVersion() > current.getVersion()) {
+      listener.saveHostList(list);
+      policy.setHostList(list);
+      LOG.info(
+          "Adopted a host list: version={}, hostCount={}, listed={}",
+          list.getVersion(),
+          list.getHosts().size(),
+          list.findHost(machine.identity().getId()) != null);
+      listener.onHostListChanged();
+    }
+  }
+
+  private List<MachineId> listPeers() {
+    return policy.getHostList().getHosts().stream()
+        .map(host -> host.endpoint().id())
+        .filter(id -> !id.equals(machine.identity().getId()))
+        .toList();
+  }
+
+  private void handlePollResponse(MachineId peer, @Nullable FleetResponse response) {
+    polledPeers.remove(peer);
+    if (response == null) {
+      lastResponses.remove(peer);
+      if (unreachablePeers.add(peer)) {
+        LOG.warn("A host is unreachable: peer={}", peer);
+        listener.onPeerLost();
+      }
+      return;
+    }
+    if (unreachablePeers.remove(peer)) {
+      LOG.info("A host is reachable: peer={}", peer);
+    }
+    FleetResponse last = lastResponses.put(peer, response);
+    if (last == null
+        || last.getStatus().getInstance() != response.getStatus().getInstance()
+        || last.getListVersion() != response.getListVersion()) {
+      listener.onPeerReturned(peer);
+    }
+    offerHostList(response.getHostList());
+  }
+}

@@ -1,0 +1,62 @@
+package app.dunhollow.db.server.host;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.replication.fleet.FleetHost;
+import app.dunhollow.db.replication.fleet.HostList;
+import app.dunhollow.db.server.fleet.FleetFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** The host lists that a host keeps in its data directory, so that a restart cannot undo one. */
+record HostListFiles(Path directory, MachineId self) {
+  private static final String NEWEST_FILE = "fleet.json";
+  private static final String LAST_LISTED_FILE = "fleet-last-listed.json";
+
+  /** Returns {@code configured}, or the stored list if that is newer. */
+  HostList readNewestList(HostList configured) {
+    Path file = directory.resolve(NEWEST_FILE);
+    if (!Files.exists(file)) {
+      return configured;
+    }
+    HostList stored = FleetFiles.readHostList(file);
+    if (!stored.getOperator().equals(configured.getOperator())) {
+      throw new InvalidRequestException(
+          "Data directory "
+              + directory
+              + " belongs to the fleet of operator "
+              + stored.getOperator()
+              + ", expected "
+              + configured.getOperator());
+    }
+    return stored.getVersion() > configured.getVersion() ? stored : configured;
+  }
+
+  /** Returns this host's latest entry. A drained host keeps its address, to redirect devices. */
+  FleetHost readOwnEntry(HostList configured) {
+    HostList newest = readNewestList(configured);
+    FleetHost entry = newest.findHost(self);
+    Path lastListed = directory.resolve(LAST_LISTED_FILE);
+    if (entry == null && Files.exists(lastListed)) {
+      entry = FleetFiles.readHostList(lastListed).findHost(self);
+    }
+    if (entry == null) {
+      throw new InvalidRequestException(
+          "Host key " + self + " is not in version " + newest.getVersion() + " of the host list");
+    }
+    return entry;
+  }
+
+  void saveList(HostList list) {
+    try {
+      if (list.findHost(self) != null) {
+        FleetFiles.writeHostList(directory.resolve(LAST_LISTED_FILE), list);
+      }
+      FleetFiles.writeHostList(directory.resolve(NEWEST_FILE), list);
+    } catch (IOException e) {
+      throw StorageException.forFailure("Cannot store the host list in " + directory + ": " + e, e);
+    }
+  }
+}

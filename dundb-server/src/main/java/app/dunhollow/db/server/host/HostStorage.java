@@ -1,0 +1,30 @@
+package app.dunhollow.db.server.host;
+
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.server.proto.GroupSummary;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link StorageEngine} that can also list and erase groups, as background repair requires. */
+public interface HostStorage extends StorageEngine {
+  /** The key, in a group's store, of the digest that {@link #listSummaries} returns. */
+  ByteString DIGEST_KEY = ByteString.EMPTY;
+
+  /** Follows the key of every record, whose first byte is a letter. */
+  ByteString END_KEY = ByteString.copyFrom(new byte[] {-1});
+
+  /**
+   * Returns up to {@code limit} groups whose ids follow {@code afterGroupId}, which may be empty,
+   * in order and without reading their data.
+   */
+  List<GroupSummary> listSummaries(ByteString afterGroupId, int limit);
+
+  /** Durably deletes every key of {@code groupId}. Its earlier stores must not be used again. */
+  void eraseGroup(GroupId groupId);
+
+  /** Returns the digest of {@code groupId}, or null if the group is not stored. */
+  default @Nullable ByteString findDigest(GroupId groupId) {
+    return getStore(groupId).get(DIGEST_KEY);
+  }
+}

@@ -1,0 +1,108 @@
+package app.dunhollow.db.server.host;
+
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.error.ErrorCode;
+import app.dunhollow.db.replication.HostPolicy;
+import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.Replica;
+import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.ReplicaListener;
+import app.dunhollow.db.replication.ReplicaStatus;
+import com.google.protobuf.ByteString;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** A loaded group of {@link HostedGroups}. Its state is confined to the replica's executor. */
+final class HostedGroup implements ReplicaListener {
+  private final HostedGroups owner;
+  private final MachineId self;
+  private final GroupId groupId;
+  private final Replica replica;
+
+  /** False for a group id that only a stranger has named. */
+  private boolean stored;
+
+  private boolean unloadScheduled;
+
+  HostedGroup(
+      HostedGroups owner, Machine machine, GroupId groupId, GroupStore store, HostPolicy policy) {
+    this.owner = owner;
+    this.self = machine.identity().getId();
+    this.groupId = groupId;
+    replica = Replica.forHost(machine, groupId, new DigestingStore(store), policy, this);
+  }
+
+  Replica getReplica() {
+    return replica;
+  }
+
+  @Override
+  public void onStatusChanged(ReplicaStatus status) {
+    ReplicaError error = status.lastError();
+    if (error != null && error.code().equals(ErrorCode.STORAGE_FAILURE.name())) {
+      owner.getListener().onStoreFailed(groupId);
+      // A replica that cannot load never becomes idle.
+      onIdle();
+    }
+  }
+
+  @Override
+  public void onMembershipChanged() {
+    stored = true;
+    if (!replica.getMembership().isHost(self)) {
+      owner.getListener().onNotOwned(groupId);
+    }
+  }
+
+  @Override
+  public void onIdle() {
+    if (!unloadScheduled) {
+      unloadScheduled = true;
+      replica.getExecutor().schedule(stored ? owner.getIdleTimeoutMillis() : 0, this::unloadIfIdle);
+    }
+  }
+
+  private void unloadIfIdle() {
+    if (replica.closeIfIdle()) {
+      owner.removeGroup(groupId, this);
+    } else {
+      unloadScheduled = false;
+    }
+  }
+
+  /** Stores the digest of the frontier atomically with the entries that change it. */
+  private final class DigestingStore implements GroupStore {
+    private final GroupStore store;
+    private ByteString storedDigest = ByteString.EMPTY;
+
+    DigestingStore(GroupStore store) {
+      this.store = store;
+    }
+
+    @Override
+    public @Nullable ByteString get(ByteString key) {
+      return store.get(key);
+    }
+
+    @Override
+    public void scan(
+        ByteString startKey, ByteString endKey, BiPredicate<ByteString, ByteString> visitor) {
+      store.scan(startKey, endKey, visitor);
+    }
+
+    @Override
+    public void commit(SortedMap<ByteString, ByteString> changes) {
+      ByteString digest = replica.computeFrontierDigest();
+      SortedMap<ByteString, ByteString> allChanges = new TreeMap<>(changes);
+      if (!digest.equals(storedDigest)) {
+        allChanges.put(HostStorage.DIGEST_KEY, digest);
+      }
+      store.commit(allChanges);
+      storedDigest = digest;
+    }
+  }
+}

@@ -1,0 +1,216 @@
+package app.dunhollow.db.server.host;
+
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.replication.link.PeerNetwork;
+import app.dunhollow.db.replication.link.PeerStream;
+import app.dunhollow.db.replication.link.StreamListener;
+import app.dunhollow.db.replication.proto.Refusal;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.sync.Channel;
+import app.dunhollow.db.replication.sync.OpeningMessage;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+
+/**
+ * Limits the requests, which are the device streams that the host has accepted and not answered.
+ * One past the limit is refused on the network thread with a retry-after, so that it costs no disk
+ * read and the accepted ones finish. One group gets only a part of the limit. Thread-safe.
+ */
+final class LoadShedder implements PeerNetwork.StreamAcceptor, MeterBinder {
+  static final String OVERLOADED_CODE = "OVERLOADED";
+  static final int MAX_REQUEST_COUNT = 1_024;
+
+  /** Above a whole classroom of 300 devices. */
+  static final int MAX_GROUP_REQUEST_COUNT = 384;
+
+  /** The retry-after is uniform between this and three times this, which spreads the retries. */
+  private static final int MIN_RETRY_AFTER_MILLIS = 1_000;
+
+  private static final long RECENT_MILLIS = 1_000;
+
+  private final Environment environment;
+  private final PeerNetwork.StreamAcceptor acceptor;
+  private final AtomicInteger requestCount = new AtomicInteger();
+  private final Map<GroupId, Integer> groupRequestCounts = new ConcurrentHashMap<>();
+  private final CompositeMeterRegistry meters = new CompositeMeterRegistry();
+  private final Counter hostRefusals = createRefusalCounter("host_overloaded");
+  private final Counter groupRefusals = createRefusalCounter("group_overloaded");
+  private final Counter inputRefusals = createRefusalCounter("request_refused");
+  private final Timer joinLatency = createTimer("join", "From a join request to its acceptance");
+  private final Timer reconnectLatency = createTimer("reconnect", "From a stream to its session");
+  private volatile long joinExpiryMillis = Long.MIN_VALUE;
+  private volatile long sheddingExpiryMillis = Long.MIN_VALUE;
+
+  LoadShedder(Environment environment, PeerNetwork.StreamAcceptor acceptor) {
+    this.environment = environment;
+    this.acceptor = acceptor;
+  }
+
+  /** Returns whether a device has joined or been refused for overload within the last second. */
+  boolean isUnderLoad() {
+    return getNowMillis() < joinExpiryMillis || isShedding();
+  }
+
+  boolean isShedding() {
+    return getNowMillis() < sheddingExpiryMillis;
+  }
+
+  @Override
+  public void bindTo(MeterRegistry registry) {
+    Gauge.builder("dundb.pending.requests", requestCount::get)
+        .description("Device streams that await their first answer")
+        .register(registry);
+    meters.add(registry);
+  }
+
+  @Override
+  public StreamListener acceptStream(PeerStream stream, ByteString openingMessage) {
+    Request request = new Request(stream, OpeningMessage.parse(openingMessage).groupId());
+    boolean groupFull =
+        groupRequestCounts.merge(request.groupId, 1, Integer::sum) > MAX_GROUP_REQUEST_COUNT;
+    boolean hostFull = requestCount.incrementAndGet() > MAX_REQUEST_COUNT;
+    if (!groupFull && !hostFull) {
+      return request.start(openingMessage);
+    }
+    request.releaseCount();
+    if (groupFull) {
+      groupRefusals.increment();
+    } else {
+      hostRefusals.increment();
+      sheddingExpiryMillis = getNowMillis() + RECENT_MILLIS;
+    }
+    Refusal.Builder refusal =
+        Refusal.newBuilder()
+            .setCode(OVERLOADED_CODE)
+            .setMessage("The host has too many pending requests")
+            .setRetryAfterMillis(
+                MIN_RETRY_AFTER_MILLIS + environment.random().nextInt(2 * MIN_RETRY_AFTER_MILLIS));
+    stream.sendMessage(SyncMessage.newBuilder().setRefusal(refusal).build().toByteString());
+    stream.close();
+    return Channel.createUnattached(Runnable::run);
+  }
+
+  private long getNowMillis() {
+    return environment.clock().getMonotonicMillis();
+  }
+
+  private Counter createRefusalCounter(String reason) {
+    return Counter.builder("dundb.refusals")
+        .description("Refused device streams")
+        .tag("reason", reason)
+        .register(meters);
+  }
+
+  private Timer createTimer(String name, String description) {
+    return Timer.builder("dundb." + name + ".latency")
+        .description(description)
+        .serviceLevelObjectives(
+            LongStream.of(1, 2, 5, 10, 25, 50, 100, 250, 500, 1_000, 2_500, 10_000)
+                .mapToObj(Duration::ofMillis)
+                .toArray(Duration[]::new))
+        .register(meters);
+  }
+
+  /** Observes the answers on one stream until its session starts. */
+  private final class Request implements PeerStream {
+    private final PeerStream stream;
+    private final GroupId groupId;
+    private final long startMillis = getNowMillis();
+    private final AtomicBoolean counted = new AtomicBoolean(true);
+    private volatile boolean established;
+
+    Request(PeerStream stream, GroupId groupId) {
+      this.stream = stream;
+      this.groupId = groupId;
+    }
+
+    StreamListener start(ByteString openingMessage) {
+      int kind = readKind(OpeningMessage.parse(openingMessage).message());
+      if (kind != SyncMessage.STATE_FIELD_NUMBER && kind != SyncMessage.JOIN_REQUEST_FIELD_NUMBER) {
+        // Such as a joiner's standby stream, which expects no answer.
+        releaseCount();
+      }
+      return acceptor.acceptStream(this, openingMessage);
+    }
+
+    void releaseCount() {
+      if (counted.getAndSet(false)) {
+        requestCount.decrementAndGet();
+        groupRequestCounts.computeIfPresent(groupId, (id, count) -> count == 1 ? null : count - 1);
+      }
+    }
+
+    @Override
+    public void sendMessage(ByteString message) {
+      if (!established) {
+        releaseCount();
+        recordAnswer(readKind(message));
+      }
+      stream.sendMessage(message);
+    }
+
+    @Override
+    public void close() {
+      releaseCount();
+      stream.close();
+    }
+
+    @Override
+    public MachineId getPeer() {
+      return stream.getPeer();
+    }
+
+    @Override
+    public boolean isWritable() {
+      return stream.isWritable();
+    }
+
+    @Override
+    public void releaseBytes(int byteCount) {
+      stream.releaseBytes(byteCount);
+    }
+
+    @Override
+    public void markAuthorized() {
+      stream.markAuthorized();
+    }
+
+    private void recordAnswer(int kind) {
+      long latencyMillis = getNowMillis() - startMillis;
+      if (kind == SyncMessage.JOIN_ACCEPTED_FIELD_NUMBER) {
+        established = true;
+        joinExpiryMillis = getNowMillis() + RECENT_MILLIS;
+        joinLatency.record(latencyMillis, TimeUnit.MILLISECONDS);
+      } else if (kind == SyncMessage.STATE_FIELD_NUMBER) {
+        established = true;
+        reconnectLatency.record(latencyMillis, TimeUnit.MILLISECONDS);
+      } else if (kind == SyncMessage.REFUSAL_FIELD_NUMBER) {
+        inputRefusals.increment();
+      }
+    }
+  }
+
+  /** Returns the field number of the kind of a serialized {@link SyncMessage}, or 0. */
+  private static int readKind(ByteString message) {
+    try {
+      return SyncMessage.parseFrom(message).getKindCase().getNumber();
+    } catch (InvalidProtocolBufferException e) {
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,236 @@
+package app.dunhollow.db.server.host;
+
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.server.proto.FleetRequest;
+import app.dunhollow.db.server.proto.GroupSummary;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Verifies the checksum of every stored record, at a limited rate and without loading the groups. A
+ * corrupt entry or snapshot chunk is fetched again. A group with any other corrupt record is erased
+ * and refilled, but only if other hosts have it.
+ */
+final class Scrubber {
+  static final long FIRST_PASS_DELAY_MILLIS = 600_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
+  private static final long PASS_INTERVAL_MILLIS = 24 * 3_600_000L;
+  private static final long RETRY_DELAY_MILLIS = 10_000;
+
+  /** With {@link #STEP_DELAY_MILLIS}, at most 10 MiB/s. */
+  private static final int STEP_BYTES = 256 * 1024;
+
+  private static final long STEP_DELAY_MILLIS = 25;
+  private static final long STEP_DELAY_UNDER_LOAD_MILLIS = 250;
+
+  private final MaintenanceContext context;
+  private final Set<GroupId> scrubbedGroups = new HashSet<>();
+  private final Set<GroupId> corruptGroups = ConcurrentHashMap.newKeySet();
+
+  Scrubber(MaintenanceContext context) {
+    this.context = context;
+  }
+
+  void schedulePasses() {
+    context.executor().schedule(FIRST_PASS_DELAY_MILLIS, () -> scrubNextGroup(ByteString.EMPTY));
+  }
+
+  /** Returns the number of groups with a known corrupt record. Any thread. */
+  int getCorruptGroupCount() {
+    return corruptGroups.size();
+  }
+
+  /** Scrubs {@code groupId} out of turn. Must run on the maintenance executor. */
+  void scrubGroup(GroupId groupId) {
+    scrubGroup(groupId, () -> {});
+  }
+
+  private void scrubGroup(GroupId groupId, Runnable afterScan) {
+    if (scrubbedGroups.add(groupId)) {
+      new GroupScan(
+              groupId,
+              corruptKeys -> {
+                repairRecords(groupId, corruptKeys);
+                afterScan.run();
+              })
+          .run();
+    } else {
+      afterScan.run();
+    }
+  }
+
+  private void scrubNextGroup(ByteString afterGroupId) {
+    List<GroupSummary> next = context.storage().listSummaries(afterGroupId, 1);
+    if (next.isEmpty()) {
+      context.executor().schedule(PASS_INTERVAL_MILLIS, () -> scrubNextGroup(ByteString.EMPTY));
+    } else {
+      ByteString id = next.get(0).getGroupId();
+      scrubGroup(new GroupId(id), () -> scheduleStep(() -> scrubNextGroup(id)));
+    }
+  }
+
+  private void scheduleStep(Runnable step) {
+    context
+        .executor()
+        .schedule(
+            context.underLoad().getAsBoolean() ? STEP_DELAY_UNDER_LOAD_MILLIS : STEP_DELAY_MILLIS,
+            step);
+  }
+
+  private void repairRecords(GroupId groupId, List<ByteString> corruptKeys) {
+    if (corruptKeys.isEmpty()) {
+      finishGroup(groupId, true);
+      return;
+    }
+    if (corruptGroups.add(groupId)) {
+      LOG.warn("Found corrupt records: groupId={}, recordCount={}", groupId, corruptKeys.size());
+    }
+    GroupScan secondScan =
+        new GroupScan(
+            groupId,
+            remainingKeys -> {
+              if (remainingKeys.isEmpty()) {
+                finishGroup(groupId, true);
+              } else {
+                refillIfStoredElsewhere(groupId);
+              }
+            });
+    var unused =
+        context
+            .groups()
+            .syncGroup(groupId, corruptKeys)
+            .whenComplete((result, failure) -> context.executor().execute(secondScan));
+  }
+
+  /**
+   * A replicated entry is on a majority of the owners. So none is lost if one other owner has the
+   * same frontier, or if all the others have the group.
+   */
+  private void refillIfStoredElsewhere(GroupId groupId) {
+    List<MachineId> others = new ArrayList<>(context.policy().getHostList().selectHostIds(groupId));
+    others.remove(context.self());
+    if (others.isEmpty()) {
+      finishGroup(groupId, false);
+    }
+    ByteString ownDigest = context.storage().findDigest(groupId);
+    List<ByteString> digests = new ArrayList<>();
+    Set<MachineId> awaitedPeers = new HashSet<>(others);
+    for (MachineId peer : others) {
+      context
+          .peers()
+          .callPeer(
+              peer,
+              FleetRequest.newBuilder().setDigestGroupId(groupId.bytes()),
+              response -> {
+                if (response != null && response.hasDigest()) {
+                  digests.add(response.getDigest());
+                }
+                awaitedPeers.remove(peer);
+                if (!awaitedPeers.isEmpty()) {
+                  return;
+                }
+                if (digests.size() == others.size() || digests.contains(ownDigest)) {
+                  refillGroup(groupId, others);
+                } else {
+                  finishGroup(groupId, false);
+                }
+              });
+    }
+  }
+
+  private void refillGroup(GroupId groupId, List<MachineId> sources) {
+    LOG.warn("Erasing and refilling a corrupt group: groupId={}", groupId);
+    FleetRequest.Builder request = FleetRequest.newBuilder().setSyncGroupId(groupId.bytes());
+    var unused =
+        context
+            .groups()
+            .eraseGroup(groupId, () -> context.storage().eraseGroup(groupId))
+            .whenCompleteAsync(
+                (erased, failure) -> {
+                  // If these calls fail, the next summaries name the group.
+                  sources.forEach(peer -> context.peers().callPeer(peer, request, response -> {}));
+                  finishGroup(groupId, failure == null && erased);
+                },
+                context.executor());
+  }
+
+  /** Passes the digest of {@code groupId}, or null unless it is stored and intact, to a handler. */
+  void findVerifiedDigest(GroupId groupId, Consumer<@Nullable ByteString> handler) {
+    new GroupScan(
+            groupId,
+            keys -> handler.accept(keys.isEmpty() ? context.storage().findDigest(groupId) : null))
+        .run();
+  }
+
+  private void finishGroup(GroupId groupId, boolean intact) {
+    if (intact) {
+      corruptGroups.remove(groupId);
+    }
+    // The delay also limits the scans of a group whose store fails for another reason.
+    context
+        .executor()
+        .schedule(
+            RETRY_DELAY_MILLIS,
+            () -> {
+              scrubbedGroups.remove(groupId);
+              if (!intact) {
+                scrubGroup(groupId);
+              }
+            });
+  }
+
+  /** Reads one group in steps, and passes its corrupt keys to a handler. */
+  private final class GroupScan implements Runnable {
+    private final GroupStore store;
+    private final Consumer<List<ByteString>> handler;
+    private final List<ByteString> corruptKeys = new ArrayList<>();
+    private ByteString currentKey = ByteString.copyFrom(new byte[] {0});
+    private int stepBytes;
+    private boolean finished;
+
+    GroupScan(GroupId groupId, Consumer<List<ByteString>> handler) {
+      this.store = context.storage().getStore(groupId);
+      this.handler = handler;
+    }
+
+    @Override
+    public void run() {
+      stepBytes = 0;
+      finished = true;
+      try {
+        store.scan(currentKey, HostStorage.END_KEY, this::verifyRecord);
+      } catch (StorageException e) {
+        LOG.error("Cannot read a group: cause={}", e.getMessage());
+        corruptKeys.add(currentKey);
+      }
+      if (finished) {
+        handler.accept(corruptKeys);
+      } else {
+        scheduleStep(this);
+      }
+    }
+
+    private boolean verifyRecord(ByteString key, ByteString value) {
+      currentKey = key;
+      finished = stepBytes < STEP_BYTES;
+      if (finished && !RecordStore.hasValidChecksum(key, value)) {
+        corruptKeys.add(key);
+      }
+      stepBytes += value.size();
+      return finished;
+    }
+  }
+}

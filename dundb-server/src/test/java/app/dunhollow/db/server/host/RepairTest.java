@@ -1,0 +1,119 @@
+package app.dunhollow.db.server.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.replication.store.RecordType;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class RepairTest {
+  private final VirtualFleet fleet = new VirtualFleet(3);
+  private final VirtualFleet.VirtualHost host = fleet.hosts.get(0);
+
+  @Test
+  void erasedHostRefillsWithNoDeviceOnline() {
+    List<VirtualDevice> founders = fleet.foundOfflineGroups(80);
+
+    host.kill();
+    host.storage = new MemoryHostStorage();
+    host.start();
+    assertThat(host.readGauge("dundb.groups.pending.repair")).isPositive();
+    fleet.waitUntil(() -> host.readGauge("dundb.groups.pending.repair") == 80);
+    fleet.waitUntil(() -> host.readGauge("dundb.groups.pending.repair") == 0);
+
+    assertThat(host.readGauge("dundb.stored.groups")).isEqualTo(80);
+    fleet.awaitSettled(founders);
+    fleet.waitUntil(() -> host.readGauge("dundb.loaded.groups") == 0);
+  }
+
+  @Test
+  void hostCatchesUpOnWritesAndDeletionsAfterAPartition() {
+    List<VirtualDevice> founders = fleet.foundOfflineGroups(2);
+    fleet.network.isolateMachine(host.transport);
+    founders.forEach(VirtualDevice::start);
+    fleet.network.isolateMachine(host.transport);
+    founders.get(0).writeText("second");
+    founders.get(1).deleteGroup();
+    fleet.scheduler.advanceTime(30_000);
+    founders.forEach(VirtualDevice::stop);
+    fleet.scheduler.advanceTime(30_000);
+    assertThat(fleet.hosts.get(1).readGauge("dundb.groups.under.replicated")).isEqualTo(2);
+    assertThat(countCommitBytes(host, founders.get(1))).isPositive();
+
+    fleet.network.healAllLinks();
+
+    fleet.awaitSettled(founders);
+    assertThat(fleet.hosts.get(1).readGauge("dundb.groups.under.replicated")).isZero();
+    fleet.hosts.forEach(each -> assertThat(countCommitBytes(each, founders.get(1))).isZero());
+  }
+
+  @Test
+  void equalGroupsAreComparedAndScrubbedWithoutLoading() {
+    fleet.awaitSettled(fleet.foundOfflineGroups(3));
+    fleet.waitUntil(() -> host.readGauge("dundb.loaded.groups") == 0);
+
+    boolean loaded =
+        fleet.scheduler.runUntil(
+            () -> host.readGauge("dundb.loaded.groups") > 0,
+            Scrubber.FIRST_PASS_DELAY_MILLIS + 10_000);
+
+    assertThat(loaded).isFalse();
+  }
+
+  @Test
+  void scrubberFetchesACorruptEntryAndRebuildsAnUnrepairableGroup() {
+    List<VirtualDevice> founders = fleet.foundOfflineGroups(2);
+    fleet.scheduler.advanceTime(30_000);
+    ByteString entryKey = RecordType.LOG.createKey(1);
+    ByteString gateKey = RecordType.GATE.createKey();
+    ByteString entry = corruptRecord(founders.get(0), entryKey);
+    ByteString gate = corruptRecord(founders.get(1), gateKey);
+
+    fleet.scheduler.advanceTime(Scrubber.FIRST_PASS_DELAY_MILLIS);
+
+    assertThat(host.storage.getStore(founders.get(0).groupId).get(entryKey)).isEqualTo(entry);
+    assertThat(host.storage.getStore(founders.get(1).groupId).get(gateKey)).isEqualTo(gate);
+    fleet.awaitSettled(founders);
+  }
+
+  @Test
+  void onlyCopyOfACorruptGroupIsKeptUntilAnotherHostReturns() {
+    VirtualDevice founder = fleet.foundOfflineGroups(1).get(0);
+    fleet.scheduler.advanceTime(30_000);
+    corruptRecord(founder, RecordType.GATE.createKey());
+    fleet.hosts.get(1).kill();
+    fleet.hosts.get(2).kill();
+
+    fleet.scheduler.advanceTime(Scrubber.FIRST_PASS_DELAY_MILLIS);
+    assertThat(host.readGauge("dundb.groups.corrupt")).isOne();
+    assertThat(countCommitBytes(host, founder)).isPositive();
+
+    fleet.hosts.get(1).start();
+    fleet.hosts.get(2).start();
+    fleet.waitUntil(() -> host.readGauge("dundb.groups.corrupt") == 0);
+    fleet.awaitSettled(List.of(founder));
+  }
+
+  /** Returns the intact value. */
+  private ByteString corruptRecord(VirtualDevice member, ByteString key) {
+    GroupStore store = host.storage.getStore(member.groupId);
+    ByteString value = store.get(key);
+    SortedMap<ByteString, ByteString> changes = new TreeMap<>(Bytes.ORDER);
+    changes.put(key, value.substring(1));
+    store.commit(changes);
+    return value;
+  }
+
+  private static long countCommitBytes(VirtualFleet.VirtualHost owner, VirtualDevice member) {
+    return new EntryLog(new RecordStore(owner.storage.getStore(member.groupId)))
+        .getLastItem()
+        .getTotalCommitBytes();
+  }
+}

@@ -1,0 +1,130 @@
+package app.dunhollow.db.server.host;
+
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.VirtualTransport;
+import app.dunhollow.db.core.state.ReplicatedState;
+import app.dunhollow.db.core.state.SnapshotInstaller;
+import app.dunhollow.db.core.state.SnapshotSource;
+import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.core.storage.MemoryGroupStore;
+import app.dunhollow.db.replication.JoinState;
+import app.dunhollow.db.replication.Replica;
+import app.dunhollow.db.replication.ReplicaListener;
+import app.dunhollow.db.replication.fleet.FleetCredential;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.invitation.InvitationOptions;
+import app.dunhollow.db.replication.invitation.IssuedInvitation;
+import app.dunhollow.db.replication.membership.Founding;
+import app.dunhollow.db.replication.membership.MembershipEditor;
+import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** A member of one group that records its commits as text. The group never gets a snapshot. */
+final class VirtualDevice implements ReplicatedState {
+  /** Commits are commutative, so their order is unspecified. */
+  final Set<String> texts = new HashSet<>();
+
+  final GroupId groupId;
+  Replica replica;
+  Invitation invitation;
+
+  private final VirtualFleet fleet;
+  private final Identity key;
+  private final GroupStore store = new MemoryGroupStore();
+  private VirtualTransport transport;
+
+  private VirtualDevice(VirtualFleet fleet, Identity key, GroupId groupId) {
+    this.fleet = fleet;
+    this.key = key;
+    this.groupId = groupId;
+    start();
+  }
+
+  /** Founds a group with one commit and one invitation. */
+  static VirtualDevice found(VirtualFleet fleet, FleetCredential credential, String text) {
+    Identity key = Identity.generate(fleet.random);
+    Founding founding = Founding.create(key, List.of(), credential, fleet.random);
+    VirtualDevice device = new VirtualDevice(fleet, key, founding.getGroupId());
+    device.replica.found(founding, ByteString.copyFromUtf8(text));
+    device.texts.add(text);
+    IssuedInvitation issued =
+        IssuedInvitation.create(
+            device.replica.getMembership(),
+            key.getId(),
+            List.of(),
+            device.replica.getKeyRing().getHeadKeys(),
+            InvitationOptions.DEFAULT,
+            fleet.environment);
+    device.invitation = issued.invitation();
+    device.appendControl(issued.controlRecord());
+    return device;
+  }
+
+  /** Starts the join of a new device with this founder's invitation. */
+  VirtualDevice startJoiner() {
+    VirtualDevice device = new VirtualDevice(fleet, Identity.generate(fleet.random), groupId);
+    device.replica.join(invitation);
+    return device;
+  }
+
+  VirtualDevice awaitWritable() {
+    fleet.waitUntil(() -> replica.getStatus().state() == JoinState.WRITABLE);
+    return this;
+  }
+
+  void awaitReplicated() {
+    fleet.waitUntil(() -> replica.getStatus().replicated());
+  }
+
+  void writeText(String text) {
+    replica.appendCommit(ByteString.copyFromUtf8(text), false);
+    replica.flush();
+    texts.add(text);
+  }
+
+  void deleteGroup() {
+    appendControl(new MembershipEditor(replica.getMembership(), key.getId()).createDeletion());
+  }
+
+  void start() {
+    transport = fleet.network.attach(key.getId(), List.of());
+    replica =
+        Replica.forDevice(
+            fleet.createMachine(key, transport), groupId, store, this, new ReplicaListener() {});
+    replica.open();
+  }
+
+  void stop() {
+    replica.close();
+    transport.killProcess();
+  }
+
+  @Override
+  public void applyCommit(MachineId author, ByteString payload, boolean byAdmin) {
+    texts.add(payload.toStringUtf8());
+  }
+
+  @Override
+  public SnapshotInstaller beginSnapshot(ByteString headerChunk) {
+    throw new AssertionError("Unexpected snapshot");
+  }
+
+  @Override
+  public void clear() {
+    texts.clear();
+  }
+
+  @Override
+  public SnapshotSource openSnapshot() {
+    throw new AssertionError("Unexpected snapshot request");
+  }
+
+  private void appendControl(ByteString record) {
+    replica.appendControl(record);
+    replica.flush();
+  }
+}

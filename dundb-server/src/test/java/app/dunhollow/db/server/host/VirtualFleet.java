@@ -1,0 +1,193 @@
+package app.dunhollow.db.server.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.core.net.VirtualNetwork;
+import app.dunhollow.db.core.net.VirtualTransport;
+import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.core.runtime.Scheduler;
+import app.dunhollow.db.core.runtime.VirtualScheduler;
+import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.fleet.FleetCredential;
+import app.dunhollow.db.replication.fleet.FleetHost;
+import app.dunhollow.db.replication.fleet.HostList;
+import app.dunhollow.db.replication.link.MultiplexedNetwork;
+import app.dunhollow.db.server.fleet.FleetCall;
+import app.dunhollow.db.server.proto.FleetRequest;
+import app.dunhollow.db.server.proto.FleetResponse;
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** Production hosts in virtual time. */
+final class VirtualFleet {
+  static final long TIMEOUT_MILLIS = 60_000;
+
+  final VirtualScheduler scheduler = new VirtualScheduler();
+  final Random random = new Random(1);
+  final Environment environment = new Environment(scheduler, random, scheduler);
+  final VirtualNetwork network = new VirtualNetwork(scheduler, random);
+  final Identity operator = Identity.generate(random);
+  final List<VirtualHost> hosts = new ArrayList<>();
+
+  /** The credential with the first host list. */
+  final FleetCredential credential;
+
+  HostList hostList;
+
+  VirtualFleet(int hostCount) {
+    network.setDefaultDelayMillis(20);
+    IntStream.range(0, hostCount).forEach(index -> createHost("host-" + index));
+    signHostList(hosts);
+    hosts.forEach(VirtualHost::start);
+    credential =
+        FleetCredential.create(operator, hostList, FleetCredential.DEFAULT_QUOTA_BYTES, random);
+  }
+
+  VirtualHost createHost(String stableId) {
+    VirtualHost host = new VirtualHost(stableId);
+    hosts.add(host);
+    return host;
+  }
+
+  void signHostList(List<VirtualHost> listedHosts) {
+    hostList =
+        HostList.create(
+            operator,
+            hostList == null ? 1 : hostList.getVersion() + 1,
+            listedHosts.stream().map(host -> host.entry).toList(),
+            List.of());
+  }
+
+  /** Sends {@code list} to one host, as {@code caller}. */
+  FleetResponse sendHostList(Identity caller, HostList list, VirtualHost host) {
+    VirtualTransport transport = network.attach(caller.getId(), List.of());
+    CompletableFuture<FleetResponse> response =
+        FleetCall.callHost(
+            createMachine(caller, transport),
+            host.entry.endpoint(),
+            FleetRequest.newBuilder().setHostList(list.toByteString()).build());
+    waitUntil(response::isDone);
+    transport.killProcess();
+    return response.join();
+  }
+
+  /** Founds groups whose founders then go offline. */
+  List<VirtualDevice> foundOfflineGroups(int groupCount) {
+    List<VirtualDevice> founders =
+        IntStream.range(0, groupCount)
+            .mapToObj(index -> VirtualDevice.found(this, credential, "first"))
+            .toList();
+    founders.forEach(VirtualDevice::awaitReplicated);
+    scheduler.advanceTime(1_000);
+    founders.forEach(VirtualDevice::stop);
+    return founders;
+  }
+
+  /** Waits until no host has work left, and exactly the owners hold equal copies of each group. */
+  void awaitSettled(List<VirtualDevice> members) {
+    waitUntil(
+        () ->
+            hosts.stream().allMatch(host -> host.service.getPendingRepairCount() == 0)
+                && members.stream().allMatch(member -> isOnlyOnOwners(member.groupId)));
+  }
+
+  Machine createMachine(Identity identity, VirtualTransport transport) {
+    return new Machine(identity, environment, new MultiplexedNetwork(transport, environment));
+  }
+
+  void waitUntil(BooleanSupplier condition) {
+    assertThat(scheduler.runUntil(condition, TIMEOUT_MILLIS)).isTrue();
+  }
+
+  private boolean isOnlyOnOwners(GroupId groupId) {
+    Map<MachineId, ByteString> digests = new HashMap<>();
+    hosts.forEach(
+        host -> digests.compute(host.key.getId(), (id, old) -> host.storage.findDigest(groupId)));
+    return digests.keySet().equals(Set.copyOf(hostList.selectHostIds(groupId)))
+        && Set.copyOf(digests.values()).size() == 1;
+  }
+
+  final class VirtualHost {
+    final Identity key = Identity.generate(random);
+    final FleetHost entry;
+    MemoryHostStorage storage = new MemoryHostStorage();
+    HostService service;
+    VirtualTransport transport;
+    MeterRegistry meters;
+    private ProcessScheduler process;
+
+    VirtualHost(String stableId) {
+      Address address = Address.parse("machine-" + hosts.size() + ":1");
+      entry = new FleetHost(stableId, new Endpoint(key.getId(), List.of(address)));
+    }
+
+    void start() {
+      transport = network.attach(key.getId(), entry.endpoint().addresses());
+      process = new ProcessScheduler();
+      Machine machine =
+          new Machine(
+              key,
+              new Environment(scheduler, random, process),
+              new MultiplexedNetwork(transport, environment));
+      service = new HostService(machine, hostList, storage, list -> {});
+      meters = new SimpleMeterRegistry();
+      service.bindTo(meters);
+    }
+
+    void kill() {
+      process.killed = true;
+      transport.killProcess();
+    }
+
+    /** Delays every task of the workers, like a saturated disk. */
+    void setTaskDelayMillis(long delayMillis) {
+      process.taskDelayMillis = delayMillis;
+    }
+
+    double readGauge(String name) {
+      return meters.get(name).gauge().value();
+    }
+  }
+
+  private final class ProcessScheduler implements Scheduler {
+    boolean killed;
+    long taskDelayMillis;
+
+    @Override
+    public void execute(Runnable task) {
+      schedule(taskDelayMillis, task);
+    }
+
+    @Override
+    public void executeInBackground(Runnable task) {
+      execute(task);
+    }
+
+    @Override
+    public Cancellable schedule(long delayMillis, Runnable task) {
+      return scheduler.schedule(
+          delayMillis,
+          () -> {
+            if (!killed) {
+              task.run();
+            }
+          });
+    }
+  }
+}
