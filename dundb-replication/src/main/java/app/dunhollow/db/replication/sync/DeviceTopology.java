@@ -5,7 +5,6 @@ import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.proto.Route;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,13 +33,6 @@ final class DeviceTopology extends Topology {
   /** After a heal, both ends find their common upstream and announce it within this time. */
   private static final long BRIDGE_DELAY_MILLIS = 2_200;
 
-  private static final int MAX_FULL_MESH_MEMBERS = 48;
-  private static final int LARGE_GROUP_BEST_COUNT = 3;
-  private static final int SAMPLE_COUNT = 2;
-  private static final int SAMPLE_COUNT_WITHOUT_UPSTREAM = 16;
-  private static final long SAMPLE_PERIOD_MILLIS = 30_000;
-  private static final long SAMPLE_PERIOD_WITHOUT_UPSTREAM_MILLIS = 6_000;
-
   /** Members that shared an upstream share a backlog; they let that upstream deliver it first. */
   private static final long SHARED_BACKLOG_BYTES = 256 * 1024;
 
@@ -49,6 +41,7 @@ final class DeviceTopology extends Topology {
   private final Map<Session, Long> bridgeDeadlines = new HashMap<>();
   private final long startMillis;
   private final FleetHandover handover;
+  private final MemberSelector memberSelector;
   private final Comparator<MachineId> rankOrder =
       Comparator.<MachineId>comparingInt(this::getRankClass)
           .thenComparing(Comparator.naturalOrder());
@@ -58,12 +51,11 @@ final class DeviceTopology extends Topology {
   private long upstreamSinceMillis;
   private long settledMillis;
   private long switchMillis = Long.MAX_VALUE;
-  private List<MachineId> sample = List.of();
-  private long sampleMillis;
 
   DeviceTopology(SyncContext context) {
     super(context);
     handover = new FleetHandover(context);
+    memberSelector = new MemberSelector(context, rankOrder);
     startMillis = context.getNowMillis();
     upstreamSinceMillis = startMillis;
     settledMillis = startMillis;
@@ -221,32 +213,8 @@ final class DeviceTopology extends Topology {
         return candidates;
       }
     }
-    candidates.addAll(selectMembers());
+    candidates.addAll(memberSelector.selectMembers(upstream));
     return candidates;
-  }
-
-  private Collection<Endpoint> selectMembers() {
-    List<Endpoint> members = new ArrayList<>(context.state.getMembership().getDevices());
-    members.removeIf(member -> member.addresses().isEmpty() || member.id().equals(context.self));
-    members.sort(Comparator.comparing(Endpoint::id, rankOrder));
-    if (members.size() <= MAX_FULL_MESH_MEMBERS) {
-      return members;
-    }
-    int sampleCount = upstream == null ? SAMPLE_COUNT_WITHOUT_UPSTREAM : SAMPLE_COUNT;
-    long periodMillis =
-        upstream == null ? SAMPLE_PERIOD_WITHOUT_UPSTREAM_MILLIS : SAMPLE_PERIOD_MILLIS;
-    while (sample.size() != sampleCount || context.isDue(sampleMillis + periodMillis)) {
-      sample = new ArrayList<>();
-      for (int index = 0; index < sampleCount; index++) {
-        sample.add(
-            members.get(context.machine.environment().random().nextInt(members.size())).id());
-      }
-      sampleMillis = context.getNowMillis();
-    }
-    members
-        .subList(LARGE_GROUP_BEST_COUNT, members.size())
-        .removeIf(member -> !sample.contains(member.id()));
-    return members;
   }
 
   /** A former host passes its entries to the present hosts itself, so it needs no bridge. */
