@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.tables.sql.ParsedStatement;
+import app.dunhollow.db.tables.sql.Tokenizer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +64,15 @@ class SqlRefusalTest extends TwoDeviceFixture {
                 .hasMessageContaining(expectedMessage));
     assertThat(first.commits).hasSize(1);
     assertThat(first.dumpDatabase()).isEqualTo(expected);
+  }
+
+  @Test
+  void misleadingWhitespaceIsNamed() {
+    assertThat(Tokenizer.splitScript("-- note\r\nSELECT 1;\r\n-- end\r"))
+        .containsExactly("SELECT 1");
+    assertThatThrownBy(() -> Tokenizer.splitScript("-- note\rSELECT 1;\r"))
+        .hasMessageContaining("expected LF or CRLF");
+    assertThatThrownBy(() -> first.query("SELECT\u00a01")).hasMessageContaining("U+00A0");
   }
 
   @Test

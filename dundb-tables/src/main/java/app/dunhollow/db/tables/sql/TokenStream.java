@@ -11,6 +11,7 @@ import java.util.Set;
  * names anything outside the application's own schema.
  */
 public final class TokenStream {
+  private static final char NO_BREAK_SPACE = 0xA0;
   private static final List<String> RESERVED_PREFIXES =
       List.of(Names.INTERNAL_PREFIX, "sqlite_", "pragma_");
   private static final Set<String> RESERVED_NAMES =
@@ -209,6 +210,12 @@ public final class TokenStream {
       throw new InvalidSqlException(
           tokens.get(tokens.size() - 2).value()
               + "() would describe internal statements; use RETURNING or the statement's row count");
+    }
+    if (token.type() == Token.Type.WORD && token.value().indexOf(NO_BREAK_SPACE) >= 0) {
+      throw new InvalidSqlException(
+          "The word at character "
+              + (token.start() + 1)
+              + " contains a no-break space (U+00A0); use a plain space, or quote the name");
     }
     hasFromClause |= token.matches("FROM");
     // SQLite accepts a string where it expects a name.

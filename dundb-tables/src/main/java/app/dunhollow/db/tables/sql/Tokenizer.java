@@ -1,5 +1,6 @@
 package app.dunhollow.db.tables.sql;
 
+import app.dunhollow.db.error.InvalidSqlException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -118,7 +119,15 @@ public final class Tokenizer {
       } else if (sql.startsWith("--", offset) || sql.startsWith("/*", offset)) {
         String terminator = peek(0) == '-' ? "\n" : "*/";
         int terminatorIndex = sql.indexOf(terminator, offset + 2);
-        offset = terminatorIndex < 0 ? sql.length() : terminatorIndex + terminator.length();
+        int end = terminatorIndex < 0 ? sql.length() : terminatorIndex + terminator.length();
+        if (peek(0) == '-' && sql.substring(offset, end).trim().contains("\r")) {
+          // SQLite would silently read the following lines as part of the comment.
+          throw new InvalidSqlException(
+              "The comment at character "
+                  + (offset + 1)
+                  + " has a CR line end, expected LF or CRLF");
+        }
+        offset = end;
       } else {
         return;
       }
