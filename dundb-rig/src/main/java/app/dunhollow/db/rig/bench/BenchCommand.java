@@ -1,5 +1,6 @@
 package app.dunhollow.db.rig.bench;
 
+import app.dunhollow.db.rig.fleetbench.FleetBenchCommand;
 import app.dunhollow.db.rig.handshake.HandshakeBenchCommand;
 import app.dunhollow.db.rig.sqlbench.SqlBenchCommand;
 import app.dunhollow.db.rig.storage.StorageBenchmarkCommand;
@@ -13,6 +14,7 @@ import picocli.CommandLine.Command;
       JoinBenchCommand.class,
       ReconnectBenchCommand.class,
       HealBenchCommand.class,
+      FleetBenchCommand.class,
       HandshakeBenchCommand.class,
       SnapshotBenchCommand.class,
       MembershipBenchCommand.class,

@@ -36,13 +36,14 @@ public final class ChildProcess implements AutoCloseable {
 
   ChildProcess(
       String name,
+      List<String> commandPrefix,
       List<String> jvmOptions,
       List<String> arguments,
       Map<String, String> environment,
       Path logFile) {
     this.name = name;
     this.logFile = logFile;
-    List<String> command = new ArrayList<>();
+    List<String> command = new ArrayList<>(commandPrefix);
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(jvmOptions);
     command.add("-D" + ParentWatchdog.PROPERTY + "=true");

@@ -59,6 +59,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Set<Integer> allocatedPorts = new HashSet<>();
   private final List<String> jvmOptions = new ArrayList<>();
   private final Thread shutdownHook = new Thread(this::releaseResources, "cluster-shutdown");
+  private List<String> commandPrefix = List.of();
   private Path logDirectory;
   private boolean closed;
 
@@ -134,6 +135,11 @@ public final class LocalCluster implements AutoCloseable {
         }
       }
     }
+  }
+
+  /** Starts the JVMs that are created after this call through a program such as taskset. */
+  public synchronized void setCommandPrefix(List<String> prefix) {
+    commandPrefix = List.copyOf(prefix);
   }
 
   /** Starts {@code dundb relay}. */
@@ -245,6 +251,7 @@ public final class LocalCluster implements AutoCloseable {
     }
     return new ChildProcess(
         name,
+        commandPrefix,
         jvmOptions,
         arguments,
         Map.of("DUNDB_API_TOKEN", apiToken),
