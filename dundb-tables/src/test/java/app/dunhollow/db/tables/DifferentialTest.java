@@ -48,13 +48,14 @@ class DifferentialTest {
       TestDevice replica = cluster.devices.get(1);
       RandomSql.SCHEMA.forEach(this::runOnSqlite);
       author.execute(RandomSql.SCHEMA.toArray(String[]::new));
-      for (int step = 1; step <= 200; step++) {
-        cluster.advanceClock();
-        compareTransaction(author, cluster.random);
-        if (step % 20 == 0) {
-          cluster.syncDevice(replica, List.of(author));
-          assertThat(replica.dumpDatabase()).isEqualTo(author.dumpDatabase());
+      // Many statements violate a constraint, so some seeds need more rounds for enough commits.
+      for (int round = 0; round < (author.commits.size() > 30 ? 10 : 30); round++) {
+        for (int step = 0; step < 20; step++) {
+          cluster.advanceClock();
+          compareTransaction(author, cluster.random);
         }
+        cluster.syncDevice(replica, List.of(author));
+        assertThat(replica.dumpDatabase()).isEqualTo(author.dumpDatabase());
       }
       assertThat(author.commits).hasSizeGreaterThan(30);
     }
