@@ -46,7 +46,8 @@ public final class NetworkEmulator implements AutoCloseable {
   private final Map<Object, BiPredicate<EmulatedMachine, EmulatedMachine>> cuts =
       new ConcurrentHashMap<>();
   private final Set<Link> links = ConcurrentHashMap.newKeySet();
-  private @Nullable String proxyAddress;
+  private final UnansweredDials unansweredDials = new UnansweredDials();
+private @Nullable String proxyAddress;
 
   /** Adds a machine that accepts no connections. */
   public EmulatedMachine addMachine(String name) {
@@ -146,7 +147,7 @@ public final class NetworkEmulator implements AutoCloseable {
         new Link(client, requireNonNull(machinesByAddress.get(address)), channel, this::isCut);
     links.add(link);
     channel.closeFuture().addListener(closed -> links.remove(link));
-    link.open(parseAddress(address), onResult);
+    link.open(parseAddress(address), onResult, () -> unansweredDials.addChannel(channel));
   }
 
   private boolean isCut(EmulatedMachine sender, EmulatedMachine receiver) {
