@@ -27,7 +27,10 @@ Only the last was built; the others were rejected on paper.
 - **Bandwidth is reserved in virtual time,** from when a segment became ready and not from when the
   timer fired. Netty's NIO timers round up to a millisecond, and an 8 KiB segment takes 3.3 ms at
   20 Mbit/s, so pacing by the timer would lose part of the link at every segment.
-- **One thread moves all bytes,** so links need no locks.
+- **Four threads move the bytes.** The first version had one, to avoid locks. It averaged a third of a
+  core over a 40-device fault test, whose connection attempts come in bursts during partitions.
+- **At most 6,000 unanswered attempts stay open.** Forty isolated members make 11,000, and as many
+  again at the heal, which exceeded 20,000 file descriptors. The oldest is closed, as by a timeout.
 - **`rig relay` is the unchanged relay behind a forwarded port.** The handshake hides the dialer's key
   from a relay, so it can treat only sockets, not machines. Partitions between chosen machines need
   the proxy.

@@ -41,17 +41,27 @@ final class Link {
     clientChannel.pipeline().addLast(requests);
   }
 
-/**
- * Connects to {@code address} after one round trip. An attempt that meets a cut in either
- * direction gets no result, not even after the heal, and runs {@code onDiscarded}.
- */
-void open(InetSocketAddress address, Consumer<Boolean> onResult, Runnable onDiscarded) {
-  if (isCutEitherWay()) { onDiscarded.run(); return; }
-  client.recordDial();
-  scheduleAt(clientChannel, System.nanoTime() + client.getConnectNanosTo(server), () -> {
-    if (isCutEitherWay()) { onDiscarded.run(); } else if (clientChannel.isActive()) { connectServer(address, onResult); }
-  });
-}
+  /**
+   * Connects to {@code address} after one round trip. An attempt that meets a cut in either
+   * direction gets no result, not even after the heal, and runs {@code onDiscarded}.
+   */
+  void open(InetSocketAddress address, Consumer<Boolean> onResult, Runnable onDiscarded) {
+    if (isCutEitherWay()) {
+      onDiscarded.run();
+      return;
+    }
+    client.recordDial();
+    scheduleAt(
+        clientChannel,
+        System.nanoTime() + client.getConnectNanosTo(server),
+        () -> {
+          if (isCutEitherWay()) {
+            onDiscarded.run();
+          } else if (clientChannel.isActive()) {
+            connectServer(address, onResult);
+          }
+        });
+  }
 
   boolean hasEndpoint(Predicate<EmulatedMachine> filter) {
     return filter.test(client) || filter.test(server);

@@ -35,7 +35,7 @@ public final class NetworkEmulator implements AutoCloseable {
   /** Small, so that a sender notices a bandwidth cap instead of filling a kernel buffer. */
   private static final int RECEIVE_BUFFER_BYTES = 128 * 1024;
 
-  /** One thread is saturated by the connection attempts of 40 partitioned devices. */
+  /** Forty partitioned devices make thousands of connection attempts per second. */
   private static final int THREAD_COUNT = 4;
 
   private final EventLoopGroup eventLoops =
@@ -47,7 +47,7 @@ public final class NetworkEmulator implements AutoCloseable {
       new ConcurrentHashMap<>();
   private final Set<Link> links = ConcurrentHashMap.newKeySet();
   private final UnansweredDials unansweredDials = new UnansweredDials();
-private @Nullable String proxyAddress;
+  private @Nullable String proxyAddress;
 
   /** Adds a machine that accepts no connections. */
   public EmulatedMachine addMachine(String name) {

@@ -1,8 +1,8 @@
 package app.dunhollow.db.rig.network;
 
+import io.netty.channel.Channel;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import io.netty.channel.Channel;
 
 /**
  * The sockets of connection attempts that met a cut. One process holds them for all machines, so
