@@ -34,6 +34,13 @@ limit of 20,000 file descriptors; a phone's limit can be 1,024.
 
 `DialingTest` checks the bound. Such a device still makes about 45 attempts a second in the foreground.
 
+## Slow first writes of a new JVM on an overloaded machine
+
+The short run began as a JUnit test. At a load average of 70 on 8 cores it reported `AVAILABILITY`:
+writes were acknowledged after up to 17 s. That history was not kept. A second run, at 57, passed; its
+slowest writes (4.5 s) all followed one restart and ended together, which points to the first write's
+one-time costs in a new JVM. The limit is unchanged, and CI runs this round alone, after the build.
+
 ## Planted faults
 
 `dundb rig fault-test --duration-s 1 --devices 10 --groups 2 --seed 1`, which is one round, with each

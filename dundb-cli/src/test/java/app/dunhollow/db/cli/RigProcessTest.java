@@ -1,17 +1,18 @@
 package app.dunhollow.db.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.rig.cluster.LocalCluster;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.ArrayList;
-import java.nio.file.Files;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
-import java.util.List;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the rig's commands at a small size on real processes. Each checks its own results. */
@@ -19,21 +20,21 @@ class RigProcessTest {
   @TempDir Path directory;
 
   @Test
-  void faultTestFindsNoViolation() throws IOException {
-    String result = runRig("fault-test --duration-s 1 --round-s 10 --devices 8 --groups 2 --delay-ms 10-50 --writes-per-second 20");
-    assertThat(result).contains("\"group_count\":2", "\"PARTITION\"", "\"failures\":[]");
-  }
-
-  @Test
   void joinBenchmarkFinishesAndChecksEveryJoin() throws IOException {
-    String result = runRig("bench join --rows 200 --joiners 3 --donor relayed-member --warmup-joins 0 --settle-s 0");
-    assertThat(result).contains("\"join_seconds\":{\"count\":3", "\"unfinished_count\":0", "\"failures\":[]");
+    String result =
+        runRig(
+            "bench join --rows 200 --joiners 3 --donor relayed-member --warmup-joins 0 --settle-s 0");
+    assertThat(result)
+        .contains("\"join_seconds\":{\"count\":3", "\"unfinished_count\":0", "\"failures\":[]");
   }
 
   @Test
   void rigRelayResetsConnections() throws IOException {
     try (LocalCluster cluster = LocalCluster.create(directory)) {
-      String address = cluster.startRigRelay("relay", List.of("--drop-after-s=0.5", "--delay-ms=30000")).address();
+      String address =
+          cluster
+              .startRigRelay("relay", List.of("--drop-after-s=0.5", "--delay-ms=30000"))
+              .address();
       int port = Address.parse(address).getServerUri().getPort();
       try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
         socket.setSoTimeout(30_000);
