@@ -91,8 +91,7 @@ public final class FleetBenchCommand implements Callable<Integer> {
           results.add(runPhase(phase, hosts, population, sample.join()));
         }
         recordFailures(population.countGroupsWithLostWrites(), "groups lack a replicated write");
-        return new FleetReport(setupSeconds, results, hosts.readPeakMemoryMebibytes(), failures)
-            .publishTo(null);
+        return new FleetReport(setupSeconds, results, failures).publishTo(null);
       }
     }
   }
@@ -140,6 +139,7 @@ public final class FleetBenchCommand implements Callable<Integer> {
         phase,
         results,
         hostCores,
+        hosts.readMemoryMebibytes(),
         eventSeconds,
         hosts.readGauge("dundb_stored_groups"),
         hosts.readGauge("dundb_connections"));

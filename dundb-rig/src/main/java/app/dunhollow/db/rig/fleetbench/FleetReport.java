@@ -6,8 +6,7 @@ import java.util.List;
 import java.util.Locale;
 
 /** The result of {@link FleetBenchCommand}. */
-record FleetReport(
-    double setupSeconds, List<PhaseResult> phases, long peakHostMebibytes, List<String> failures)
+record FleetReport(double setupSeconds, List<PhaseResult> phases, List<String> failures)
     implements Report {
   /**
    * The result of one phase.
@@ -19,6 +18,7 @@ record FleetReport(
       Phase phase,
       List<OpenLoop.Result> operations,
       double hostCores,
+      long largestHostMebibytes,
       double eventSeconds,
       List<Long> storedGroups,
       List<Long> connections) {}
@@ -31,8 +31,9 @@ record FleetReport(
       String line =
           String.format(
               Locale.ROOT,
-              "phase: %.2f host cores, %d connections",
+              "phase: %.2f host cores, %d MiB, %d connections",
               result.hostCores(),
+              result.largestHostMebibytes(),
               result.connections().stream().mapToLong(Long::longValue).sum());
       if (event != Phase.Event.NONE) {
         line +=
@@ -55,9 +56,7 @@ record FleetReport(
                 operation.latencyMillis().p99()));
       }
     }
-    lines.add(
-        String.format(
-            Locale.ROOT, "setup %.1f s, largest host %d MiB", setupSeconds, peakHostMebibytes));
+    lines.add(String.format(Locale.ROOT, "setup %.1f s", setupSeconds));
     return lines;
   }
 }

@@ -15,6 +15,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -94,19 +95,17 @@ final class HostProcesses {
 
   /** Returns the value of the gauge {@code name} on each host. */
   List<Long> readGauge(String name) {
-    return hosts.stream()
-        .map(host -> readNumber("http://" + host.metricsAddress() + "/metrics", name + " "))
-        .toList();
+    return hosts.stream().map(host -> parseNumber(fetchMetrics(host), name + " ")).toList();
   }
 
-  /** Returns the largest resident set of any host so far. Linux only. */
-  long readPeakMemoryMebibytes() {
-    return hosts.stream()
-            .mapToLong(
-                host -> readNumber("file:///proc/" + host.process().getPid() + "/status", "VmHWM:"))
-            .max()
-            .orElseThrow()
-        / 1024;
+  /** Returns the largest resident set among the hosts. Linux only. */
+  long readMemoryMebibytes() throws IOException {
+    long kibibytes = 0;
+    for (HostProcess host : hosts) {
+      String status = Files.readString(Path.of("/proc/" + host.process().getPid() + "/status"));
+      kibibytes = Math.max(kibibytes, parseNumber(status, "VmRSS:"));
+    }
+    return kibibytes / 1024;
   }
 
   private void publishHostList() {
@@ -138,18 +137,18 @@ final class HostProcesses {
         cluster.startServer(name, options, "host"), dataDirectory, metricsAddress);
   }
 
-  /** Returns the number that follows {@code prefix} at the start of a line. */
-  private static long readNumber(String uri, String prefix) {
-    try (InputStream input = URI.create(uri).toURL().openStream()) {
-      String line =
-          new String(input.readAllBytes(), StandardCharsets.UTF_8)
-              .lines()
-              .filter(candidate -> candidate.startsWith(prefix))
-              .findFirst()
-              .orElseThrow();
-      return (long) Double.parseDouble(line.substring(prefix.length()).trim().split(" ", -1)[0]);
+  private static String fetchMetrics(HostProcess host) {
+    try (InputStream input =
+        URI.create("http://" + host.metricsAddress() + "/metrics").toURL().openStream()) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Returns the number that follows {@code prefix} at the start of a line. */
+  private static long parseNumber(String text, String prefix) {
+    String line = text.lines().filter(each -> each.startsWith(prefix)).findFirst().orElseThrow();
+    return (long) Double.parseDouble(line.substring(prefix.length()).trim().split(" ", -1)[0]);
   }
 }
