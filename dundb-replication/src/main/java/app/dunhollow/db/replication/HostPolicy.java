@@ -1,8 +1,11 @@
 package app.dunhollow.db.replication;
 
 import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.membership.Founding;
+import java.util.List;
 
 /** What a host decides for all of its groups. Implementations are thread-safe. */
 public interface HostPolicy {
@@ -21,4 +24,21 @@ public interface HostPolicy {
 
   /** Records that the group has caught up with its reachable replicas, so it may admit joiners. */
   void markCaughtUp(GroupId groupId);
+
+  /**
+   * Returns whether the group was marked as settled, and all of {@code otherHosts} have been
+   * reachable without a restart since then. When that ends for a loaded group, the host calls
+   * {@link Replica#refreshHostPolicy}.
+   */
+  default boolean isSettled(GroupId groupId, List<Endpoint> otherHosts) {
+    return false;
+  }
+
+  /** Records whether this host and the group's other hosts have nothing to send each other. */
+  default void setSettled(GroupId groupId, boolean settled) {}
+
+  /** Returns whether {@code host} is known to be down, so that no group needs its own timeout. */
+  default boolean isUnreachable(MachineId host) {
+    return false;
+  }
 }

@@ -13,6 +13,9 @@ import java.util.Map;
 /**
  * Connects a host to the group's other hosts while devices use the group or a sync is requested,
  * and decides when a restarted host has caught up.
+ *
+ * <p>A device that only reads a settled group causes no such session: a host that receives an entry
+ * dials the others itself. See journal/fleet-capacity.md.
  */
 final class HostTopology extends Topology {
   /** Covers a connection and a handshake at 900 ms of delay. */
@@ -28,9 +31,13 @@ final class HostTopology extends Topology {
   private boolean syncRequested;
   private long syncDeadlineMillis;
 
+  /** {@link #computeContentVersion} at the latest pass. */
+  private long contentVersion;
+
   HostTopology(SyncContext context, HostPolicy policy) {
     super(context);
     this.policy = policy;
+    contentVersion = computeContentVersion();
     if (!policy.hasCaughtUp(context.state.getGroupId())) {
       requestSync();
     }
@@ -38,8 +45,26 @@ final class HostTopology extends Topology {
 
   /** Syncs with the other hosts once, even if no device is connected. */
   void requestSync() {
+    if (!syncRequested) {
+      policy.setSettled(context.state.getGroupId(), false);
+    }
     syncRequested = true;
     syncDeadlineMillis = Long.MAX_VALUE;
+  }
+
+  /** Requests a sync if a device has added an entry or a snapshot, or a record is corrupt. */
+  void detectChanges() {
+    long version = computeContentVersion();
+    if (!syncRequested
+        && context.usedByDevice
+        && (version != contentVersion || context.repair.isPending())) {
+      requestSync();
+      context.topologyChanged = true;
+    }
+    contentVersion = version;
+    context.usedByDevice =
+        context.sessions.stream()
+            .anyMatch(session -> !context.state.getMembership().isHost(session.getPeer()));
   }
 
   void addSync(HostSync sync) {
@@ -95,7 +120,8 @@ final class HostTopology extends Topology {
         !context.parkedRequests.isEmpty()
             || !syncs.isEmpty()
             || context.limitedAdmissions.isActive()
-            || sessionsByPeer.values().stream().anyMatch(session -> !session.isPeerHost());
+            || (sessionsByPeer.values().stream().anyMatch(session -> !session.isPeerHost())
+                && !canDeferSessions(otherHosts));
     if (inUse) {
       requestSync();
     }
@@ -128,12 +154,33 @@ final class HostTopology extends Topology {
       syncDeadlineMillis =
           Math.min(syncDeadlineMillis, context.getNowMillis() + SYNC_TIMEOUT_MILLIS);
       syncRequested = !reachableHostsCaughtUp && !context.isDue(syncDeadlineMillis);
+      if (caughtUpCount == otherHosts.size() && otherHosts.stream().allMatch(this::hasSentAll)) {
+        policy.setSettled(context.state.getGroupId(), true);
+      }
     }
     if (!syncRequested) {
       unreachableMillis.clear();
     }
     updateDials(syncRequested ? otherHosts : List.of(), sessionsByPeer.keySet(), host -> true);
     context.sessions.forEach(this::updateRoute);
+  }
+
+  /** A device that announces new entries gets the sessions at once, which saves a round trip. */
+  private boolean canDeferSessions(List<Endpoint> otherHosts) {
+    return !syncRequested
+        && policy.isSettled(context.state.getGroupId(), otherHosts)
+        && context.sessions.stream().noneMatch(session -> session.getSender().hasUnknownPeerTips());
+  }
+
+  private boolean hasSentAll(Endpoint host) {
+    return context.sessions.stream()
+        .anyMatch(
+            session -> session.getPeer().equals(host.id()) && session.getSender().hasSentAll());
+  }
+
+  /** Returns a number that grows with every entry and snapshot. */
+  private long computeContentVersion() {
+    return context.state.getLog().getEnd() + context.state.getSnapshots().getCurrentWeight();
   }
 
   private void updateRoute(Session session) {
@@ -168,6 +215,8 @@ final class HostTopology extends Topology {
     long deadlineMillis =
         unreachableMillis.computeIfAbsent(
             host, unused -> context.getNowMillis() + UNREACHABLE_TIMEOUT_MILLIS);
-    return (dial != null && dial.getChannel().hasDialFailed()) || context.isDue(deadlineMillis);
+    return policy.isUnreachable(host)
+        || (dial != null && dial.getChannel().hasDialFailed())
+        || context.isDue(deadlineMillis);
   }
 }

@@ -140,6 +140,11 @@ final class LogSender {
     return endAnnounced && announcedCommitBytes == log.getLastItem().getTotalCommitBytes();
   }
 
+  /** Returns whether the peer has named entries that this log lacked. */
+  boolean hasUnknownPeerTips() {
+    return !unknownPeerTips.isEmpty();
+  }
+
   boolean hasSentAll() {
     return position == log.getEnd() && !snapshots.isBlockingLog();
   }

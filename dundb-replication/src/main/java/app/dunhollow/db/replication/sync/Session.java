@@ -71,6 +71,7 @@ final class Session implements ChannelHandler {
     channel.setHandler(this);
     channel.getStream().markAuthorized();
     context.sessions.add(this);
+    context.usedByDevice |= !context.state.getMembership().isHost(peer);
     context.topologyChanged = true;
   }
 

@@ -52,6 +52,9 @@ final class SyncContext {
   /** When this machine last accepted a join. */
   long lastJoinMillis = Long.MIN_VALUE;
 
+  /** Whether a peer other than a present host has had a session since the latest pass. */
+  boolean usedByDevice;
+
   boolean topologyChanged = true;
   @Nullable ReplicaError lastError;
 

@@ -262,6 +262,9 @@ public final class SyncEngine {
   }
 
   private void updateSessions(Topology currentTopology) {
+    if (hostTopology != null) {
+      hostTopology.detectChanges();
+    }
     if (context.topologyChanged) {
       context.topologyChanged = false;
       context.sessions.forEach(Session::updateTrust);

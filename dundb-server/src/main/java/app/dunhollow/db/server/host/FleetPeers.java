@@ -14,7 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,7 +47,6 @@ final class FleetPeers {
   private final Listener listener;
   private final Set<MachineId> polledPeers = new HashSet<>();
   private final Map<MachineId, FleetResponse> lastResponses = new HashMap<>();
-  private final Set<MachineId> unreachablePeers = ConcurrentHashMap.newKeySet();
 
   FleetPeers(Machine machine, FleetPolicy policy, SerialExecutor executor, Listener listener) {
     this.machine = machine;
@@ -69,7 +67,7 @@ final class FleetPeers {
 
   /** Any thread. */
   boolean isReachable(MachineId peer) {
-    return !unreachablePeers.contains(peer);
+    return !policy.isUnreachable(peer);
   }
 
   /** Calls {@code peer}, and passes its response, or null on failure, to {@code handler}. */
@@ -87,20 +85,10 @@ final class FleetPeers {
             .whenComplete((response, failure) -> executor.execute(() -> handler.accept(response)));
   }
 
-  /** Polls every peer now, and again after each {@link #POLL_INTERVAL_MILLIS}. */
+  /** Starts to poll every peer that has no running poll, now and periodically. */
   void pollPeers() {
     executor.schedule(POLL_INTERVAL_MILLIS, this::pollPeers);
-    HostList list = policy.getHostList();
-    for (MachineId peer : listPeers()) {
-      if (polledPeers.add(peer)) {
-        FleetRequest.Builder request = FleetRequest.newBuilder();
-        FleetResponse last = lastResponses.get(peer);
-        if (last != null && last.getListVersion() < list.getVersion()) {
-          request.setHostList(list.toByteString());
-        }
-        callPeer(peer, request, response -> handlePollResponse(peer, response));
-      }
-    }
+    listPeers().stream().filter(peer -> !polledPeers.contains(peer)).forEach(this::pollPeer);
   }
 
   /** Adopts {@code signedList} if it is a newer list of this fleet's operator. */
@@ -136,23 +124,36 @@ final class FleetPeers {
         .toList();
   }
 
+  /** Each poll follows the last at once, so the link's heartbeats detect a silent peer. */
+  private void pollPeer(MachineId peer) {
+    polledPeers.add(peer);
+    FleetResponse last = lastResponses.get(peer);
+    FleetRequest.Builder request = FleetRequest.newBuilder().setLongPoll(last != null);
+    HostList list = policy.getHostList();
+    if (last != null && last.getListVersion() < list.getVersion()) {
+      request.setHostList(list.toByteString());
+    }
+    callPeer(peer, request, response -> handlePollResponse(peer, response));
+  }
+
   private void handlePollResponse(MachineId peer, @Nullable FleetResponse response) {
-    polledPeers.remove(peer);
     if (response == null) {
+      polledPeers.remove(peer);
       lastResponses.remove(peer);
-      if (unreachablePeers.add(peer)) {
+      if (isReachable(peer)) {
         LOG.warn("A host is unreachable: peer={}", peer);
+        policy.recordReachability(peer, false);
         listener.onPeerLost();
       }
       return;
     }
-    if (unreachablePeers.remove(peer)) {
-      LOG.info("A host is reachable: peer={}", peer);
-    }
     FleetResponse last = lastResponses.put(peer, response);
+    pollPeer(peer);
     if (last == null
         || last.getStatus().getInstance() != response.getStatus().getInstance()
         || last.getListVersion() != response.getListVersion()) {
+      LOG.info("A host is reachable: peer={}, listVersion={}", peer, response.getListVersion());
+      policy.recordReachability(peer, true);
       listener.onPeerReturned(peer);
     }
     offerHostList(response.getHostList());

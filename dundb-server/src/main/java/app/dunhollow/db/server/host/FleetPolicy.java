@@ -2,10 +2,13 @@ package app.dunhollow.db.server.host;
 
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.fleet.GroupHosting;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.membership.Founding;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +19,11 @@ final class FleetPolicy implements HostPolicy {
 
   /** Not stored: after a restart the disk may be older than the other replicas. */
   private final Set<GroupId> caughtUpGroups = ConcurrentHashMap.newKeySet();
+
+  private final Set<GroupId> settledGroups = ConcurrentHashMap.newKeySet();
+
+  /** The outcome of the latest poll of each other host. */
+  private final Map<MachineId, Boolean> reachability = new ConcurrentHashMap<>();
 
   FleetPolicy(HostList hostList) {
     this.hostList = hostList;
@@ -31,6 +39,12 @@ final class FleetPolicy implements HostPolicy {
 
   boolean isOwnFleet(@Nullable GroupHosting hosting) {
     return hosting != null && hosting.getHostList().getOperator().equals(hostList.getOperator());
+  }
+
+  /** Records that {@code host} has become unreachable, or has returned or restarted. */
+  void recordReachability(MachineId host, boolean reachable) {
+    reachability.put(host, reachable);
+    settledGroups.clear();
   }
 
   void clearCaughtUp(GroupId groupId) {
@@ -62,5 +76,25 @@ final class FleetPolicy implements HostPolicy {
   @Override
   public void markCaughtUp(GroupId groupId) {
     caughtUpGroups.add(groupId);
+  }
+
+  @Override
+  public boolean isSettled(GroupId groupId, List<Endpoint> otherHosts) {
+    return settledGroups.contains(groupId)
+        && otherHosts.stream().allMatch(host -> reachability.getOrDefault(host.id(), false));
+  }
+
+  @Override
+  public void setSettled(GroupId groupId, boolean settled) {
+    if (settled) {
+      settledGroups.add(groupId);
+    } else {
+      settledGroups.remove(groupId);
+    }
+  }
+
+  @Override
+  public boolean isUnreachable(MachineId host) {
+    return !reachability.getOrDefault(host, true);
   }
 }

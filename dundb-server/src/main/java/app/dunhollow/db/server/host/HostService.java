@@ -134,6 +134,8 @@ public final class HostService implements MeterBinder {
     FleetRequest request = FleetCall.parseRequest(openingMessage);
     if (request == null) {
       stream.close();
+    } else if (request.getLongPoll()) {
+      executor.schedule(FleetPeers.POLL_INTERVAL_MILLIS, () -> serveCall(stream, request));
     } else {
       executor.execute(() -> serveCall(stream, request));
     }
@@ -232,11 +234,13 @@ public final class HostService implements MeterBinder {
 
     @Override
     public void onPeerReturned(MachineId peer) {
+      groups.refreshPolicy();
       publisher.requestScan(List.of(peer));
     }
 
     @Override
     public void onPeerLost() {
+      groups.refreshPolicy();
       // Updates the count of under-replicated groups.
       publisher.requestScan(List.of());
     }
@@ -249,7 +253,7 @@ public final class HostService implements MeterBinder {
     @Override
     public void onHostListChanged() {
       comparedPeers.clear();
-      groups.refreshHostList();
+      groups.refreshPolicy();
       publisher.requestScan(peers.listReachablePeers());
     }
   }

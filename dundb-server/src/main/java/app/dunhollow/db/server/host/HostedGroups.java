@@ -89,8 +89,8 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
     return listener;
   }
 
-  /** Makes the loaded groups adopt the policy's host list. The others do so when they load. */
-  void refreshHostList() {
+  /** Makes the loaded groups act on a change of the policy. The others do so when they load. */
+  void refreshPolicy() {
     for (HostedGroup group : groups.values()) {
       group.getReplica().getExecutor().execute(group.getReplica()::refreshHostPolicy);
     }

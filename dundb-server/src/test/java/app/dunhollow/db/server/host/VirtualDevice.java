@@ -31,11 +31,11 @@ final class VirtualDevice implements ReplicatedState {
   final GroupId groupId;
   Replica replica;
   Invitation invitation;
+  VirtualTransport transport;
 
   private final VirtualFleet fleet;
   private final Identity key;
   private final GroupStore store = new MemoryGroupStore();
-  private VirtualTransport transport;
 
   private VirtualDevice(VirtualFleet fleet, Identity key, GroupId groupId) {
     this.fleet = fleet;
