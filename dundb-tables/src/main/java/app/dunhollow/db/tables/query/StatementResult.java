@@ -23,8 +23,7 @@ public record StatementResult(
       List<@Nullable Object[]> rows = new ArrayList<>();
       long byteCount = 0;
       for (@Nullable Object[] row = cursor.readRow(); row != null; row = cursor.readRow()) {
-        byteCount +=
-            Values.estimateSize(Arrays.asList(row)) + (row.length + 1L) * VALUE_OVERHEAD_BYTES;
+        byteCount += estimateRowBytes(Arrays.asList(row));
         Limits.checkLimit(
             "Result size in bytes (use a cursor for more)", byteCount, Limits.MAX_RESULT_BYTES);
         rows.add(row);
@@ -32,5 +31,10 @@ public record StatementResult(
       return new StatementResult(
           columns, rows, changesRows ? rows.size() + cursor.getChangedRowCount() : 0);
     }
+  }
+
+  /** Returns what a row with {@code values} counts toward {@link Limits#MAX_RESULT_BYTES}. */
+  public static long estimateRowBytes(List<? extends @Nullable Object> values) {
+    return Values.estimateSize(values) + (values.size() + 1L) * VALUE_OVERHEAD_BYTES;
   }
 }
