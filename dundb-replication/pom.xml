@@ -29,36 +29,4 @@
       </plugin>
     </plugins>
   </build>
-
-  <profiles>
-    <!-- Writes the class path with which bin/fuzz starts Jazzer. -->
-    <profile>
-      <id>fuzz</id>
-      <dependencies>
-        <dependency>
-          <groupId>com.code-intelligence</groupId>
-          <artifactId>jazzer</artifactId>
-          <version>0.30.0</version>
-          <scope>test</scope>
-        </dependency>
-      </dependencies>
-      <build>
-        <plugins>
-          <plugin>
-            <artifactId>maven-dependency-plugin</artifactId>
-            <version>3.11.0</version>
-            <executions>
-              <execution>
-                <phase>test-compile</phase>
-                <goals><goal>build-classpath</goal></goals>
-                <configuration>
-                  <outputFile>${project.build.directory}/fuzz.classpath</outputFile>
-                </configuration>
-              </execution>
-            </executions>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
-  </profiles>
 </project>

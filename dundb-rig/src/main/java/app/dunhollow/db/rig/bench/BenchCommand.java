@@ -18,7 +18,8 @@ import picocli.CommandLine.Command;
       HandshakeBenchCommand.class,
       SnapshotBenchCommand.class,
       MembershipBenchCommand.class,
-      SqlBenchCommand.class,
+      UseLimitBenchCommand.class,
+SqlBenchCommand.class,
       StorageBenchmarkCommand.class,
     })
 public final class BenchCommand {}
