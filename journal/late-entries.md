@@ -29,3 +29,14 @@ the same erasure.
 
 A reader between a writer that accepted the commit and a machine that did not would erase in a loop. It therefore
 erases once per refused entry. A device whose own commits are refused never erases.
+
+The first version erased as soon as the refusing peer had the reader's own entries. Commits of other writers that the
+reader had confirmed could then still be in flight. It now erases only when the peer holds its whole log, apart from
+the refused entries.
+
+## A drop by a former admin
+
+Refusing it, like a former writer's commit, was rejected. The author stays a writer, so every later commit of its
+chain would be acknowledged and never replicate. A rule based on what the author had seen fails too, because a modified
+client can pose as a restored backup. Little is lost: any writer can delete every row, or sign a snapshot without the
+table.

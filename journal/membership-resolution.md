@@ -32,8 +32,11 @@ admission has 169 bytes and is included in constant time. A load from disk verif
   backoff, and believes only a peer that holds the removal.
 - **Deletion is never void.** The first version treated it like any record. A later revocation would then revive a
   group whose commits were already erased, behind cursors that claimed them as stored.
-- **Keys rotate at the next write, not at the removal.** Removing 300 members one by one, with a rotation after
-  each, adds 5.4 MB of control records that every joiner downloads. Without writes in between, one rotation suffices.
+- **A removal rotates the key only if a commit followed the remover's last rotation.** Removing 300 members one by
+  one, with a rotation after each, adds 5.4 MB of control records that every joiner downloads. The first version
+  therefore left rotation to the next write. But then every member that writes within a round trip rotates: by
+  calculation up to 11 MB for one removal among 300 writers, against a limit of 48 MiB. That can still follow a
+  departure, or a series of removals.
 - **One HPKE encapsulation per recipient.** A shared ephemeral key would save about a quarter of the 122 KB for 1,000
   members, but leaves RFC 9180.
 
@@ -46,7 +49,27 @@ admission has 169 bytes and is included in constant time. A load from disk verif
 | Property test, 4 of 1,500 | Confirming an admin activated its earlier removals, once of the confirmer. | A confirmation lists the records that stay excluded. |
 | Simulator | A backup had the device's key but not its latest invitation. Nobody granted it keys, and rows were silently missing. | A device with several grants, or one that presents another invitation, gets keys directly. |
 | Simulator | A device that a removed admin had admitted was refused forever, but never told. | The removal evidence is computed on top of the device's own proof. |
+| Review | A writer's stolen first device undid its removal by removing the owner's newer device, which ranks lower. | The revocations of non-admins do not invalidate each other. |
+| Review | Forgetting a group discarded a departure, removal or deletion that no peer had yet. | It waits for a peer, and else refuses. |
+| Review | One commit under a key that nobody could open blocked every later join, also after its author's removal. | Members report invalid shares, and a joiner waits only for keys that a present member holds. |
+| Review | A grant, or the rotation of an unlimited group, could exceed the size of a record, which fails every write. | Grants are split, and admission stops at 3,000 devices. |
 | Protocol test | After a fleet change, members on the old hosts never heard of it. | The author delivers it to the old hosts, which stay trusted with ciphertext. |
 
 Two failures were the test's own. It let a removed device keep an open invitation that no record tied to it, which
 is a bearer's right. And it expected grants to end after one round, while a reader's grant takes two.
+
+## Independent check of the two grant rounds
+
+The test was wrong to expect grants to end after one round. In each of the three failing seeds (817, 829, 837), the
+round's last grant is a reader's, which an admin then repeats by design. But the change was not as strict: it also
+moved the lock-out assertion behind the second round. That assertion now runs after the first round again, and takes
+the members from their roles instead of from `KeyAccess`, which is under test. Only termination gets a second round.
+All 2,008 cases of `-Dmembership.seedCount=2000` pass.
+
+## A departure that omits its author's grants
+
+An invitation and a departure that does not list it are the same two records, whichever came first. Ignoring `seen`
+in a departure would let a former admin invite forever. Hash-chain order does not help, because a restored disk may
+fork the chain. A host or admin could endorse what it received before the departure, but a former admin would then
+deliver a new admin invitation to a stale device or an empty host, and regain its role. Voided members can be invited
+again, so that is the smaller fault, and it stays.

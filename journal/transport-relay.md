@@ -64,8 +64,13 @@ after 1.7-2.4 s, and routed again 2.9-3.6 s after the heal.
 
 Registrations of one key coexist and take dials in turn. "Newest wins" would make two clones evict each
 other forever. A relay has no key of its own, so a dishonest relay could pass another relay's ticket to a
-machine and register there with the proof. It cannot evict the owner or complete a handshake, but it would
-absorb a share of the dials, which delays them by some redials.
+machine and register there with the proof. In the first version it then absorbed a share of the dials.
+
+The relay cannot compare the signed address with its own, because it does not know its public names behind
+a load balancer, and an option would leave the default open. The dialer knows the name, since it dials the
+address that the target published. So a dial now names it, and the routing key is machine and address. The
+price is that a relay's aliases are separate: five tests that dialed through a forwarder or another
+scheme now use an HTTP proxy or a second registration, with the same faults and timeouts.
 
 ## Cost of idle registrations
 

@@ -37,7 +37,18 @@ repeatedly erased or restored (`-Dmembership.seedCount=100`).
 With recovery disabled, the six random seeds of the default run still passed. Only the directed test, in which a
 restored host meets the host that missed the vote, failed. That test is therefore the evidence for recovery.
 
+## Admitters that lose their disks together
+
+A single admitter, or a whole majority, has no other admitter to recover from. The admitted devices hold their
+admissions, though. "Catch up with the known members" is not enough: a backup from before the first use knows no
+member, and hosts never dial devices. The devices do redial the admitter. So after a restart it neither decides nor
+votes on an older limited invitation for 10 s, the convergence budget. With every admitter restored, the second
+joiner of a single-use invitation is rejected with 0, 1 and 3 hosts, at 50 and 900 ms.
+
+The price is 10 s for the first such join after the inviter's app restarts in a group without hosts. With three hosts,
+the other two decide meanwhile.
+
 ## Not solved
 
-A single admitter with a restored disk has nobody to recover from. The admitters are not reconfigured: after a host
+If the admitted device is offline too, nothing records the use. The admitters are not reconfigured: after a host
 is replaced and another restarts, the invitation is rejected as expired.

@@ -133,6 +133,21 @@ class MemberManagementTest {
   }
 
   @Test
+  void deletionThatIsForgottenAtOnceErasesTheRowsFromAMembersFiles() throws Exception {
+    Group founder = devices.foundGroup();
+    founder.execute(INSERT_CHORE, "Private title");
+    Group member = devices.joinGroup("member", founder.createInvitation());
+    assertThat(readGroupFiles("member")).contains("Private title");
+
+    founder.delete();
+    founder.forget(false);
+
+    waitForState(member, GroupState.REMOVED);
+    assertThat(readGroupFiles("member")).doesNotContain("Private title", "chores");
+    assertThat(readGroupFiles("founder")).isEmpty();
+  }
+
+  @Test
   void forgottenGroupCanBeJoinedAgain() throws Exception {
     Group founder = devices.foundGroup();
     IssuedInvitation invitation = founder.createInvitation();
@@ -199,5 +214,15 @@ class MemberManagementTest {
 
   private static void assertDenied(Runnable call) {
     assertThatThrownBy(call::run).isInstanceOf(PermissionDeniedException.class);
+  }
+
+  private String readGroupFiles(String deviceName) throws IOException {
+    StringBuilder content = new StringBuilder();
+    try (var files = Files.newDirectoryStream(devices.getDirectory(deviceName).resolve("groups"))) {
+      for (Path file : files) {
+        content.append(Files.readString(file, StandardCharsets.ISO_8859_1));
+      }
+    }
+    return content.toString();
   }
 }

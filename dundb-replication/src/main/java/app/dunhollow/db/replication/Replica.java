@@ -57,6 +57,7 @@ public final class Replica {
   private volatile ReplicaStatus status = ReplicaStatus.INITIAL;
   private @Nullable SyncEngine engine;
   private @Nullable CompletableFuture<Void> nextFlush;
+  private @Nullable CompletableFuture<Void> revocationsSent;
   private @Nullable ReplicaError storageError;
   private Cancellable reloadTimer = () -> {};
   private boolean flushQueued;
@@ -183,7 +184,10 @@ public final class Replica {
   /** Appends a control record. It is not durable until the next flush. */
   public LocalCommit appendControl(ByteString record) {
     checkMember();
-    return getEngine().getState().appendControl(record);
+    GroupState state = getEngine().getState();
+    LocalCommit appended = state.appendControl(record);
+    state.rotateKeyEarly();
+    return appended;
   }
 
   /** Queues a flush, and returns the outcome of the one that covers all changes so far. */
@@ -251,6 +255,18 @@ public final class Replica {
 
   public KeyRing getKeyRing() {
     return getEngine().getState().getKeyRing();
+  }
+
+  /**
+   * Completes when another machine, if the group has one, has stored this device's revocations of
+   * any kind, or its deletion of the group.
+   */
+  public CompletableFuture<Void> whenRevocationsSent() {
+    CompletableFuture<Void> sent =
+        revocationsSent == null ? new CompletableFuture<>() : revocationsSent;
+    revocationsSent = sent;
+    flush();
+    return sent;
   }
 
   /** Closes the replica if it has no stream and no pending work. */
@@ -346,6 +362,10 @@ public final class Replica {
     if (membershipVersion != publishedMembershipVersion && currentEngine.getState().hasFounding()) {
       publishedMembershipVersion = membershipVersion;
       listener.onMembershipChanged();
+    }
+    if (revocationsSent != null && !currentEngine.hasUnsentRevocation()) {
+      revocationsSent.complete(null);
+      revocationsSent = null;
     }
     if (currentEngine.needsAnotherPass()) {
       queueFlush();

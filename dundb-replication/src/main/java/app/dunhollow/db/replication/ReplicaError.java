@@ -10,6 +10,18 @@ public record ReplicaError(String code, String message) {
           AdmissionDecision.Reject.GROUP_DELETED.code(),
           AdmissionDecision.Reject.GROUP_DELETED.message());
 
+  /** The error of a device that was admitted concurrently with the revocation of its invitation. */
+  public static final ReplicaError AWAITING_CONFIRMATION =
+      new ReplicaError(
+          "AWAITING_CONFIRMATION",
+          "This device joined while its invitation was being revoked; it gets no new rows until an admin confirms it");
+
+  /** The error of a device that holds commits which it cannot decrypt yet. */
+  public static final ReplicaError AWAITING_KEY =
+      new ReplicaError(
+          "AWAITING_KEY",
+          "Some rows are missing until a member that holds their content key is online");
+
   /** A correctly signed snapshot could not be decrypted or decoded. */
   public static final String INVALID_SNAPSHOT = "INVALID_SNAPSHOT";
 }

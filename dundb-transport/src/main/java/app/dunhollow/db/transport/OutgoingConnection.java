@@ -79,7 +79,10 @@ final class OutgoingConnection extends SecureConnection {
     Request request = initiation.getRequest();
     if (address.isRelayed()) {
       Forward.Builder forward =
-          Forward.newBuilder().setTarget(peer.bytes()).setPacket(request.toByteString());
+          Forward.newBuilder()
+              .setTarget(peer.bytes())
+              .setRelayAddress(address.uri())
+              .setPacket(request.toByteString());
       request = Requests.createRequest().setForward(forward).build();
     }
     socket.sendMessage(request);

@@ -28,6 +28,9 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -39,6 +42,8 @@ import org.jspecify.annotations.Nullable;
  * executor, so the simulator runs this class unchanged. Thread-safe.
  */
 public final class GroupEngine {
+  private static final long REVOCATION_TIMEOUT_SECONDS = 10;
+
   private static final ByteString END_KEY = Bytes.wrap(new byte[] {(byte) 0xFF});
 
   private final Machine machine;
@@ -220,6 +225,7 @@ public final class GroupEngine {
 
   /** Closes the group, unless it has commits that no other machine has stored. */
   public void closeIfReplicated() {
+    awaitRevocationsSent();
     lock.runExclusively(
         () -> {
           replica.flush();
@@ -234,6 +240,7 @@ public final class GroupEngine {
                     + commitCount
                     + " of its commits; wait for their replication, or set discardUnreplicated");
           }
+
           releaseResources();
         });
   }
@@ -260,5 +267,21 @@ public final class GroupEngine {
   private static ChangeEvent toChangeEvent(TableChanges changes) {
     return new ChangeEvent(
         changes.tableNames(), changes.schemaChanged(), false, changes.conflictsChanged());
+  }
+
+  /**
+   * A caller has no status to wait for after it leaves or deletes the group, so this method waits.
+   */
+  private void awaitRevocationsSent() {
+    try {
+      lock.callExclusively(replica::whenRevocationsSent)
+          .get(REVOCATION_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (InterruptedException | ExecutionException | TimeoutException e) {
+      if (e instanceof InterruptedException) {
+        Thread.currentThread().interrupt();
+      }
+      throw new InvalidRequestException(
+          "Only this device has its latest departure, removal, revocation or deletion; retry when a peer is reachable, or set discardUnreplicated");
+    }
   }
 }

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toList;
 
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.membership.ContentKey;
 import app.dunhollow.db.replication.membership.KeyAccess;
 import app.dunhollow.db.replication.membership.wire.KeyShares;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Decrypts the keys that the records make available to a set of identities, incrementally. */
@@ -29,6 +31,7 @@ final class KeyDeriver {
   private final Map<ByteString, List<WrappedKey>> predecessorsByKeyId = new HashMap<>();
   private final Map<ByteString, ContentKey> keys = new TreeMap<>(Bytes.ORDER);
   private final Set<ByteString> wrappedKeyIds = new HashSet<>();
+  private final Map<ByteString, Set<MachineId>> invalidShareAuthors = new TreeMap<>(Bytes.ORDER);
   private int processedCount;
 
   KeyDeriver(KeyAccess access, List<Identity> identities) {
@@ -49,9 +52,10 @@ final class KeyDeriver {
         .collect(toList());
   }
 
-  boolean isKnownKey(ByteString keyId) {
+  /** Returns the keys that are missing because a share is invalid, and those shares' authors. */
+  Map<ByteString, Set<MachineId>> getInvalidShareAuthors() {
     processNewDistributions();
-    return predecessorsByKeyId.containsKey(keyId);
+    return invalidShareAuthors;
   }
 
   private void processNewDistributions() {
@@ -65,14 +69,17 @@ final class KeyDeriver {
           .computeIfAbsent(shares.getKeyId(), keyId -> new ArrayList<>())
           .addAll(shares.getPredecessorsList());
       ContentKey key =
-          keys.containsKey(shares.getKeyId()) ? keys.get(shares.getKeyId()) : openShares(shares);
+          keys.containsKey(shares.getKeyId())
+              ? keys.get(shares.getKeyId())
+              : openShares(distribution);
       if (key != null) {
         addKey(key);
       }
     }
   }
 
-  private @Nullable ContentKey openShares(KeyShares shares) {
+  private @Nullable ContentKey openShares(KeyAccess.Distribution distribution) {
+    KeyShares shares = distribution.shares();
     Map<ByteString, Identity> untried = new HashMap<>(identities);
     for (SealedKey share : shares.getSharesList()) {
       Identity identity = untried.remove(share.getRecipient());
@@ -80,6 +87,11 @@ final class KeyDeriver {
           identity == null ? null : ContentKey.openShare(shares.getKeyId(), share, identity);
       if (key != null) {
         return key;
+      }
+      if (identity != null) {
+        invalidShareAuthors
+            .computeIfAbsent(shares.getKeyId(), keyId -> new TreeSet<>())
+            .add(distribution.author());
       }
     }
     return null;
@@ -89,6 +101,7 @@ final class KeyDeriver {
     Deque<ContentKey> queue = new ArrayDeque<>();
     for (ContentKey key = added; key != null; key = queue.poll()) {
       keys.putIfAbsent(key.getId(), key);
+      invalidShareAuthors.remove(key.getId());
       List<WrappedKey> predecessors =
           predecessorsByKeyId.computeIfAbsent(key.getId(), keyId -> new ArrayList<>());
       for (WrappedKey wrapped : predecessors) {

@@ -8,6 +8,7 @@ import app.dunhollow.db.replication.membership.KeyAccess;
 import app.dunhollow.db.replication.membership.wire.KeyShares;
 import app.dunhollow.db.replication.membership.wire.SealedKey;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,7 +21,10 @@ import java.util.Set;
  */
 final class KeyHolders {
   private final Map<ByteString, Set<ByteString>> possibleHolders = new HashMap<>();
-  private final Map<ByteString, Set<ByteString>> validRecipients = new HashMap<>();
+
+  /** Key id to recipient to the authors of its shares. */
+  private final Map<ByteString, Map<ByteString, List<MachineId>>> validRecipients = new HashMap<>();
+
   private final Set<ByteString> wrappedKeyIds = new HashSet<>();
   private final List<ContentKey> headKeys;
   private final MachineId self;
@@ -30,7 +34,7 @@ final class KeyHolders {
     headKeys = deriver.getHeadKeys();
     for (ContentKey key : headKeys) {
       possibleHolders.put(key.getId(), new HashSet<>());
-      validRecipients.put(key.getId(), new HashSet<>());
+      validRecipients.put(key.getId(), new HashMap<>());
     }
     distributions.forEach(this::addDistribution);
   }
@@ -49,9 +53,12 @@ final class KeyHolders {
                     holder.size() == MachineId.LENGTH && entitled.contains(new MachineId(holder)));
   }
 
-  boolean isSealedToAny(ByteString keyId, List<MachineId> publicKeys) {
-    Set<ByteString> recipients = requireNonNull(validRecipients.get(keyId));
-    return publicKeys.stream().anyMatch(publicKey -> recipients.contains(publicKey.bytes()));
+  boolean isSealedToAny(
+      ByteString keyId, List<MachineId> publicKeys, Set<MachineId> ignoredAuthors) {
+    Map<ByteString, List<MachineId>> recipients = requireNonNull(validRecipients.get(keyId));
+    return publicKeys.stream()
+        .flatMap(publicKey -> recipients.getOrDefault(publicKey.bytes(), List.of()).stream())
+        .anyMatch(author -> author.equals(self) || !ignoredAuthors.contains(author));
   }
 
   int getRecipientCount(ByteString keyId) {
@@ -69,7 +76,9 @@ final class KeyHolders {
     for (SealedKey share : shares.getSharesList()) {
       holders.add(share.getRecipient());
       if (distribution.reliable() || distribution.author().equals(self)) {
-        requireNonNull(validRecipients.get(shares.getKeyId())).add(share.getRecipient());
+        requireNonNull(validRecipients.get(shares.getKeyId()))
+            .computeIfAbsent(share.getRecipient(), recipient -> new ArrayList<>(1))
+            .add(distribution.author());
       }
     }
   }

@@ -14,6 +14,7 @@ import app.dunhollow.db.replication.membership.wire.KeyShares;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,11 +33,16 @@ import org.jspecify.annotations.Nullable;
 public final class KeyRing {
   private static final long NO_VERSION = -1;
 
+  /** Keeps a grant within the size limit of a control record. The next grant has the rest. */
+  private static final int MAX_SHARES_PER_GRANT = 2_000;
+
   private final KeyAccess access;
   private final MembershipEditor editor;
   private final Membership membership;
   private final MachineId self;
   private final KeyDeriver deriver;
+  private final Map<ByteString, Boolean> obtainableByKeyId = new HashMap<>();
+  private long obtainableVersion = NO_VERSION;
   private long selectionVersion = NO_VERSION;
   private @Nullable ByteString encryptionKeyId;
   private long fullyGrantedVersion = NO_VERSION;
@@ -59,9 +65,35 @@ public final class KeyRing {
     return key == null ? null : key.getKey();
   }
 
-  /** Returns whether some record distributes {@code keyId}. */
-  public boolean isKnownKey(ByteString keyId) {
-    return deriver.isKnownKey(keyId);
+  /** Returns whether a present member can grant {@code keyId}, according to the records. */
+  public boolean isObtainable(ByteString keyId) {
+    if (obtainableVersion != access.getVersion()) {
+      obtainableVersion = access.getVersion();
+      obtainableByKeyId.clear();
+    }
+    return obtainableByKeyId.computeIfAbsent(keyId, access::isHeldByMember);
+  }
+
+  /**
+   * Returns whether a writer's share of {@code keyId} is invalid, so that no grant follows without
+   * a request.
+   */
+  public boolean needsRequest(ByteString keyId) {
+    return deriver.getInvalidShareAuthors().getOrDefault(keyId, Set.of()).stream()
+        .anyMatch(author -> membership.couldCommit(author, false));
+  }
+
+  /**
+   * Returns a control record that reports the author of an invalid share, or null if none is
+   * unreported.
+   */
+  public @Nullable ByteString createRequestRecord() {
+    return deriver.getInvalidShareAuthors().values().stream()
+        .flatMap(Set::stream)
+        .filter(author -> !access.getReportedDistributors(self).contains(author))
+        .findFirst()
+        .map(access::createInvalidShareRecord)
+        .orElse(null);
   }
 
   /** Returns a key that no removed device can derive, or null if the caller must rotate first. */
@@ -119,11 +151,15 @@ public final class KeyRing {
     }
     Map<ContentKey, List<MachineId>> missing = new LinkedHashMap<>();
     KeyHolders holders = createHolders();
+    int shareCount = 0;
     List<ContentKey> headKeys = holders.getHeadKeys();
     for (MachineId recipient : access.getEntitledRecipients(false)) {
       List<MachineId> publicKeys = access.getPublicKeys(recipient);
       for (ContentKey key : headKeys) {
-        if (!holders.isSealedToAny(key.getId(), publicKeys)) {
+        if (shareCount < MAX_SHARES_PER_GRANT
+            && !holders.isSealedToAny(
+                key.getId(), publicKeys, access.getReportedDistributors(recipient))) {
+          shareCount++;
           missing.computeIfAbsent(key, unused -> new ArrayList<>()).add(recipient);
         }
       }

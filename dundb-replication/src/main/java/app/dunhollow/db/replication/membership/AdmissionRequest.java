@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One join request at one donor. Each call evaluates it against the present membership. */
 public final class AdmissionRequest {
+  /** A key rotation, which has a share for each device, must fit one control record. */
+  static final int MAX_DEVICE_COUNT = 3_000;
+
   private final Membership membership;
   private final MachineId donor;
   private final Endpoint joiner;
@@ -54,6 +57,14 @@ public final class AdmissionRequest {
     return limit != null && checkPreconditions() == null ? limit : null;
   }
 
+  /** Returns the invitation's creation time if this request would take one of its limited uses. */
+  public @Nullable Long findLimitedCreationMillis() {
+    InvitationGrant invitation = findInvitation();
+    return invitation != null && invitation.isLimited() && checkPreconditions() == null
+        ? invitation.terms.getCreatedAtMillis()
+        : null;
+  }
+
   /** Admits a joiner to whom the admitters have assigned a use. */
   public AdmissionDecision createAdmission() {
     return new AdmissionDecision.Admit(
@@ -91,13 +102,20 @@ public final class AdmissionRequest {
           "The invitation was revoked, directly or by the removal of a device");
     }
     if (membership.getGraph().getGrants(joiner.id()).stream()
-        .anyMatch(grant -> grant.invitation == invitation)) {
+        .anyMatch(grant -> grant.invitation == invitation && !lacksOnlyAdmission(grant))) {
       return new AdmissionDecision.Reject(
           "INVITATION_REVOKED",
           "This device was removed after it used the invitation; it needs a new one");
     }
-    if (invitation.isExhausted()) {
+    if (invitation.isExhausted()
+        && invitation.admitted.stream().noneMatch(grant -> grant.device.equals(joiner.id()))) {
       return AdmissionDecision.Reject.forExhaustion(invitation.terms.getMaxUses());
+    }
+    if (membership.getGraph().grantsByDevice.size() >= MAX_DEVICE_COUNT
+        && membership.getDevices().size() >= MAX_DEVICE_COUNT
+        && !invitation.isRecovery()) {
+      return new AdmissionDecision.Reject(
+          "LIMIT_EXCEEDED", "The group has reached its limit of " + MAX_DEVICE_COUNT + " devices");
     }
     if (!canAdmit(invitation)) {
       return new AdmissionDecision.Park();
@@ -125,6 +143,15 @@ public final class AdmissionRequest {
                     .setDevice(joiner.id().bytes()))
             .build()
             .toByteString());
+  }
+
+  /** Returns whether nobody removed {@code grant}, but the departure of its donor made it void. */
+  private boolean lacksOnlyAdmission(DeviceGrant grant) {
+    Resolution resolution = membership.getResolution();
+    return !resolution.isValid(grant)
+        && !resolution.excludedNodes.contains(grant)
+        && membership.getGraph().revocations.stream()
+            .noneMatch(revocation -> revocation.devices().contains(grant));
   }
 
   private boolean canAdmit(InvitationGrant invitation) {

@@ -48,6 +48,9 @@ final class AuthorityGraph {
   /** For each device with a key request: the invitations that it presented. */
   final Map<MachineId, Set<ByteString>> presentedInvitationIds = new HashMap<>();
 
+  /** For each device: the authors of the shares that it could not open. */
+  final Map<MachineId, Set<MachineId>> reportedDistributors = new HashMap<>();
+
   final AddressBook addresses = new AddressBook();
 
   /** No revocation reverses a deletion, because machines have erased their data by then. */

@@ -1,6 +1,7 @@
 package app.dunhollow.db.replication.membership;
 
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.membership.wire.InvalidShareRecord;
 import app.dunhollow.db.replication.membership.wire.KeyShares;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -93,5 +94,54 @@ public final class KeyAccess {
   public List<MachineId> getPublicKeys(MachineId recipient) {
     InvitationGrant invitation = graph.findHeldInvitation(recipient);
     return invitation == null ? List.of(recipient) : List.of(recipient, invitation.publicKey);
+  }
+
+  /** Returns the authors whose shares {@code recipient} has reported as invalid. */
+  public Set<MachineId> getReportedDistributors(MachineId recipient) {
+    return graph.reportedDistributors.getOrDefault(recipient, Set.of());
+  }
+
+  /** Returns a record that asks the other members to repeat the shares of {@code distributor}. */
+  public ByteString createInvalidShareRecord(MachineId distributor) {
+    return membership
+        .createRecordBuilder(null)
+        .setInvalidShare(InvalidShareRecord.newBuilder().setDistributor(distributor.bytes()))
+        .build()
+        .toByteString();
+  }
+
+  /**
+   * Returns whether a present member holds {@code keyId}, or a key that wraps it, by the records.
+   */
+  public boolean isHeldByMember(ByteString keyId) {
+    for (AuthorityGraph.KeyNode node : graph.keys) {
+      KeyShares shares = node.shares();
+      boolean containsKey =
+          shares.getKeyId().equals(keyId)
+              || shares.getPredecessorsList().stream()
+                  .anyMatch(key -> key.getKeyId().equals(keyId));
+      if (containsKey && reachesMember(node.source().author, shares)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The shares of a former member count for nothing once a writer has reported one of them. */
+  private boolean reachesMember(MachineId distributor, KeyShares shares) {
+    if (membership.getRole(distributor) != null) {
+      return true;
+    }
+    if (graph.reportedDistributors.entrySet().stream()
+        .anyMatch(
+            report ->
+                report.getValue().contains(distributor) && membership.canVouch(report.getKey()))) {
+      return false;
+    }
+    Set<ByteString> recipients = new HashSet<>();
+    shares.getSharesList().forEach(share -> recipients.add(share.getRecipient()));
+    return membership.getDevices().stream()
+        .flatMap(device -> getPublicKeys(device.id()).stream())
+        .anyMatch(publicKey -> recipients.contains(publicKey.bytes()));
   }
 }

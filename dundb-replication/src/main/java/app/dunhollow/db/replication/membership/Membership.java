@@ -124,6 +124,12 @@ public final class Membership {
     return !graph.getGrants(device).isEmpty() && getResolution().findAuthority(device) == null;
   }
 
+  /** Returns whether {@code device} is one of {@link MemberView#unconfirmedDevices}. */
+  public boolean isUnconfirmed(MachineId device) {
+    Authority authority = getResolution().findAuthority(device);
+    return authority != null && !getResolution().isConfirmed(authority);
+  }
+
   public boolean isHost(MachineId machine) {
     for (Endpoint host : getHosts()) {
       if (host.id().equals(machine)) {
@@ -201,6 +207,12 @@ public final class Membership {
   public static boolean isInvitationRecord(ByteString payload) {
     ControlRecord content = parseRecord(payload);
     return content != null && content.hasInvitation();
+  }
+
+  /** Returns whether {@code payload} is a deletion or, while the group exists, a revocation. */
+  public boolean endsAccess(ByteString payload) {
+    ControlRecord content = parseRecord(payload);
+    return content != null && (isDeleted() ? content.hasDeletion() : content.hasRevocation());
   }
 
   /** Returns null unless the record is an invitation whose admitters must agree on each use. */

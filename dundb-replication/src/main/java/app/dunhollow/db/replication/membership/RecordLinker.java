@@ -91,6 +91,11 @@ final class RecordLinker {
               .computeIfAbsent(
                   new MachineId(content.getKeyRequest().getDevice()), device -> new HashSet<>())
               .add(content.getKeyRequest().getInvitationId());
+      case INVALID_SHARE ->
+          graph
+              .reportedDistributors
+              .computeIfAbsent(record.author, device -> new HashSet<>())
+              .add(new MachineId(content.getInvalidShare().getDistributor()));
       case KEYS -> {
         attachRecord(record, findAuthority(record, Role.READER));
         addKeys(record, content.getKeys().getKeysList());

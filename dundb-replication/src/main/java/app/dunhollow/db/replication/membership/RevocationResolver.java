@@ -45,7 +45,7 @@ final class RevocationResolver {
     Set<ByteString> confirmationIds = new HashSet<>();
     while (true) {
       RevocationResolver pass = new RevocationResolver(graph, confirmationIds);
-      revocations.forEach(pass::applyRevocation);
+      pass.applyRevocations(revocations);
       if (pass.collectConfirmations()) {
         continue;
       }
@@ -74,10 +74,23 @@ final class RevocationResolver {
     return changed;
   }
 
-  private void applyRevocation(Revocation revocation) {
-    if (!resolution.isValid(revocation.source())) {
-      return;
+  /**
+   * Seniority protects only admins. The revocations of other members therefore do not invalidate
+   * each other: else a stolen device could undo its removal by removing its owner's newer device.
+   */
+  private void applyRevocations(List<Revocation> revocations) {
+    for (Revocation revocation : revocations) {
+      if (revocation.author().isAdmin() && resolution.isValid(revocation.source())) {
+        applyRevocation(revocation);
+      }
     }
+    List<Revocation> remaining = new ArrayList<>(revocations);
+    remaining.removeIf(
+        revocation -> revocation.author().isAdmin() || !resolution.isValid(revocation.source()));
+    remaining.forEach(this::applyRevocation);
+  }
+
+  private void applyRevocation(Revocation revocation) {
     Authority author = revocation.author();
     List<Node> targets = new ArrayList<>();
     for (DeviceGrant grant : revocation.devices()) {
@@ -152,10 +165,14 @@ final class RevocationResolver {
     return records;
   }
 
-  /** Keeps {@code author} and its seniors valid, even if an excluded record admitted them. */
+  /**
+   * Keeps the admins from {@code author} upward valid, even if an excluded record admitted them.
+   */
   private void pinSeniorGrants(Authority author) {
-    pinnedNodes.add(author.device());
-    pinnedNodes.add(author.role());
+    if (author.isAdmin()) {
+      pinnedNodes.add(author.device());
+      pinnedNodes.add(author.role());
+    }
     for (DeviceGrant grant : graph.deviceGrants.values()) {
       if (resolution.isProtected(grant, author)) {
         pinnedNodes.add(grant);

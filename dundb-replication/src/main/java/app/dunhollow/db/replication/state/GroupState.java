@@ -23,6 +23,7 @@ import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.proto.SignedEntry;
 import app.dunhollow.db.replication.snapshot.Manifest;
@@ -50,6 +51,7 @@ public final class GroupState {
   private final @Nullable LogApplier applier;
   private @Nullable Membership membership;
   private @Nullable KeyRing keyRing;
+  private long commitBytesAtEarlyRotation = -1;
   private long membershipVersion;
   private List<ByteString> refusedHashes = List.of();
 
@@ -166,6 +168,20 @@ public final class GroupState {
   public LocalCommit appendControl(ByteString record) {
     checkSize("Control record", record, Entry.MAX_CONTROL_BYTES);
     return appendOwnEntry(Entry.KIND_CONTROL, ByteString.EMPTY, record);
+  }
+
+  /**
+   * On an admin, replaces an unsafe key at once, so that the writers do not each replace it. A
+   * series of removals without a commit in between causes one such rotation.
+   */
+  public void rotateKeyEarly() {
+    long commitBytes = log.getLastItem().getTotalCommitBytes();
+    if (commitBytes != commitBytesAtEarlyRotation
+        && getMembership().getRole(machine.identity().getId()) == Role.ADMIN
+        && getKeyRing().getEncryptionKeyId() == null) {
+      commitBytesAtEarlyRotation = commitBytes;
+      appendControl(getKeyRing().createRotationRecord(machine.environment().random()));
+    }
   }
 
   /** Appends a commit whose rows this device has already written, rotating the key if needed. */

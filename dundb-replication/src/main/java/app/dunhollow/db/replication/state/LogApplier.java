@@ -16,6 +16,7 @@ import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,9 +50,10 @@ public final class LogApplier {
         (key, keyId) -> unappliedItems.put(RecordType.readNumber(key), keyId) == null);
   }
 
-  /** Returns whether an item waits for a content key that some member holds. */
-  public boolean isWaitingForKey(KeyRing keyRing) {
-    return unappliedItems.values().stream().anyMatch(keyRing::isKnownKey);
+  /** Returns whether an item waits for a content key whose id matches {@code filter}. */
+  public boolean isWaitingForKey(Predicate<ByteString> filter) {
+    return unappliedItems.values().stream()
+        .anyMatch(keyId -> !keyId.isEmpty() && filter.test(keyId));
   }
 
   /** Returns a view of the tables, or null if they do not hold every item of the log. */

@@ -128,7 +128,7 @@ final class CommitFilter {
    * Acts on the peer's report. A device never discards its own commits. A reader erases its commits
    * once per refused entry: if it receives that entry again, a writer has vouched for it.
    */
-  void handleReport(CommitsRefused report) {
+  void handleReport(CommitsRefused report, LogSender sender) {
     Membership membership = state.getMembership();
     if (!membership.canVouch(channel.getPeer())) {
       return;
@@ -142,10 +142,10 @@ final class CommitFilter {
               "This device became a reader before it sent its last writes; it sends them when it is a writer again");
     } else if (membership.getRole(context.self) == Role.READER
         && !state.getGate().hasErasedFor(report.getHashesList())) {
-      if (report.getPosition() >= context.progress.getLastOwnPosition()) {
+      if (sender.isHeldByPeerAfter(report.getPosition())) {
         state.requestErasure(report.getHashesList());
       } else {
-        // The peer has yet to store this device's latest record. The next session reports again.
+        // The peer has yet to store this log's latest entries. The next session reports again.
         channel.close();
       }
     }

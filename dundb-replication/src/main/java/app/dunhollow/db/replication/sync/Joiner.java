@@ -97,7 +97,7 @@ final class Joiner {
         && state.getAncestry().getLastPosition(founderCommits) > 0
         && invitation.isRecordedIn(membership)
         && membership.getRole(context.self) != null
-        && !requireNonNull(state.getApplier()).isWaitingForKey(state.getKeyRing())) {
+        && !requireNonNull(state.getApplier()).isWaitingForKey(this::isGrantExpected)) {
       state.getGate().markSynced();
     }
   }
@@ -177,6 +177,11 @@ final class Joiner {
     if (refusal != null && refusal.getJoinRejected()) {
       state.getGate().markRejected(new ReplicaError(refusal.getCode(), refusal.getMessage()));
     }
+  }
+
+  /** A joiner sends no entries, so it can request a key only after its gate has opened. */
+  private boolean isGrantExpected(ByteString keyId) {
+    return state.getKeyRing().isObtainable(keyId) && !state.getKeyRing().needsRequest(keyId);
   }
 
   private boolean isTransferProgressing() {

@@ -33,6 +33,7 @@ final class LimitedAdmissions {
   private record Reply(Channel channel, UseMessage message) {}
 
   private final SyncContext context;
+  private final RecoveryWindow recoveryWindow;
   private final Map<ByteString, UseAgreement> agreements = new LinkedHashMap<>();
   private final Map<Channel, PendingJoin> pendingJoins = new LinkedHashMap<>();
   private final Map<Destination, SentRequest> sentRequests = new HashMap<>();
@@ -41,12 +42,19 @@ final class LimitedAdmissions {
 
   LimitedAdmissions(SyncContext context) {
     this.context = context;
+    recoveryWindow = new RecoveryWindow(context);
   }
 
   /** Decides {@code newRequest}, and parks it for as long as the admitters have not agreed. */
   AdmissionDecision decideRequest(Channel channel, AdmissionRequest newRequest) {
     PendingJoin pending = pendingJoins.get(channel);
     AdmissionRequest request = pending == null ? newRequest : pending.request();
+    Long createdAtMillis = request.findLimitedCreationMillis();
+    if (pending == null
+        && createdAtMillis != null
+        && !recoveryWindow.allowsDecision(createdAtMillis)) {
+      return new AdmissionDecision.Park();
+    }
     UseLimit limit = request.findUseLimit();
     AdmissionDecision decision =
         limit == null ? request.decide() : findOutcome(channel, request, limit);
@@ -70,12 +78,16 @@ final class LimitedAdmissions {
       return;
     }
     UseAgreement agreement = getAgreement(limit);
-    UseMessage.Builder reply = agreement.handleMessage(channel.getPeer(), message);
+    boolean requestsVote =
+        message.getKind() == UseMessage.Kind.PREPARE || message.getKind() == UseMessage.Kind.ACCEPT;
+    UseMessage.Builder reply =
+        requestsVote && !recoveryWindow.allowsDecision(limit.createdAtMillis())
+            ? null
+            : agreement.handleMessage(channel.getPeer(), message);
     if (reply != null) {
       replies.add(
           new Reply(channel, reply.setInvitationRecord(limit.invitationRecordId()).build()));
-    } else if (message.getKind() == UseMessage.Kind.PREPARE
-        || message.getKind() == UseMessage.Kind.ACCEPT) {
+    } else if (requestsVote) {
       activeUntilMillis = context.getNowMillis() + ACTIVITY_MILLIS;
       context.topologyChanged = true;
     }
@@ -83,6 +95,9 @@ final class LimitedAdmissions {
 
   /** Advances the proposers. Their own votes become durable with the next commit. */
   void proposeClaims() {
+    if (!context.sessions.isEmpty()) {
+      recoveryWindow.recordContact();
+    }
     pendingJoins.keySet().removeIf(Channel::isClosed);
     Map<UseAgreement, List<MachineId>> joiners = new LinkedHashMap<>();
     // Recorded admissions come first, so they count even if every admitter has lost its votes.

@@ -145,6 +145,12 @@ final class LogSender {
     return !unknownPeerTips.isEmpty();
   }
 
+  /** Returns whether the peer has named or sent every item after {@code startPosition}. */
+  boolean isHeldByPeerAfter(long startPosition) {
+    return log.getAncestry().getTipsAfter(startPosition).stream()
+        .allMatch(peerCoverage::containsEntry);
+  }
+
   boolean hasSentAll() {
     return position == log.getEnd() && !snapshots.isBlockingLog();
   }

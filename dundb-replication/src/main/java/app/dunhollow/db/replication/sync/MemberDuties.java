@@ -58,6 +58,7 @@ final class MemberDuties {
           .forEach(
               relay -> relayRegistrations.add(context.machine.network().registerAtRelay(relay)));
     }
+    appendIfPresent(state.getKeyRing().createRequestRecord());
     if (grantMillis == Long.MAX_VALUE && state.getKeyRing().isGrantNeeded()) {
       int rangeMillis =
           Math.min(

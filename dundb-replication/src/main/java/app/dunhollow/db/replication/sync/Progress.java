@@ -2,6 +2,7 @@ package app.dunhollow.db.replication.sync;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.log.ChainId;
+import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.Batch;
@@ -140,6 +141,23 @@ final class Progress {
     unreplicatedCommitCount += state.getAncestry().countEntriesAfter(commits, countedPosition);
     countedPosition = state.getLog().getEnd();
     return unreplicatedCommitCount;
+  }
+
+  /** Returns whether a revocation or deletion by this device has yet to reach another machine. */
+  boolean hasUnsentRevocation() {
+    if (!state.getGate().isSynced()) {
+      return false;
+    }
+    Membership membership = state.getMembership();
+    if (membership.getHosts().isEmpty()
+        && membership.getDevices().stream().allMatch(device -> device.id().equals(self))) {
+      return false;
+    }
+    return state.getLog().readControlItems().stream()
+        .filter(item -> item.getPosition().getPosition() > record.getStoredPosition())
+        .map(item -> Entry.parse(state.getGroupId(), item.getEntry()))
+        .anyMatch(
+            entry -> entry.getAuthor().equals(self) && membership.endsAccess(entry.getPayload()));
   }
 
   long getAwaitedPosition() {

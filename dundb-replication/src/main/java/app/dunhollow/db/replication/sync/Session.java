@@ -246,7 +246,7 @@ final class Session implements ChannelHandler {
       case CHUNK -> snapshotReceiver.handleChunk(message.getChunk());
       case BUILD_REQUEST -> snapshotRequested = peerIsHost;
       case USE_LIMIT -> context.limitedAdmissions.handleMessage(channel, message.getUseLimit());
-      case COMMITS_REFUSED -> filter.handleReport(message.getCommitsRefused());
+      case COMMITS_REFUSED -> filter.handleReport(message.getCommitsRefused(), sender);
       case REPAIR_REQUEST -> context.repair.answerRequest(this, message.getRepairRequest());
       case REPAIR_REPLY -> context.repair.handleReply(message.getRepairReply());
       default -> {

@@ -4,8 +4,10 @@ import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.ReplicaStatus;
 import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.state.LogApplier;
 import org.jspecify.annotations.Nullable;
 
 /** Derives a replica's status from its durable state and its sessions. */
@@ -38,7 +40,8 @@ final class StatusReporter {
   }
 
   ReplicaStatus createStatus(@Nullable Joiner joiner) {
-    updateCaughtUp();
+    ReplicaError keyError = findKeyError();
+    updateCaughtUp(keyError == null);
     JoinState joinState = getJoinState(joiner);
     Long estimatedBytes = joiner == null ? Long.valueOf(0) : joiner.getEstimatedBytes();
     Progress progress = context.progress;
@@ -56,7 +59,7 @@ final class StatusReporter {
             && state.hasFounding()
             && progress.getUnreplicatedEnd() == 0,
         progress.getReplicatedPosition(),
-        findError(joinState));
+        keyError != null ? keyError : findError(joinState));
   }
 
   private @Nullable ReplicaError findError(JoinState joinState) {
@@ -68,9 +71,28 @@ final class StatusReporter {
         : context.lastError;
   }
 
-  private void updateCaughtUp() {
+  /** Returns why this member cannot read all that it receives, or null. */
+  private @Nullable ReplicaError findKeyError() {
+    LogApplier applier = state.getApplier();
+    GateRecord.Phase phase = state.getGate().getPhase();
+    if (applier == null
+        || (phase != GateRecord.Phase.SYNCED && phase != GateRecord.Phase.JOINING)
+        || !state.hasFounding()
+        || state.getMembership().isDeleted()
+        || state.getMembership().getRole(context.self) == null) {
+      return null;
+    }
+    if (state.getMembership().isUnconfirmed(context.self)) {
+      return ReplicaError.AWAITING_CONFIRMATION;
+    }
+    return applier.isWaitingForKey(keyId -> state.getKeyRing().isObtainable(keyId))
+        ? ReplicaError.AWAITING_KEY
+        : null;
+  }
+
+  private void updateCaughtUp(boolean holdsKeys) {
     boolean anyActive = false;
-    boolean allCaughtUp = context.canSync();
+    boolean allCaughtUp = holdsKeys && context.canSync();
     for (Session session : context.sessions) {
       if (session.isActive() && session.isTrusted() && !session.isServingJoin()) {
         anyActive = true;

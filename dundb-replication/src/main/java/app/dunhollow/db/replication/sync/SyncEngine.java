@@ -115,6 +115,10 @@ public final class SyncEngine {
     membershipVersion = 0;
   }
 
+  public boolean hasUnsentRevocation() {
+    return context.progress.hasUnsentRevocation();
+  }
+
   public void reportError(ReplicaError error) {
     context.lastError = error;
   }

@@ -3,10 +3,13 @@ package app.dunhollow.db.replication.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.error.PermissionDeniedException;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.invitation.IssuedInvitation;
+import app.dunhollow.db.replication.log.Entry;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -95,5 +98,36 @@ class AdmissionTest {
         .isInstanceOfSatisfying(
             AdmissionDecision.Reject.class,
             reject -> assertThat(reject.code()).isEqualTo(expectedCode));
+  }
+
+  @Test
+  void fullGroupRejectsAJoinerAndCanStillRotateAndGrantKeys() {
+    ControlGroup fullGroup = new ControlGroup(2);
+    ControlReplica admin = fullGroup.founder;
+    ControlReplica offline = fullGroup.addMember(admin, Role.WRITER);
+    Invitation invitation = admin.createInvitation(Role.READER);
+    AdmissionDecision decision = null;
+    for (int deviceCount = 2; deviceCount <= AdmissionRequest.MAX_DEVICE_COUNT; deviceCount++) {
+      MachineId joiner = Identity.generate(fullGroup.random).getId();
+      decision =
+          admin.membership.decideAdmission(
+              admin.getId(), joiner, invitation.createJoinProof(joiner), List.of(), 0);
+      if (decision instanceof AdmissionDecision.Admit admit) {
+        admin.appendRecord(admit.controlRecord());
+      }
+    }
+    List.of(
+            offline.getKeyRing().createRotationRecord(fullGroup.random),
+            offline.getKeyRing().createRotationRecord(fullGroup.random))
+        .forEach(offline::appendRecord);
+    admin.syncFrom(offline);
+
+    assertThat(admin.membership.getDevices()).hasSize(AdmissionRequest.MAX_DEVICE_COUNT);
+    assertThat(((AdmissionDecision.Reject) decision).code()).isEqualTo("LIMIT_EXCEEDED");
+    assertThat(
+            List.of(
+                admin.getKeyRing().createGrantRecord(fullGroup.random).size(),
+                admin.getKeyRing().createRotationRecord(fullGroup.random).size()))
+        .allMatch(size -> size <= Entry.MAX_CONTROL_BYTES);
   }
 }

@@ -60,6 +60,7 @@ class MembershipPropertyTest {
     checkEqualMembership();
     checkRemovedDevicesLackNewKeys();
     checkNoLockOut();
+    checkGrantsEnd();
   }
 
   private void runRandomOperation(ControlReplica device) {
@@ -144,18 +145,9 @@ class MembershipPropertyTest {
           .unconfirmedDevices()
           .forEach(device -> admin.applyEdit(editor -> editor.createConfirmation(device)));
     }
-    // A writer repeats a reader's grant, so a key that only a reader holds takes two rounds.
-    for (int round = 0; round < 2; round++) {
-      for (ControlReplica device : devices) {
-        syncEverything();
-        device.grantKeys();
-      }
-    }
-    syncEverything();
-    assertThat(devices).as("grants come to an end").noneMatch(ControlReplica::grantKeys);
-    Set<MachineId> entitled = new KeyAccess(membership).getEntitledRecipients(false);
+    runGrantRound();
     List<ControlReplica> members =
-        devices.stream().filter(device -> entitled.contains(device.getId())).toList();
+        devices.stream().filter(device -> membership.getRole(device.getId()) != null).toList();
     for (ByteString keyId : usedKeyIds) {
       if (members.stream().anyMatch(device -> device.holdsKey(keyId))) {
         assertThat(members)
@@ -163,6 +155,20 @@ class MembershipPropertyTest {
             .allMatch(device -> device.holdsKey(keyId));
       }
     }
+  }
+
+  /** A writer does not rely on a reader's grant, so it repeats that grant in a second round. */
+  private void checkGrantsEnd() {
+    runGrantRound();
+    assertThat(devices).as("grants come to an end").noneMatch(ControlReplica::grantKeys);
+  }
+
+  private void runGrantRound() {
+    for (ControlReplica device : devices) {
+      syncEverything();
+      device.grantKeys();
+    }
+    syncEverything();
   }
 
   private void syncEverything() {

@@ -212,8 +212,13 @@ class MembershipProtocolTest {
     assertThat(List.of(writers.get(0), writers.get(1), joiner))
         .noneMatch(device -> device.disk.getRows().contains("after the heal"));
 
+    assertThat(joiner.getStatus().caughtUp()).isFalse();
+    assertThat(joiner.getStatus().lastError()).isEqualTo(ReplicaError.AWAITING_CONFIRMATION);
+
     applyEdit(admin, editor -> editor.createConfirmation(joiner.identity.getId()));
     group.assertConvergence(5_000, List.of(admin, joiner));
+    assertThat(joiner.getStatus().caughtUp()).isTrue();
+    assertThat(joiner.getStatus().lastError()).isNull();
   }
 
   @Test

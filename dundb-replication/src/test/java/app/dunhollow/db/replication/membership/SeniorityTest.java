@@ -155,6 +155,37 @@ class SeniorityTest {
   }
 
   @Test
+  void stolenFirstDeviceOfAWriterCannotUndoItsRemoval() {
+    ControlReplica tablet = group.admitDevice(writer.createLinkInvitation(), writer);
+    tablet.applyEdit(editor -> editor.createDeviceRemoval(writer.getId()));
+    ControlReplica linkedLater = group.admitDevice(writer.createLinkInvitation(), writer);
+    appendUncheckedRemoval(writer, tablet);
+    appendUncheckedRemoval(linkedLater, writer);
+    founder.syncFrom(tablet, writer, linkedLater);
+
+    assertThat(List.of(writer, linkedLater))
+        .allMatch(device -> membership.isRemoved(device.getId()));
+  }
+
+  @Test
+  void deviceThatItsDonorsDepartureVoidedCanUseItsInvitationAgain() {
+    Invitation invitation = founder.createInvitation(Role.WRITER);
+    syncMembers();
+    ControlReplica voided = group.admitDevice(invitation, writer);
+    ControlReplica departed = group.admitDevice(invitation, writer);
+    departed.applyEdit(MembershipEditor::createLeave);
+    appendUncheckedRemoval(writer, writer);
+    founder.syncFrom(writer, departed);
+    assertThat(membership.isRemoved(voided.getId())).isTrue();
+
+    voided.redeemInvitation(invitation, founder);
+
+    assertThat(membership.getRole(voided.getId())).isEqualTo(Role.WRITER);
+    assertThat(departed.redeemInvitation(invitation, founder))
+        .isInstanceOf(AdmissionDecision.Reject.class);
+  }
+
+  @Test
   void recoveryKeyOverridesAStolenFounder() {
     founder.applyEdit(editor -> editor.createDeviceRemoval(writer.getId()));
     writer.appendRecord(

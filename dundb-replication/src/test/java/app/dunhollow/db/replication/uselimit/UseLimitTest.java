@@ -101,6 +101,39 @@ class UseLimitTest {
     assertThat(second.getStatus().lastError().code()).isEqualTo("INVITATION_EXHAUSTED");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0,50", "0,900", "1,50", "1,900", "3,50", "3,900"})
+  void restoredAdmittersLearnOfAUseFromTheDeviceThatHoldsIt(int hostCount, int delayMillis) {
+    TestGroup group = new TestGroup(hostCount, delayMillis);
+    Invitation invitation = createInvitation(group, 1);
+    List<TestMachine> machines = new ArrayList<>(group.hosts);
+    machines.add(group.founder);
+    List<TestDisk> backups = machines.stream().map(machine -> machine.disk.copy()).toList();
+    group.assertWithin(20_000, group.startJoin(invitation)::isWritable);
+    group.waitUntilQuiet();
+
+    machines.forEach(machine -> machine.restartWith(backups.get(machines.indexOf(machine))));
+    TestMachine second = group.startJoin(invitation);
+
+    group.assertWithin(30_000, () -> hasFinished(second));
+    assertThat(second.getStatus().state()).isEqualTo(JoinState.REJECTED);
+    assertThat(second.getStatus().lastError().code()).isEqualTo("INVITATION_EXHAUSTED");
+  }
+
+  @Test
+  void restartedInviterDelaysOnlyAnOlderLimitedInvitation() {
+    TestGroup group = new TestGroup(0, 50);
+    Invitation older = createInvitation(group, 1);
+    group.founder.restartWith(group.founder.disk.copy());
+    Invitation newer = createInvitation(group, 1);
+
+    TestMachine delayed = group.startJoin(older);
+    group.assertWithin(1_000, group.startJoin(newer)::isWritable);
+
+    assertThat(delayed.isWritable()).isFalse();
+    group.assertWithin(11_000, delayed::isWritable);
+  }
+
   @Test
   void claimSurvivesADroppedLinkForItsDeviceOnly() {
     TestGroup group = new TestGroup(3, 50);

@@ -19,7 +19,7 @@ import picocli.CommandLine.Command;
       SnapshotBenchCommand.class,
       MembershipBenchCommand.class,
       UseLimitBenchCommand.class,
-SqlBenchCommand.class,
+      SqlBenchCommand.class,
       StorageBenchmarkCommand.class,
     })
 public final class BenchCommand {}

@@ -1,6 +1,5 @@
 package app.dunhollow.db.server.relay;
 
-import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.server.relay.RelayMetrics.Refusal;
 import app.dunhollow.db.transport.packet.EventLoops;
@@ -30,7 +29,7 @@ final class Circuit implements PacketChannel.Listener {
   private static final int MAX_QUEUED_BYTES = 256 * 1024;
 
   private final PacketSocket dialer;
-  private final MachineId target;
+  private final RoutingTable.Key target;
   private final RelayState state;
   private final BufferBudget.Account account;
   private final AtomicInteger queuedBytes = new AtomicInteger();
@@ -39,7 +38,7 @@ final class Circuit implements PacketChannel.Listener {
   private volatile @Nullable RelayStream stream;
   private volatile boolean dialerClosed;
 
-  Circuit(PacketSocket dialer, MachineId target, RelayState state) {
+  Circuit(PacketSocket dialer, RoutingTable.Key target, RelayState state) {
     this.dialer = dialer;
     this.target = target;
     this.state = state;
@@ -131,7 +130,7 @@ final class Circuit implements PacketChannel.Listener {
 
   private void refuseDial(Refusal refusal, String targetCondition) {
     state.metrics().countRefusal(refusal);
-    Requests.refuseRequest(dialer, "Machine " + target + " " + targetCondition);
+    Requests.refuseRequest(dialer, "Machine " + target.machine() + " " + targetCondition);
   }
 
   private void evict() {

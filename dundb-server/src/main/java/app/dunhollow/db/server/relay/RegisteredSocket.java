@@ -2,7 +2,6 @@ package app.dunhollow.db.server.relay;
 
 import static java.util.Objects.requireNonNull;
 
-import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.transport.packet.EventLoops;
 import app.dunhollow.db.transport.relay.RelaySession;
 import app.dunhollow.db.transport.socket.PacketSocket;
@@ -13,20 +12,18 @@ import org.jspecify.annotations.Nullable;
 /** The relay's end of a registration. It moves calls of the routing table to its event loop. */
 final class RegisteredSocket implements RoutingTable.Registration {
   private final PacketSocket socket;
-  private final String relayAddress;
   private final RelayState state;
   private final ByteString nextTicket;
   private @Nullable RelaySession session;
 
-  RegisteredSocket(PacketSocket socket, String relayAddress, RelayState state) {
+  RegisteredSocket(PacketSocket socket, RelayState state) {
     this.socket = socket;
-    this.relayAddress = relayAddress;
     this.state = state;
     nextTicket = state.tickets().generateTicket();
   }
 
   /** Starts to receive the dials for {@code key}, or returns false if the routing table refuses. */
-  boolean start(MachineId key, ByteString presentedTicket) {
+  boolean start(RoutingTable.Key key, ByteString presentedTicket) {
     if (!state.routes().addRegistration(key, this, presentedTicket)) {
       return false;
     }
@@ -36,11 +33,6 @@ final class RegisteredSocket implements RoutingTable.Registration {
     session =
         RelaySession.startAtRelay(socket, reason -> state.routes().removeRegistration(key, this));
     return true;
-  }
-
-  @Override
-  public String getRelayAddress() {
-    return relayAddress;
   }
 
   @Override

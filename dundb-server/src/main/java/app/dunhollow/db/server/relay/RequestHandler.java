@@ -60,7 +60,11 @@ final class RequestHandler implements PacketChannel.Listener {
       throw new ProtocolException(
           "Target has " + forward.getTarget().size() + " bytes, expected " + MachineId.LENGTH);
     }
-    new Circuit(socket, new MachineId(forward.getTarget()), state).start(forward.getPacket());
+    new Circuit(
+            socket,
+            new RoutingTable.Key(new MachineId(forward.getTarget()), forward.getRelayAddress()),
+            state)
+        .start(forward.getPacket());
   }
 
   private void registerSocket(Register proof) {
@@ -71,8 +75,10 @@ final class RequestHandler implements PacketChannel.Listener {
     } else if (proof.getSerializedSize() > MAX_PROOF_BYTES
         || !RegistrationProofs.verifyProof(proof)) {
       refuseRequest(Refusal.INVALID_PROOF, "The registration proof is invalid");
-    } else if (!new RegisteredSocket(socket, proof.getRelayAddress(), state)
-        .start(new MachineId(proof.getMachineId()), proof.getTicket())) {
+    } else if (!new RegisteredSocket(socket, state)
+        .start(
+            new RoutingTable.Key(new MachineId(proof.getMachineId()), proof.getRelayAddress()),
+            proof.getTicket())) {
       refuseRequest(Refusal.TOO_MANY_REGISTRATIONS, "The key has too many registrations");
     }
   }

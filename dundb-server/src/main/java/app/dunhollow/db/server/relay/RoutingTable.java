@@ -18,18 +18,17 @@ import java.util.Set;
  * dials in turn, because evicting one would make it register again and evict the other.
  */
 final class RoutingTable {
-  private static final int MAX_REGISTRATIONS_PER_KEY = 64;
+  static final int MAX_REGISTRATIONS_PER_ADDRESS = 8;
 
   /**
-   * Another relay could present this relay's tickets to its own machines and replay their proofs
-   * here. Those name its address, so they cannot use up the limit for the key.
+   * A machine at the relay address that its proof names. Another relay could present this relay's
+   * tickets to its own machines and replay their proofs here. Those name that relay's address, so
+   * they receive no dial and do not count towards the owner's limit.
    */
-  static final int MAX_REGISTRATIONS_PER_ADDRESS = 8;
+  record Key(MachineId machine, String relayAddress) {}
 
   /** One socket on which a machine has proved its key. */
   interface Registration {
-    /** Returns the relay address that the proof names. */
-    String getRelayAddress();
 
     /** Returns the ticket that the machine presents when it has lost this registration. */
     ByteString getNextTicket();
@@ -41,8 +40,8 @@ final class RoutingTable {
     void abort(String reason);
   }
 
-  private final Map<MachineId, Deque<Registration>> registrationsByKey = new HashMap<>();
-  private final Map<MachineId, Set<Circuit>> parkedByKey = new HashMap<>();
+  private final Map<Key, Deque<Registration>> registrationsByKey = new HashMap<>();
+  private final Map<Key, Set<Circuit>> parkedByKey = new HashMap<>();
   private int registrationCount;
 
   /**
@@ -50,21 +49,17 @@ final class RoutingTable {
    * it the parked dials. Returns false if {@code key} has too many registrations.
    */
   synchronized boolean addRegistration(
-      MachineId key, Registration registration, ByteString presentedTicket) {
-    int sameAddressCount = 0;
+      Key key, Registration registration, ByteString presentedTicket) {
     for (Registration other :
         List.copyOf(registrationsByKey.getOrDefault(key, new ArrayDeque<>(0)))) {
       if (other.getNextTicket().equals(presentedTicket)) {
         removeRegistration(key, other);
         other.abort("Replaced by a new registration");
-      } else if (other.getRelayAddress().equals(registration.getRelayAddress())) {
-        sameAddressCount++;
       }
     }
     Deque<Registration> registrations =
         registrationsByKey.computeIfAbsent(key, unused -> new ArrayDeque<>(1));
-    if (sameAddressCount >= MAX_REGISTRATIONS_PER_ADDRESS
-        || registrations.size() >= MAX_REGISTRATIONS_PER_KEY) {
+    if (registrations.size() >= MAX_REGISTRATIONS_PER_ADDRESS) {
       return false;
     }
     registrations.addFirst(registration);
@@ -76,14 +71,14 @@ final class RoutingTable {
     return true;
   }
 
-  synchronized void removeRegistration(MachineId key, Registration registration) {
+  synchronized void removeRegistration(Key key, Registration registration) {
     if (removeValue(registrationsByKey, key, registration)) {
       registrationCount--;
     }
   }
 
   /** Passes {@code circuit} to a registration of {@code target}, or parks it until there is one. */
-  synchronized void routeCircuit(MachineId target, Circuit circuit) {
+  synchronized void routeCircuit(Key target, Circuit circuit) {
     Deque<Registration> registrations = registrationsByKey.get(target);
     if (registrations == null) {
       parkedByKey.computeIfAbsent(target, unused -> new LinkedHashSet<>()).add(circuit);
@@ -95,7 +90,7 @@ final class RoutingTable {
   }
 
   /** Returns whether {@code circuit} was still parked. */
-  synchronized boolean unparkCircuit(MachineId target, Circuit circuit) {
+  synchronized boolean unparkCircuit(Key target, Circuit circuit) {
     return removeValue(parkedByKey, target, circuit);
   }
 
@@ -108,7 +103,7 @@ final class RoutingTable {
   }
 
   private static <T> boolean removeValue(
-      Map<MachineId, ? extends Collection<T>> valuesByKey, MachineId key, T value) {
+      Map<Key, ? extends Collection<T>> valuesByKey, Key key, T value) {
     Collection<T> values = valuesByKey.get(key);
     if (values == null || !values.remove(value)) {
       return false;

@@ -52,7 +52,8 @@ final class EmbeddedRelay implements AutoCloseable {
     Client client = connectClient();
     client.sendPacket(
         Requests.createRequest()
-            .setForward(Forward.newBuilder().setTarget(target.bytes()))
+            .setForward(
+                Forward.newBuilder().setTarget(target.bytes()).setRelayAddress(ADDRESS.uri()))
             .build()
             .toByteString());
     return client;

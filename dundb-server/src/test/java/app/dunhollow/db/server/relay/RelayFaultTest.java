@@ -3,6 +3,7 @@ package app.dunhollow.db.server.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Connection;
 import app.dunhollow.db.core.runtime.Cancellable;
 import com.google.protobuf.ByteString;
@@ -38,8 +39,15 @@ class RelayFaultTest extends NetworkFixture {
   @Test
   void registrationReturnsAfterTheRelayRestarts() throws Exception {
     AtomicInteger relayPort = new AtomicInteger(relayAddress.getServerUri().getPort());
-    TestProxy front = startProxy((input, output) -> relayPort.get());
-    TestMachine target = startMachine(options -> options.relay(front.getAddress()));
+    TestProxy front =
+        startProxy(
+            (input, output) -> {
+              TestProxy.negotiateHttpConnect(input, output);
+              return relayPort.get();
+            });
+    Address publicAddress = relayAddress;
+    TestMachine target =
+        startMachine(options -> options.relay(publicAddress).proxy(front.getHttpUri()));
     waitUntil(() -> readGauge("registrations") == 1);
 
     RelayServer oldRelay = relay;
@@ -48,7 +56,7 @@ class RelayFaultTest extends NetworkFixture {
     oldRelay.close();
 
     waitUntil(() -> readGauge("registrations") == 1);
-    startMachine().dial(target, relayAddress);
+    startMachine().dial(target, publicAddress);
     assertThat(target.takeConnection().takeText()).isEqualTo("first");
   }
 
@@ -58,12 +66,14 @@ class RelayFaultTest extends NetworkFixture {
     TestProxy front =
         startProxy(
             (input, output) -> {
+              int port = TestProxy.negotiateHttpConnect(input, output);
               if (stallNextAttempt.getAndSet(false)) {
                 input.transferTo(OutputStream.nullOutputStream());
               }
-              return relayAddress.getServerUri().getPort();
+              return port;
             });
-    TestMachine target = startMachine(options -> options.relay(front.getAddress()));
+    TestMachine target =
+        startMachine(options -> options.relay(relayAddress).proxy(front.getHttpUri()));
     waitUntil(() -> readGauge("registrations") == 1);
     RecordingConnection outgoing = startMachine().dial(target, relayAddress);
     RecordingConnection incoming = target.takeConnection();
@@ -102,8 +112,9 @@ class RelayFaultTest extends NetworkFixture {
   void stalledReaderBlocksOnlyItsOwnStreamAndLosesNothing() throws Exception {
     TestMachine target = startMachine(options -> options.relay(relayAddress));
     waitUntil(() -> readGauge("registrations") == 1);
-    TestProxy front = startForwarder(relayAddress);
-    RecordingConnection stalled = startMachine().dial(target, front.getAddress().toRelayed());
+    TestProxy front = startProxy(TestProxy::negotiateHttpConnect);
+    RecordingConnection stalled =
+        startMachine(options -> options.proxy(front.getHttpUri())).dial(target, relayAddress);
     int sentCount = floodStalledReader(target.takeConnection(), front);
 
     assertThat(readGauge("buffered.bytes")).isLessThanOrEqualTo(6 << 20);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.server.relay.EmbeddedRelay.Client;
 import app.dunhollow.db.transport.relay.RegistrationProofs;
 import app.dunhollow.db.transport.wire.Register;
@@ -68,6 +69,24 @@ class RelayProtocolTest {
     assertThatThrownBy(() -> relay.registerMachine(owner))
         .hasMessageContaining("too many registrations");
     assertThat(clones).allMatch(Client::isOpen);
+  }
+
+  @Test
+  void proofForAnotherRelayReceivesNoDial() throws Exception {
+    Client otherRelay = relay.connectClient();
+    otherRelay.sendProof(
+        RegistrationProofs.createProof(
+            owner, Address.parse("relay+tcp://other.example:7400"), otherRelay.requestTicket()));
+    assertThat(otherRelay.readResponse().hasRegistered()).isTrue();
+    int heartbeatCount = otherRelay.countUnreadPackets();
+
+    relay.dialMachine(owner.getId());
+    Client machine = relay.registerMachine(owner);
+    relay.dialMachine(owner.getId());
+    relay.dialMachine(owner.getId());
+
+    assertThat(otherRelay.countUnreadPackets()).isEqualTo(heartbeatCount);
+    assertThat(machine.countUnreadPackets()).isEqualTo(heartbeatCount + 3);
   }
 
   @Test

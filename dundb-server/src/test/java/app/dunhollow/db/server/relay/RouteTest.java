@@ -28,8 +28,7 @@ class RouteTest extends NetworkFixture {
   @ValueSource(strings = {"tcp", "ws", "relay+tcp", "relay+ws"})
   void deliversFramesInOrderInBothDirectionsBeforeClosing(String scheme) throws Exception {
     ByteString content = Bytes.generateRandom(random, Connection.MAX_FRAME_BYTES);
-    RecordingConnection outgoing =
-        startMachine().dial(target, formatAddress(scheme, "localhost"), content);
+    RecordingConnection outgoing = startMachine().dial(target, publishAddress(scheme), content);
     RecordingConnection incoming = target.takeConnection();
     assertThat(incoming.takeFrame().equals(content)).isTrue();
     outgoing.awaitOpen();
@@ -68,7 +67,7 @@ class RouteTest extends NetworkFixture {
                 options.proxy(
                     proxyScheme + "://device-7:p%40ss:word@localhost:" + proxy.getPort()));
 
-    RecordingConnection outgoing = dialer.dial(target, formatAddress(scheme, "localhost"));
+    RecordingConnection outgoing = dialer.dial(target, publishAddress(scheme));
     RecordingConnection incoming = target.takeConnection();
     incoming.sendText("response to " + incoming.takeText());
 
@@ -131,5 +130,17 @@ class RouteTest extends NetworkFixture {
     for (ByteString expected : frames) {
       assertThat(receiver.takeFrame().equals(expected)).isTrue();
     }
+  }
+
+  /**
+   * Returns an address of the target with {@code scheme}, and registers it there if it is relayed.
+   */
+  private Address publishAddress(String scheme) throws InterruptedException {
+    Address address = formatAddress(scheme, "localhost");
+    if (address.isRelayed()) {
+      target.transport.registerAtRelay(address);
+      waitUntil(() -> readGauge("registrations") == 2);
+    }
+    return address;
   }
 }

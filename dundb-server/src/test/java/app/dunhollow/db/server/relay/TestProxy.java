@@ -91,6 +91,10 @@ final class TestProxy implements AutoCloseable {
     return server.getLocalPort();
   }
 
+  String getHttpUri() {
+    return "http://127.0.0.1:" + getPort();
+  }
+
   Address getAddress() {
     return Address.parse("127.0.0.1:" + getPort());
   }

@@ -1,23 +1,23 @@
 package app.dunhollow.db.tables.snapshot;
 
-import com.google.protobuf.ByteString;
 import app.dunhollow.db.core.id.Bytes;
-import app.dunhollow.db.tables.snapshot.format.ColumnBlock;
-import app.dunhollow.db.tables.snapshot.column.Compression;
 import app.dunhollow.db.core.runtime.Environment;
-import java.nio.file.Files;
-import app.dunhollow.db.tables.snapshot.format.HeaderChunk;
-import java.io.IOException;
-import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.List;
-import app.dunhollow.db.tables.capture.LocalTransaction;
-import java.nio.file.Path;
-import java.util.Random;
+import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.core.state.SnapshotInstaller;
 import app.dunhollow.db.tables.TestDevice;
-import java.util.function.UnaryOperator;
-import app.dunhollow.db.core.runtime.VirtualScheduler;
+import app.dunhollow.db.tables.capture.LocalTransaction;
+import app.dunhollow.db.tables.snapshot.column.Compression;
+import app.dunhollow.db.tables.snapshot.format.ColumnBlock;
+import app.dunhollow.db.tables.snapshot.format.HeaderChunk;
 import com.github.luben.zstd.Zstd;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.function.UnaryOperator;
 
 /**
  * The Jazzer targets {@code commit-payload} and {@code snapshot}. Each merges its input into a real
@@ -36,13 +36,23 @@ public final class TablesFuzzEntryPoint {
 
   private TablesFuzzEntryPoint() {}
 
-  /** Writes the seed inputs of the target {@code arguments[0]} to the directory {@code arguments[1]}. */
+  /**
+   * Writes the seed inputs of the target {@code arguments[0]} to the directory {@code
+   * arguments[1]}.
+   */
   public static void main(String[] arguments) throws IOException {
     fuzzerInitialize();
-    List<ByteString> inputs = arguments[0].equals("snapshot")
-        ? List.of(HEADER_TYPE.concat(snapshot.decodeHeader().toByteString()),
-            CHUNK_TYPE.concat(mapFrames(snapshot.chunks().get(1), frame -> Bytes.wrap(Compression.decompressBytes(frame, ChunkLimits.MAX_VALUE_BYTES)))))
-        : author.commits.stream().map(LocalTransaction.Output::payload).toList();
+    List<ByteString> inputs =
+        arguments[0].equals("snapshot")
+            ? List.of(
+                HEADER_TYPE.concat(snapshot.decodeHeader().toByteString()),
+                CHUNK_TYPE.concat(
+                    mapFrames(
+                        snapshot.chunks().get(1),
+                        frame ->
+                            Bytes.wrap(
+                                Compression.decompressBytes(frame, ChunkLimits.MAX_VALUE_BYTES)))))
+            : author.commits.stream().map(LocalTransaction.Output::payload).toList();
     Path directory = Files.createDirectories(Path.of(arguments[1]));
     for (int index = 0; index < inputs.size(); index++) {
       Files.write(directory.resolve("seed-" + index), inputs.get(index).toByteArray());
@@ -59,14 +69,15 @@ public final class TablesFuzzEntryPoint {
     receiver.receiveFrom(author);
     author.runTransaction(transaction -> transaction.setGroupName("Family"));
     List.of(
-        "INSERT INTO notes VALUES ('a', 'Buy milk', 2), (uuid(), 'Buy eggs', 0.1), ('b', x'00ff', NULL)",
-        "CREATE TABLE links (id INTEGER, part BLOB, note TEXT REFERENCES notes (id), size CHECK (size > 0), PRIMARY KEY (id, part))",
-        "INSERT OR IGNORE INTO links VALUES (1, x'01', 'a', 7)",
-        "ALTER TABLE notes ADD COLUMN done INTEGER NOT NULL DEFAULT 0",
-        "CREATE INDEX notes_by_score ON notes (score)",
-        "UPDATE notes SET done = 1 WHERE id = 'a'",
-        "DELETE FROM notes WHERE id = 'b'",
-        "DROP TABLE links").forEach(author::execute);
+            "INSERT INTO notes VALUES ('a', 'Buy milk', 2), (uuid(), 'Buy eggs', 0.1), ('b', x'00ff', NULL)",
+            "CREATE TABLE links (id INTEGER, part BLOB, note TEXT REFERENCES notes (id), size CHECK (size > 0), PRIMARY KEY (id, part))",
+            "INSERT OR IGNORE INTO links VALUES (1, x'01', 'a', 7)",
+            "ALTER TABLE notes ADD COLUMN done INTEGER NOT NULL DEFAULT 0",
+            "CREATE INDEX notes_by_score ON notes (score)",
+            "UPDATE notes SET done = 1 WHERE id = 'a'",
+            "DELETE FROM notes WHERE id = 'b'",
+            "DROP TABLE links")
+        .forEach(author::execute);
     snapshot = TestSnapshot.build(author, Integer.MAX_VALUE);
   }
 
@@ -75,7 +86,10 @@ public final class TablesFuzzEntryPoint {
     if (System.getProperty("fuzz.target").equals("commit-payload")) {
       receiver.database.applyCommit(author.id, input, true);
     } else if (input.startsWith(HEADER_TYPE)) {
-      HeaderChunk.Builder header = HeaderChunk.newBuilder().setFormatVersion(1).setCompressedBody(compressFrame(input.substring(1)));
+      HeaderChunk.Builder header =
+          HeaderChunk.newBuilder()
+              .setFormatVersion(1)
+              .setCompressedBody(compressFrame(input.substring(1)));
       installSnapshot(header.build().toByteString(), snapshot.chunks().get(1));
     } else if (input.startsWith(CHUNK_TYPE)) {
       installSnapshot(snapshot.chunks().get(0), compressChunk(input.substring(1)));
@@ -101,8 +115,14 @@ public final class TablesFuzzEntryPoint {
     return Bytes.wrap(Zstd.compress(content.toByteArray(), 1));
   }
 
-  private static ByteString mapFrames(ByteString chunk, UnaryOperator<ByteString> mapFrame) throws InvalidProtocolBufferException {
+  private static ByteString mapFrames(ByteString chunk, UnaryOperator<ByteString> mapFrame)
+      throws InvalidProtocolBufferException {
     ColumnBlock block = ColumnBlock.parseFrom(chunk);
-    return block.toBuilder().setCodes(mapFrame.apply(block.getCodes())).setLiterals(mapFrame.apply(block.getLiterals())).setBlobs(mapFrame.apply(block.getBlobs())).build().toByteString();
+    return block.toBuilder()
+        .setCodes(mapFrame.apply(block.getCodes()))
+        .setLiterals(mapFrame.apply(block.getLiterals()))
+        .setBlobs(mapFrame.apply(block.getBlobs()))
+        .build()
+        .toByteString();
   }
 }
