@@ -21,6 +21,7 @@ import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -157,6 +158,35 @@ class ModifiedPeerTest {
     assertThat(join.receivedMessages)
         .extracting(message -> message.getRefusal().getCode())
         .containsExactly("INVALID_INVITATION");
+  }
+
+  @Test
+  void strangerReceivesNothingFromAGroupThatIsLoadingOrJoining() {
+    TestMachine joiner = group.startJoin(group.founder.createInvitation());
+    group.partition(List.of(joiner), List.of(target, group.founder));
+    group.founder.powerOff();
+    // The stranger's stream is the one that loads the group on a host.
+    target.restartWith(target.disk.copy());
+    List<ModifiedPeer> strangers = new ArrayList<>();
+    for (TestMachine machine : List.of(target, joiner)) {
+      strangers.add(
+          new ModifiedPeer(
+              group,
+              Identity.generate(group.random),
+              machine,
+              ModifiedPeer.createSessionOpening()));
+    }
+
+    group.founder.restartWith(group.founder.disk.copy());
+    group.network.healAllLinks();
+    group.assertWithin(10_000, joiner::isWritable);
+    group.waitUntilQuiet();
+
+    for (ModifiedPeer stranger : strangers) {
+      assertThat(stranger.receivedMessages)
+          .containsExactly(
+              SyncMessage.newBuilder().setProofRequest(ProofRequest.getDefaultInstance()).build());
+    }
   }
 
   private void assertRefused(ByteString entry, String expectedCode) {

@@ -1,0 +1,48 @@
+package app.dunhollow.db.replication.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.replication.TestGroup;
+import app.dunhollow.db.replication.TestMachine;
+import app.dunhollow.db.replication.invitation.InvitationOptions;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+
+class ReaderErasureTest {
+  @Test
+  void readerErasesNoCommitThatOnlyItHasConfirmed() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine removed = group.addMember();
+    TestMachine writer = group.addMember();
+    TestMachine reader =
+        group.startJoin(
+            group.founder.createInvitation(new InvitationOptions(Role.READER, 60_000, 0, false)));
+    group.waitUntilQuiet();
+    group.network.isolateMachine(group.founder.transport);
+    MembershipProtocolTest.applyEdit(
+        group.founder, editor -> editor.createDeviceRemoval(removed.identity.getId()));
+    removed.writeRow("late");
+    group.waitUntilQuiet();
+    Set<String> storedRows = new HashSet<>();
+    BooleanSupplier lostRow =
+        () -> {
+          storedRows.addAll(reader.disk.getRows());
+          storedRows.remove("late");
+          storedRows.removeAll(group.founder.disk.getRows());
+          return !reader.disk.getRows().containsAll(storedRows);
+        };
+
+    group.network.healLinks(group.founder.transport, reader.transport);
+    for (int index = 0; index < 100; index++) {
+      writer.writeRow("row" + index);
+      assertThat(group.scheduler.runUntil(lostRow, 30)).isFalse();
+    }
+    writer.powerOff();
+    removed.powerOff();
+    group.waitUntilQuiet();
+
+    assertThat(reader.disk.getRows()).contains("row90").isEqualTo(group.founder.disk.getRows());
+  }
+}
