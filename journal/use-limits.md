@@ -43,7 +43,7 @@ A single admitter, or a whole majority, has no other admitter to recover from. T
 admissions, though. "Catch up with the known members" is not enough: a backup from before the first use knows no
 member, and hosts never dial devices. The devices do redial the admitter. So after a restart it neither decides nor
 votes on an older limited invitation for 10 s, the convergence budget. With every admitter restored, the second
-joiner of a single-use invitation is rejected with 0, 1 and 3 hosts, at 50 and 900 ms.
+joiner of a single-use invitation is rejected with 0, 1 and 3 hosts, at 50 and 900 ms. Without the wait, five of those six cases fail.
 
 The price is 10 s for the first such join after the inviter's app restarts in a group without hosts. With three hosts,
 the other two decide meanwhile.

@@ -160,7 +160,7 @@ class SeniorityTest {
     tablet.applyEdit(editor -> editor.createDeviceRemoval(writer.getId()));
     ControlReplica linkedLater = group.admitDevice(writer.createLinkInvitation(), writer);
     appendUncheckedRemoval(writer, tablet);
-    appendUncheckedRemoval(linkedLater, writer);
+    appendUncheckedRemoval(linkedLater, tablet);
     founder.syncFrom(tablet, writer, linkedLater);
 
     assertThat(List.of(writer, linkedLater))
