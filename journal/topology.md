@@ -42,3 +42,17 @@ virtual time, with 1.2 MB written on each side. One copy for each machine is 32 
 
 A matrix of bytes per link led to the third step: dials succeeded in random order, and each device
 pulled the backlog from every peer that was briefly its best.
+
+## Classrooms
+
+With a relayed founder and 300 joiners, each joiner dialed every member up to the 48th, and five after that, and
+sorted the whole member list at each admission (4% of a joiner process's samples). On eight contended cores the
+benchmark's proxy ran out of its 20,000 sockets and the run never finished. A device whose upstream is the founder
+now dials one sampled member once the group has more than 16, and a sample is kept between admissions. Retries to
+unreachable peers were limited at the same time, so the two gains were not measured separately.
+
+## Open: the hub's uplink
+
+Without hosts, the best-ranked member sends a heal's backlog to all others. With 40 members at 20 Mbit/s, 917
+commits took 11.4 s on real processes; in virtual time the hub itself had everything after 5.5 s. The next thing to
+try is a fan-out tree: a saturated hub names already-served members as upstreams, as it does for joiners.
