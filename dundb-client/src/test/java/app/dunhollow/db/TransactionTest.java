@@ -11,8 +11,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import app.dunhollow.db.error.ConstraintViolationException;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.InvalidSqlException;
+import app.dunhollow.db.error.LimitExceededException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -104,6 +106,16 @@ class TransactionTest {
     group.execute(INSERT_CHORE, "Cook");
     assertThat(group.executeBatch("key", deleteAll).isDuplicate()).isTrue();
     assertThat(queryColumn(group, SELECT_TITLES)).containsExactly("Cook");
+  }
+
+  @Test
+  void batchWhoseResultsTogetherExceedTheLimitIsRolledBack() {
+    Group group = devices.foundGroup();
+    List<SqlStatement> statements = new ArrayList<>(List.of(SqlStatement.of(INSERT_CHORE, "Cook")));
+    statements.addAll(Collections.nCopies(100, SqlStatement.of("SELECT zeroblob(1000000)")));
+    assertThatThrownBy(() -> group.executeBatch(null, statements))
+        .isInstanceOf(LimitExceededException.class);
+    assertThat(queryColumn(group, SELECT_TITLES)).isEmpty();
   }
 
   @Test

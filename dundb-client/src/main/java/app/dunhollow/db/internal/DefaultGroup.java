@@ -135,9 +135,7 @@ final class DefaultGroup implements Group {
     List<QueryResult> results = new ArrayList<>(statements.size());
     return awaitCommit(
         engine.runTransaction(
-            idempotencyKey,
-            transaction ->
-                statements.forEach(statement -> results.add(transaction.execute(statement)))),
+            idempotencyKey, transaction -> results.addAll(transaction.executeBatch(statements))),
         results);
   }
 

@@ -1,6 +1,7 @@
 package app.dunhollow.db.internal.engine;
 
 import app.dunhollow.db.QueryResult;
+import app.dunhollow.db.Row;
 import app.dunhollow.db.SqlStatement;
 import app.dunhollow.db.Transaction;
 import app.dunhollow.db.error.InvalidRequestException;
@@ -11,7 +12,9 @@ import app.dunhollow.db.replication.Replica;
 import app.dunhollow.db.tables.GroupDatabase;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.capture.LocalTransaction;
+import app.dunhollow.db.tables.query.StatementResult;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +48,24 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
     checkNotEnded();
     return GroupReader.toQueryResult(
         transaction.execute(database.parseStatement(sql), Arrays.asList(parameters)));
+  }
+
+  /** Runs {@code statements}. The limit on the size of a result applies to the sum of theirs. */
+  public List<QueryResult> executeBatch(List<SqlStatement> statements) {
+    List<QueryResult> results = new ArrayList<>(statements.size());
+    long byteCount = 0;
+    for (SqlStatement statement : statements) {
+      QueryResult result = execute(statement);
+      if (!result.columns().isEmpty()) {
+        byteCount += StatementResult.estimateRowBytes(result.columns());
+      }
+      for (Row row : result.rows()) {
+        byteCount += StatementResult.estimateRowBytes(row.getValues());
+      }
+      Limits.checkLimit("Size of the batch's results in bytes", byteCount, Limits.MAX_RESULT_BYTES);
+      results.add(result);
+    }
+    return results;
   }
 
   public synchronized void ensureSchema(List<String> schema) {
