@@ -126,25 +126,21 @@ final class FaultInjector {
             });
   }
 
-  /** The disks of a killed process are backed up, for a later restore. */
+  /** The first disk of a killed process is backed up, for a later restore. */
   private void startKill(String role, Duration duration) {
     drawIdleTarget(role)
         .ifPresent(
             target ->
                 startRestart(
-                    "KILL",
-                    target,
-                    duration,
-                    () -> target.disks().forEach(diskFaults::backUpDisk)));
+                    "KILL", target, duration, () -> diskFaults.backUpDisk(target.disks().get(0))));
   }
 
   private void startDiskLoss(String role, Duration duration) {
     boolean prefersRestore = random.nextInt(3) > 0;
     for (Target target : shuffleIdleTargets(role)) {
-      Optional<Disk> candidate =
-          Choices.shuffleItems(target.disks(), random).stream()
-              .filter(diskFaults::canLose)
-              .findFirst();
+      List<Disk> disks =
+          prefersRestore ? target.disks() : Choices.shuffleItems(target.disks(), random);
+      Optional<Disk> candidate = disks.stream().filter(diskFaults::canLose).findFirst();
       if (candidate.isPresent()) {
         Disk disk = candidate.get();
         diskFaults.recordReplicationStatus(disk);

@@ -10,6 +10,7 @@ import app.dunhollow.db.rig.cluster.Testbed;
 import app.dunhollow.db.rig.cluster.TestbedOptions;
 import app.dunhollow.db.rig.network.DelayRange;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,7 +36,10 @@ import picocli.CommandLine.Option;
 public final class FaultTestCommand implements Callable<Integer> {
   private static final Logger LOGGER = LoggerFactory.getLogger(FaultTestCommand.class);
 
-  @Option(names = "--duration-s", description = "No round starts after this time.")
+  @Option(
+      names = "--duration-s",
+      description =
+          "No round starts after this time, or once the output directory has a file named stop.")
   int durationSeconds = 180;
 
   @Option(names = "--round-s", description = "Duration of the faults in one round.")
@@ -93,12 +97,12 @@ public final class FaultTestCommand implements Callable<Integer> {
     Path historyFile = outputDirectory.resolve("history.jsonl.zst");
     try (Testbed testbed = new Testbed(options);
         HistoryFile history = new HistoryFile(historyFile)) {
-      runRounds(testbed, history);
+      runRounds(testbed, history, outputDirectory.resolve("stop"));
     }
     return HistoryReport.checkHistory(historyFile).publishTo(outputDirectory);
   }
 
-  private void runRounds(Testbed testbed, HistoryFile history) {
+  private void runRounds(Testbed testbed, HistoryFile history, Path stopFile) {
     Random random = new Random(options.getSeed());
     List<EmulatedDevice> devices = startMachines(testbed, random);
     Recorder recorder = new Recorder(history);
@@ -114,7 +118,8 @@ public final class FaultTestCommand implements Callable<Integer> {
       workload.stopRound();
       lastRound =
           recorder.getTimeMicros() + HistoryChecker.CONVERGENCE_MICROS
-              >= TimeUnit.SECONDS.toMicros(durationSeconds);
+                  >= TimeUnit.SECONDS.toMicros(durationSeconds)
+              || Files.exists(stopFile);
       injector.healNetwork();
       LOGGER.info("Round {} healed at {} ms", round, recorder.getTimeMicros() / 1_000);
       observer.observeHeal(lastRound ? workload.getAllGroups() : workload.getActiveGroups());
