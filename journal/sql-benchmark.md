@@ -29,3 +29,19 @@ meaningless there, so they give the CPU time of the calling thread.
   fewer pages per commit, not faster cryptography. It was not tried.
 - The JIT compiler needed more than 10,000 commits on this machine: the first 3,000 took 2,323
   microseconds each.
+
+## First complete run
+
+`--rows 2000 --rounds 1` at a load of 28 to 42 returned equal results everywhere. One round on a busy
+machine is only an indication. The figures are median wall times, as ratios to plain SQLite.
+
+| Operation | Target | Java | JDBC | HTTP |
+| --- | --- | --- | --- | --- |
+| Commit of one update | at most 1.5 | 2.0 | 1.6 | 3.7 |
+| Commit of 10,000 inserts (one sample) | at most 2 | 2.7 | 1.4 | 2.8 |
+| Query of one row | at most 1.1 | 0.9 | 1.2 | 613 |
+| Query of 100 rows | at most 1.1 | 0.8 | 0.9 | 37 |
+| 400 commits by 16 writers (one sample) | at most 0.5 | 0.51 | 0.50 | 1.19 |
+
+Opening the device and writing took 64 ms (target 20), and a second device applied 16,400 remote rows
+per second (target 100,000).
