@@ -56,3 +56,22 @@ unreachable peers were limited at the same time, so the two gains were not measu
 Without hosts, the best-ranked member sends a heal's backlog to all others. With 40 members at 20 Mbit/s, 917
 commits took 11.4 s on real processes; in virtual time the hub itself had everything after 5.5 s. The next thing to
 try is a fan-out tree: a saturated hub names already-served members as upstreams, as it does for joiners.
+
+## Corrections from the simulator
+
+The [simulator](simulator-findings.md) showed three faults in the design above.
+
+- **Two sessions between two hosts.** Each host kept the session that it saw first, and the order
+  differs between the ends. Both now keep the one that the greater id opened.
+- **Clones.** Trees were identified by machine id. They are now identified by id and a random instance.
+- **Too many round trips.** Switching or bridging costs up to 1 s + 2.2 s of waiting and a round trip,
+  after 6.1 s of detection and dialing.
+
+| Option for the third | Result |
+| --- | --- |
+| Shorter delays (reasoned) | Brings back the duplicate backlog, and the activation's round trip remains. |
+| Replace the forest by delayed anti-entropy on all sessions (reasoned) | About 58 kB/s per device of frontier messages with 40 writers and no host. |
+| **A redundancy window** | For 8 s after a session starts or a route changes, a passive session also sends, if the backlog fits its share of 512 KiB per machine. After a fault, a device keeps its other paths for those 8 s. Chosen. |
+
+The three changes were made together, with one correction of the checker. Failing seeds fell from 25 of
+300 to 1 of 600; their separate effects were not measured.

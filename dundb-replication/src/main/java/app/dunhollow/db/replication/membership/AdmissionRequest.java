@@ -85,12 +85,13 @@ public final class AdmissionRequest {
     if (membership.isDeleted()) {
       return AdmissionDecision.Reject.GROUP_DELETED;
     }
-    if (membership.getRole(joiner.id()) != null) {
-      return decideForMember();
-    }
+    // A member's gate needs the invitation's record too, so without it a transfer could not end.
     InvitationGrant invitation = findInvitation();
     if (invitation == null && proof.getSignature().size() == Identity.SIGNATURE_LENGTH) {
       return new AdmissionDecision.Park();
+    }
+    if (membership.getRole(joiner.id()) != null) {
+      return decideForMember();
     }
     if (invitation == null || !verifyProof(invitation)) {
       return new AdmissionDecision.Reject(

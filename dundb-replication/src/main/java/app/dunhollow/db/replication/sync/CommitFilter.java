@@ -71,7 +71,8 @@ final class CommitFilter {
     if (firstRefusedHashes.containsKey(author)
         || (!fromDonor && !membership.acceptsCommit(author, needsAdmin, channel.getPeer()))) {
       reportOwed |= firstRefusedHashes.putIfAbsent(author, hash) == null;
-      positionsAtRefusal.putIfAbsent(author, getLastCommitPosition(author));
+      context.topologyChanged |=
+          positionsAtRefusal.putIfAbsent(author, getLastCommitPosition(author)) == null;
       return false;
     }
     if (quotaRefusal == null) {

@@ -82,6 +82,7 @@ final class DeviceTopology extends Topology {
     for (Session session : context.sessions) {
       if (session == upstream
           || !session.isTrusted()
+          || isNeededToVouch(session)
           || uninformedHosts.stream().anyMatch(host -> host.id().equals(session.getPeer()))) {
         session.setRoute(context.createRoute(true, true));
       } else if (session == sessionsByPeer.get(session.getPeerInstance())
@@ -165,6 +166,13 @@ final class DeviceTopology extends Topology {
     }
     switchMillis = Math.min(switchMillis, context.getNowMillis() + SWITCH_DELAY_MILLIS);
     return !context.isDue(switchMillis);
+  }
+
+  /** An upstream that is a reader cannot pass on a former writer's commits; other writers can. */
+  private boolean isNeededToVouch(Session session) {
+    return upstream != null
+        && upstream.hasRefusedCommits()
+        && context.state.getMembership().canVouch(session.getPeer());
   }
 
   /** Returns the upstream, or this device if it is the root of a tree. */

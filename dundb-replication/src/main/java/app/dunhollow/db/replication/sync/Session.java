@@ -128,6 +128,11 @@ final class Session implements ChannelHandler {
     return snapshotSender.hasOptionalOffer();
   }
 
+  /** Returns whether the peer has offered commits that this machine did not store. */
+  boolean hasRefusedCommits() {
+    return filter.hasRefused();
+  }
+
   boolean isServingJoin() {
     return confirmations.getPeerStoredPosition() < joinTargetPosition;
   }

@@ -4,13 +4,20 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.JoinState;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Connectivity {
   private final World world;
   private final Map<SimulatedMachine, List<SimulatedMachine>> neighbors = new LinkedHashMap<>();
+  private final Set<SimulatedMachine> vouchers = new HashSet<>();
   private boolean allLinksWork = true;
 
   /** Includes the running hosts and the running synced members. */
@@ -29,6 +37,9 @@ final class Connectivity {
     world.hosts.stream().filter(SimulatedHost::isRunning).forEach(machines::add);
     world.devices.stream().filter(SimulatedDevice::isMember).forEach(machines::add);
     for (SimulatedMachine machine : machines) {
+      if (!(machine instanceof SimulatedDevice device) || device.getState() == JoinState.WRITABLE) {
+        vouchers.add(machine);
+      }
       allLinksWork &= machines.stream().allMatch(peer -> isLinked(machine, peer));
       neighbors.put(
           machine,
@@ -49,23 +60,41 @@ final class Connectivity {
 
   /** Returns the connected components with a device, without the {@code excluded} devices. */
   List<List<SimulatedMachine>> findComponents(Set<MachineId> excluded) {
-    Set<SimulatedMachine> remaining = new LinkedHashSet<>(neighbors.keySet());
-    remaining.removeIf(machine -> excluded.contains(machine.getId()));
+    Predicate<SimulatedMachine> included = machine -> !excluded.contains(machine.getId());
     List<List<SimulatedMachine>> components = new ArrayList<>();
     for (SimulatedMachine start : neighbors.keySet()) {
-      if (start instanceof SimulatedDevice && remaining.remove(start)) {
-        List<SimulatedMachine> component = new ArrayList<>(List.of(start));
-        for (int index = 0; index < component.size(); index++) {
-          for (SimulatedMachine neighbor : requireNonNull(neighbors.get(component.get(index)))) {
-            if (remaining.remove(neighbor)) {
-              component.add(neighbor);
-            }
-          }
-        }
-        components.add(component);
+      if (start instanceof SimulatedDevice
+          && included.test(start)
+          && components.stream().noneMatch(component -> component.contains(start))) {
+        components.add(List.copyOf(findReachable(start, included)));
       }
     }
     return components;
+  }
+
+  /**
+   * Returns the writes that {@code machine} must receive from its {@code component}. Those of a
+   * former writer travel only through hosts and writers, because a reader cannot vouch for them.
+   */
+  BitSet findExpectedWrites(
+      SimulatedMachine machine,
+      List<SimulatedMachine> component,
+      Map<SimulatedMachine, BitSet> deliverableWrites,
+      Set<MachineId> restricted) {
+    BitSet expected = new BitSet();
+    component.forEach(source -> expected.or(deliverableWrites.get(source)));
+    if (!restricted.isEmpty()) {
+      expected.andNot(world.ledger.findWritesBy(restricted));
+      findReachable(machine, peer -> vouchers.contains(peer) && component.contains(peer))
+          .forEach(source -> expected.or(deliverableWrites.get(source)));
+    }
+    return expected;
+  }
+
+  Map<SimulatedMachine, BitSet> readDeliverableWrites() {
+    Map<SimulatedMachine, BitSet> writes = new HashMap<>();
+    getMachines().forEach(machine -> writes.put(machine, machine.getDeliverableWrites()));
+    return writes;
   }
 
   /** Returns false for a clone too, because a dial to its key may reach the other copy. */
@@ -79,6 +108,19 @@ final class Connectivity {
                     !other.equals(machine)
                         && other.isRunning()
                         && other.getId().equals(machine.getId()));
+  }
+
+  private Set<SimulatedMachine> findReachable(
+      SimulatedMachine start, Predicate<SimulatedMachine> passable) {
+    Set<SimulatedMachine> reached = new LinkedHashSet<>();
+    Queue<SimulatedMachine> pending = new ArrayDeque<>(List.of(start));
+    while (!pending.isEmpty()) {
+      SimulatedMachine next = pending.remove();
+      if (reached.add(next)) {
+        requireNonNull(neighbors.get(next)).stream().filter(passable).forEach(pending::add);
+      }
+    }
+    return reached;
   }
 
   private boolean isLinked(SimulatedMachine first, SimulatedMachine second) {

@@ -1,11 +1,11 @@
 package app.dunhollow.db.rig.simulator;
 
+import app.dunhollow.db.core.id.MachineId;
 import java.util.BitSet;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Follows one heal, until each machine holds what its connected component held at the heal. */
 final class ConvergenceCheck {
@@ -25,7 +25,7 @@ final class ConvergenceCheck {
 
   private final World world;
   private final Connectivity connectivity;
-  private final Map<SimulatedMachine, BitSet> writesAtHeal = new HashMap<>();
+  private final Map<SimulatedMachine, BitSet> writesAtHeal;
   private final long healMillis;
   private final long backlogBytes;
 
@@ -33,10 +33,9 @@ final class ConvergenceCheck {
     this.world = world;
     connectivity = new Connectivity(world);
     healMillis = world.scheduler.getMonotonicMillis();
-    connectivity
-        .getMachines()
-        .forEach(machine -> writesAtHeal.put(machine, machine.getHeldWrites()));
-    BitSet allWrites = unionWrites(connectivity.getMachines());
+    writesAtHeal = connectivity.readDeliverableWrites();
+    BitSet allWrites = new BitSet();
+    writesAtHeal.values().forEach(allWrites::or);
     backlogBytes =
         writesAtHeal.values().stream()
             .mapToLong(held -> world.ledger.countBytes(WriteLedger.findMissing(allWrites, held)))
@@ -67,11 +66,12 @@ final class ConvergenceCheck {
   /** Returns whether the machines have converged; fails if they have not and the time is up. */
   boolean hasConverged() {
     Map<SimulatedMachine, BitSet> missingWrites = new LinkedHashMap<>();
-    for (List<SimulatedMachine> component :
-        connectivity.findComponents(world.findRestrictedDevices())) {
-      BitSet expected = unionWrites(component);
+    Set<MachineId> restricted = world.findRestrictedDevices();
+    for (List<SimulatedMachine> component : connectivity.findComponents(restricted)) {
       for (SimulatedMachine machine : component) {
         if (machine instanceof SimulatedDevice) {
+          BitSet expected =
+              connectivity.findExpectedWrites(machine, component, writesAtHeal, restricted);
           missingWrites.put(machine, WriteLedger.findMissing(expected, machine.getHeldWrites()));
         }
       }
@@ -97,11 +97,5 @@ final class ConvergenceCheck {
 
   private long getTransferMillis() {
     return BACKLOG_HOP_COUNT * backlogBytes * 1_000 / world.scenario.bytesPerSecond();
-  }
-
-  private BitSet unionWrites(Collection<SimulatedMachine> machines) {
-    BitSet union = new BitSet();
-    machines.forEach(machine -> union.or(writesAtHeal.get(machine)));
-    return union;
   }
 }

@@ -166,7 +166,7 @@ final class FaultInjector {
     world.hasReplacedDisks = true;
     world.hostDiskLossCount += machine instanceof SimulatedHost ? 1 : 0;
     BitSet survivors = new BitSet();
-    world.getMachines().forEach(other -> survivors.or(other.getHeldWrites()));
+    world.getMachines().forEach(other -> survivors.or(other.getDeliverableWrites()));
     BitSet destroyed = world.ledger.retainSurvivors(survivors);
     world.trace.logEvent(machine + ": " + kind + ", with the last copy of " + destroyed);
     world.trace.countState(kind);

@@ -14,6 +14,7 @@ import app.dunhollow.db.replication.store.RecordType;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** The checks after the last heal, when every machine runs and the workload has stopped. */
@@ -75,7 +76,7 @@ final class FinalCheck {
     }
     for (List<SimulatedMachine> component : components) {
       membershipChecker.checkEqualMembership(component);
-      checkEqualWrites(component);
+      checkEqualWrites(connectivity, component);
     }
     BitSet surviving = new BitSet();
     world.getMachines().forEach(machine -> surviving.or(machine.getHeldWrites()));
@@ -92,13 +93,22 @@ final class FinalCheck {
         () -> peer + " has not told " + device + " of its removal");
   }
 
-  private void checkEqualWrites(List<SimulatedMachine> component) {
-    BitSet expected = new BitSet();
-    component.forEach(machine -> expected.or(findDeliverableWrites(machine)));
+  private void checkEqualWrites(Connectivity connectivity, List<SimulatedMachine> component) {
+    Map<SimulatedMachine, BitSet> deliverable = connectivity.readDeliverableWrites();
+    Set<MachineId> restricted = world.findRestrictedDevices();
     for (SimulatedMachine machine : component) {
       if (machine instanceof SimulatedDevice device) {
         ReplicaStatus status = device.getReplica().getStatus();
+        BitSet expected =
+            connectivity.findExpectedWrites(machine, component, deliverable, restricted);
         BitSet missing = WriteLedger.findMissing(expected, machine.getHeldWrites());
+        if (!missing.isEmpty()
+            && MembershipChecker.listUnconfirmed(device.getMembership()).contains(device.getId())) {
+          // No admin is left who could confirm the device, so it gets no new key.
+          Invariant.QUIESCENCE.check(
+              !status.caughtUp(), () -> machine + " lacks a key, but reports " + status);
+          continue;
+        }
         Invariant.NO_LOST_WRITE.check(
             missing.isEmpty(), () -> machine + " never received " + missing + ": " + status);
         Invariant.QUIESCENCE.check(
@@ -108,17 +118,6 @@ final class FinalCheck {
             () -> machine + " reports " + status);
       }
     }
-  }
-
-  /** A demoted writer keeps the writes that no host or writer had accepted before its demotion. */
-  private BitSet findDeliverableWrites(SimulatedMachine machine) {
-    BitSet writes = machine.getHeldWrites();
-    if (machine instanceof SimulatedDevice device && device.getState() == JoinState.READ_ONLY) {
-      machine.getHeldWrites().stream()
-          .filter(number -> world.ledger.getWrite(number).author().equals(machine.getId()))
-          .forEach(writes::clear);
-    }
-    return writes;
   }
 
   /** Returns whether a donor that the invitation names is reachable and may admit the joiner. */

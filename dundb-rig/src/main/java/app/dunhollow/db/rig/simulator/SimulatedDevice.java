@@ -3,8 +3,10 @@ package app.dunhollow.db.rig.simulator;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.core.storage.MemoryGroupStore;
 import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.Replica;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A device with real SQLite tables, and what the simulator has observed of its disk. */
@@ -33,6 +36,7 @@ final class SimulatedDevice extends SimulatedMachine {
   private @Nullable Backup backup;
   private DeviceView view = DeviceView.createEmpty();
   private boolean synced;
+  private boolean reader;
   private long observedCommitCount = -1;
 
   private SimulatedDevice(World world, String name, Identity identity, Address address) {
@@ -112,6 +116,7 @@ final class SimulatedDevice extends SimulatedMachine {
       checkOpenedGate(current);
     }
     view = current;
+    reader = getState() == JoinState.READ_ONLY;
     if (synced && !(mayRebuild() && view.tables().isEmpty())) {
       boolean awaitsKey = getDatabase().isAwaitingKey();
       world.rowChecker.checkView(
@@ -124,7 +129,7 @@ final class SimulatedDevice extends SimulatedMachine {
 
   /** A reader that holds a refused commit of a removed device erases its copy and syncs again. */
   private boolean mayRebuild() {
-    return getState() == JoinState.READ_ONLY && world.hasRevocations;
+    return (reader || getState() == JoinState.READ_ONLY) && world.hasRevocations;
   }
 
   /** Records that this disk must hold {@code write} from now on. */
@@ -171,13 +176,26 @@ final class SimulatedDevice extends SimulatedMachine {
 
   @Override
   GroupStore getStore() {
-    return getDatabase().getStore();
+    return database == null ? new MemoryGroupStore() : database.getStore();
   }
 
   @Override
   BitSet getHeldWrites() {
     BitSet writes = observe().writes();
     return synced ? (BitSet) writes.clone() : new BitSet();
+  }
+
+  /**
+   * A device that has lost its role, and any reader, cannot vouch for a former writer's commits.
+   */
+  @Override
+  BitSet getDeliverableWrites() {
+    BitSet writes = getHeldWrites();
+    Set<MachineId> restricted = world.findRestrictedDevices();
+    if (reader || restricted.contains(getId())) {
+      writes.andNot(world.ledger.findWritesBy(restricted));
+    }
+    return writes;
   }
 
   @Override

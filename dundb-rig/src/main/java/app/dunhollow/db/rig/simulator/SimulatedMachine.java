@@ -49,11 +49,18 @@ abstract class SimulatedMachine {
   /** Opens the disk, and starts to accept streams. */
   abstract void startProcess(Machine machine);
 
-  /** Returns the store of the latest process, without faults. */
+  /**
+   * Returns the store of the latest process, without faults; an empty one before a disk is opened.
+   */
   abstract GroupStore getStore();
 
-  /** Returns the writes that this machine's disk is known to hold and can pass on. */
+  /** Returns the writes that this machine's disk is known to hold; none for a joiner. */
   abstract BitSet getHeldWrites();
+
+  /** Returns the held writes that other machines must accept from this one. */
+  BitSet getDeliverableWrites() {
+    return getHeldWrites();
+  }
 
   /** Requires {@link #hasFounding}. */
   abstract Membership getMembership();

@@ -1,11 +1,13 @@
 package app.dunhollow.db.rig.simulator;
 
+import app.dunhollow.db.core.id.MachineId;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Every attempted write, and which of them must survive. */
 final class WriteLedger {
@@ -61,6 +63,12 @@ final class WriteLedger {
         found.or(write.seen());
       }
     }
+    return found;
+  }
+
+  BitSet findWritesBy(Set<MachineId> authors) {
+    BitSet found = new BitSet();
+    writes.forEach(write -> found.set(write.number(), authors.contains(write.author())));
     return found;
   }
 
