@@ -101,7 +101,19 @@ public final class Gate {
   }
 
   void recordErasure(List<ByteString> hashes) {
-    saveRecord(record.toBuilder().addAllErasedFor(hashes));
+    saveRecord(record.toBuilder().addAllErasedFor(hashes).setRebuilding(!hashes.isEmpty()));
+  }
+
+  /**
+   * Returns whether the log has invitations without the commits that preceded them. A peer that
+   * received them could admit a joiner too early, so such a log is not sent.
+   */
+  public boolean isRebuilding() {
+    return record.getRebuilding();
+  }
+
+  public void markRebuilt() {
+    saveRecord(record.toBuilder().setRebuilding(false));
   }
 
   void markJoining(Invitation invitation) {

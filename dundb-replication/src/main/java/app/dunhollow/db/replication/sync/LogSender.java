@@ -179,6 +179,9 @@ final class LogSender {
    * @param awaitedPosition the peer is asked to confirm positions up to this one at once
    */
   void sendItems(long awaitedPosition) {
+    if (context.state.getGate().isRebuilding()) {
+      return;
+    }
     snapshots.sendOrderedChunks();
     while (position < log.getEnd()
         && !snapshots.isBlockingLog()

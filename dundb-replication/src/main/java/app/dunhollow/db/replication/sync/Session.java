@@ -288,6 +288,11 @@ final class Session implements ChannelHandler {
     boolean wasCaughtUp = isCaughtUp();
     receiver.handleBatch(batch);
     context.topologyChanged |= isCaughtUp() != wasCaughtUp;
+    if (isCaughtUp()
+        && context.state.getGate().isRebuilding()
+        && context.state.getMembership().canVouch(peer)) {
+      context.state.getGate().markRebuilt();
+    }
     if (!receiver.isAwaitingRestart()) {
       if (!filter.hasRefused()) {
         confirmations.recordStoredBatch(batch);

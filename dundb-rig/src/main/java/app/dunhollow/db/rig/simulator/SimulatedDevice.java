@@ -237,6 +237,7 @@ final class SimulatedDevice extends SimulatedMachine {
     }
     TrackedInvitation invitation = invitations.get(invitations.size() - 1);
     BitSet missing = WriteLedger.findMissing(invitation.inviterWrites(), current.writes());
+    missing.andNot(world.ledger.findWritesBy(world.findRestrictedDevices()));
     Invariant.NO_EARLY_ACKNOWLEDGEMENT.check(
         missing.isEmpty() && current.tables().containsKey(Schema.ITEMS),
         () ->

@@ -1,0 +1,63 @@
+# What the simulator found
+
+A seed names a history only on one commit, because a protocol change shifts later events. The first
+2,400 seeds ran on an in-memory stand-in for the tables, which did not exist yet. "Biased" seeds ran with
+a temporary change of the scenario: membership changes in every seed at twice the rate, or 900 ms on
+every link with more faults. The membership bias failed 12 of 3,000 seeds where the normal mix failed 7
+of 9,000, so it is the faster way to hunt.
+
+## Faults in the product
+
+| Seeds | Invariant | Cause | Fix |
+| --- | --- | --- | --- |
+| 79, 288 | `QUIESCENCE`, `TIMELY_CONVERGENCE` | Two hosts that dialed each other each closed the session that it had opened, forever. No fault was needed. | Both keep the session that the greater id opened. |
+| 21, 66, 126 | `TIMELY_CONVERGENCE` | Two clones counted as one node of the topology, so the second never had an active session. | A random instance id in each route. |
+| 113, 196 | `TIMELY_CONVERGENCE` | Switching and bridging took more round trips than the budget has. | [A redundancy window](topology.md). An unconfirmed connection ends after 4.25 s instead of 10 s. |
+| 771, 947, 1078, 1177 | `NO_LOST_WRITE`, `JOIN_COMPLETES` | A backup, clone or reinstall held a device's key but not the invitation to which new keys were sealed. It reported `caught_up` with rows missing. | Such a device gets keys sealed to itself. |
+| 1143 | `TIMELY_CONVERGENCE` | A device whose admitter was concurrently removed was never told, and kept acknowledging writes. | Its proof is answered with the evidence of the removal. |
+| 26, 48, 65, 219 | `EQUAL_WRITES_EQUAL_ROWS` | A joiner applies the commits before its invitation's record last, because that record holds its key. Values that arrived before their `ADD COLUMN` stayed invisible. | Adding a column moves such values into the table. |
+| 1690 | `QUIESCENCE` | A host refused a demoted writer's commit, received it from a writer, and never confirmed it. | The refusing session ends when that author's commits arrive. |
+| 212, 1194 (biased) | `NO_LOST_WRITE` | An unconfirmed device, with no admin left, reported `caught_up` and no error. | The status names the missing key. |
+| 1092 (biased) | `QUIESCENCE` | A donor without the invitation's record served a key that was already a member. The gate could not open, and the join repeated forever. | The request is parked. |
+| 2251 (biased) | `NO_EARLY_ACKNOWLEDGEMENT` | A reader erased its commits to rebuild, and then forwarded an invitation without the commits before it. The receiver admitted a joiner that lacked two of the inviter's writes. | A rebuilding reader sends nothing until it has caught up. |
+| 1370 (biased), by analogy | none | If the upstream is a reader, a removed writer's accepted commits have no path between two writers. | A device that refuses commits from its upstream activates its sessions with writers. |
+
+The fix for 2251 is partial. A rebuilt log still has its control records first, so a peer that lacks an
+invitation can hold it ahead of its commits for the rest of one transfer, or longer if the link drops.
+Replaying the reader's own log without the refused commits would remove the cause. Seed 2251 passes
+now, but other changes landed in between, so that does not isolate the fix. The last row has no failing
+seed of its own.
+
+## Failures that became stated conditions
+
+Each is behaviour that the design intends or cannot avoid. [The manual](../docs/simulator.md) has the
+exact wording.
+
+| Seeds | What happened |
+| --- | --- |
+| 456, 1932 | A restored or cloned disk needed further round trips, and missed 10 s at 900 ms. In 6,000 seeds, 4 of 11,181 full heals with a backlog used the extra round trips; the slowest took 13.0 s. |
+| 81, 2184, 10136, 13195; 4848 (biased) | Late writes of a removed or demoted device stay on it, stop at a reader, or arrive after their successors. |
+| 874; 1009 (biased) | A reader that holds such a write erases its tables and syncs again. |
+| 12842 | Two clones of a group's only admitter each admitted a device with a single-use invitation. |
+| 968 | In a mesh of 31 devices, moves from the relay to direct connections outlasted the 72 s that the check allowed for quiescence. Probes back off to 5 min, so the check now allows 6 min. |
+
+## Planted faults
+
+Seeds 1-200 with each patch of `dundb-rig/planted-faults/`. Without a patch, all 200 pass.
+
+| Patch | Failing seeds | Invariants |
+| --- | --- | --- |
+| `gate-checks-only-founding-record` | 8 | At first only 1, by `NO_EARLY_ACKNOWLEDGEMENT`: devices were queried only at workload steps, when the histories had usually arrived. The gate is now checked in the millisecond in which it opens. |
+| `random-genesis` | 25 | `ATOMIC_UNFORKED_TABLES` |
+| `skipped-entry` | 176 | `TIMELY_CONVERGENCE` 126, `JOIN_COMPLETES` 29, `NO_EARLY_ACKNOWLEDGEMENT` 15, others 6 |
+| `acknowledgement-before-fsync` | 55 | `READ_OWN_WRITES` 38, `DURABLE_WRITES` 17 |
+| `entry-id-without-hash` | 40 | `CAUSAL_CLOSURE` 37, `TIMELY_CONVERGENCE` 3 |
+
+## Cost
+
+9,000 seeds took 392 s on 8 cores of a shared machine: 0.34 CPU-seconds per seed, replays included,
+against an aim of 0.1-0.2. The profile is flat. About half of the samples are inside SQLite, and signature
+checks are a fifth of the rest. Real tables and real cryptography were kept.
+
+Two JVMs with different identity hash modes (`-XX:hashCode=0` and `2`) gave the same trace hash over 30
+seeds.
