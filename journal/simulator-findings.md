@@ -28,6 +28,13 @@ Replaying the reader's own log without the refused commits would remove the caus
 now, but other changes landed in between, so that does not isolate the fix. The last row has no failing
 seed of its own.
 
+## Open
+
+Seeds 2126, 4785, 5291, 8130, 8388, 8772 and 9308, of 1-10,000, fail `QUIESCENCE`. The first four are
+groups of 26-36 devices without hosts; the others were not inspected. In the trace of 2126, idle devices
+keep dialing new members. Since commit 67511a8, a group of more than 16 members rotates a sample of
+passive sessions every 30 s, and each new session stores a cursor.
+
 ## Failures that became stated conditions
 
 Each is behaviour that the design intends or cannot avoid. [The manual](../docs/simulator.md) has the
