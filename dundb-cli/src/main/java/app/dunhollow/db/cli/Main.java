@@ -22,6 +22,7 @@ import app.dunhollow.db.rig.RigCommand;
 import app.dunhollow.db.rig.cluster.ParentWatchdog;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -39,42 +40,57 @@ import picocli.CommandLine.Spec;
     scope = ScopeType.INHERIT,
     mixinStandardHelpOptions = true,
     versionProvider = Main.VersionProvider.class,
-    usageHelpWidth = 100,
-    subcommands = {
-      DemoCommand.class,
-      UpCommand.class,
-      CreateCommand.class,
-      InviteCommand.class,
-      JoinCommand.class,
-      StatusCommand.class,
-      MembersCommand.class,
-      SqlCommand.class,
-      SyncCommand.class,
-      ImportCommand.class,
-      ExportCommand.class,
-      NodeCommand.class,
-      RelayCommand.class,
-      HostCommand.class,
-      FleetCommand.class,
-      RigCommand.class,
-    })
+    usageHelpWidth = 100)
 public final class Main {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          UpCommand.class,
+          CreateCommand.class,
+          InviteCommand.class,
+          JoinCommand.class,
+          StatusCommand.class,
+          MembersCommand.class,
+          SqlCommand.class,
+          SyncCommand.class,
+          ImportCommand.class,
+          ExportCommand.class,
+          NodeCommand.class,
+          RelayCommand.class,
+          HostCommand.class,
+          FleetCommand.class,
+          RigCommand.class);
+
   @Spec private @Nullable CommandSpec spec;
 
   private Main() {}
 
   public static void main(String[] arguments) {
     ParentWatchdog.installIfRequested();
-    System.exit(createCommandLine().execute(arguments));
+    // Building the parsers of all commands would slow down the start of each.
+    List<Class<?>> selected =
+        COMMANDS.stream()
+            .filter(
+                command ->
+                    arguments.length > 0
+                        && command.getAnnotation(Command.class).name().equals(arguments[0]))
+            .toList();
+    System.exit(createCommandLine(selected.isEmpty() ? COMMANDS : selected).execute(arguments));
   }
 
   /** Returns the parser of all commands, with the shared output and error conventions. */
   public static CommandLine createCommandLine() {
+    return createCommandLine(COMMANDS);
+  }
+
+  private static CommandLine createCommandLine(List<Class<?>> commands) {
     Map<String, String> exitCodes = new LinkedHashMap<>();
     for (ExitCode code : ExitCode.values()) {
       exitCodes.put(Integer.toString(code.getValue()), code.getDescription());
     }
     CommandLine commandLine = new CommandLine(new Main());
+    commands.forEach(commandLine::addSubcommand);
+
     commandLine
         .getCommandSpec()
         .usageMessage()

@@ -8,6 +8,7 @@ import app.dunhollow.db.InvitationOptions;
 import com.google.zxing.common.BitMatrix;
 import com.google.zxing.qrcode.decoder.Decoder;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -151,6 +152,30 @@ class UserCommandsTest {
         .assertFailure(ExitCode.INVALID_INPUT, "keyless", "people");
 
     assertThat(runOn("importer", "status", "--json").requireSuccess()).isEqualTo("{\"groups\":[]}");
+  }
+
+  @Test
+  void unusableScriptFilesAreRefused() throws IOException {
+    Path file = directory.resolve("script.sql");
+    runOn("founder", "sql", "--file=" + file)
+        .assertFailure(ExitCode.INVALID_INPUT, "does not exist");
+    Files.writeString(file, "");
+    runOn("founder", "create", "Empty", "--schema=" + file)
+        .assertFailure(ExitCode.INVALID_INPUT, "no statement");
+    Files.writeString(file, "-- CR line ends\rSELECT 1;\r");
+    runOn("founder", "sql", "--file=" + file).assertFailure(ExitCode.INVALID_INPUT, "CR line end");
+    Files.writeString(file, "SELECT 1", StandardCharsets.UTF_16);
+    runOn("founder", "sql", "--file=" + file)
+        .assertFailure(ExitCode.INVALID_INPUT, "expected UTF-8");
+  }
+
+  @Test
+  void statusDoesNotTurnAnotherDirectoryIntoADevice() throws IOException {
+    Path unrelated = Files.createDirectory(directory.resolve("unrelated"));
+
+    runOn("unrelated", "status").assertFailure(ExitCode.NOT_FOUND, "holds no device");
+
+    assertThat(unrelated).isEmptyDirectory();
   }
 
   private CommandResult runOn(String device, String... arguments) {

@@ -1,7 +1,6 @@
 package app.dunhollow.db.cli.user;
 
 import app.dunhollow.db.SqlStatement;
-import app.dunhollow.db.rig.command.TextInput;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,7 +34,7 @@ public final class CreateCommand extends DeviceCommand {
   @Override
   void runCommand(DeviceSession session) throws IOException {
     List<String> schema =
-        schemaFile == null ? List.of() : SqlStatement.splitScript(TextInput.readFile(schemaFile));
+        schemaFile == null ? List.of() : SqlStatement.splitScript(SqlRunner.readScript(schemaFile));
     // The creation is one transaction anyway, so a dump's BEGIN and COMMIT are redundant.
     List<String> definitions =
         schema.stream()

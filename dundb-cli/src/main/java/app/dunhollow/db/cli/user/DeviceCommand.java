@@ -42,11 +42,11 @@ abstract class DeviceCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException {
-    if (!createsDevice() && !Files.exists(dataDirectory.getPath())) {
+    if (!createsDevice() && !Files.exists(dataDirectory.getPath().resolve("format"))) {
       throw new NotFoundException(
           "Data directory "
               + dataDirectory.getPath()
-              + " does not exist; start with create, import or join");
+              + " holds no device; start with create, import or join");
     }
     try (DeviceSession session = DeviceSession.open(dataDirectory.getPath(), network)) {
       runCommand(session);

@@ -1,5 +1,6 @@
 package app.dunhollow.db.cli.user;
 
+import app.dunhollow.db.GroupState;
 import app.dunhollow.db.cli.CommandException;
 import app.dunhollow.db.cli.ExitCode;
 import app.dunhollow.db.cli.TerminalText;
@@ -112,7 +113,6 @@ public final class JoinCommand extends DeviceCommand {
   }
 
   private static boolean isJoining(JsonNode status) {
-    return Set.of("CONNECTING", "AWAITING_FOUNDING_RECORD", "FETCHING_HISTORIES")
-        .contains(status.path("state").asText());
+    return GroupState.valueOf(status.path("state").asText()).isJoining();
   }
 }

@@ -40,7 +40,7 @@ public final class SqlCommand extends DeviceCommand {
     if (script != null) {
       shell.runInput(script);
     } else if (scriptFile != null) {
-      shell.runInput(TextInput.readFile(scriptFile));
+      shell.runInput(SqlRunner.readScript(scriptFile));
     } else if (TerminalText.isInteractive()) {
       shell.runUntilQuit();
     } else {

@@ -7,6 +7,7 @@ import app.dunhollow.db.cli.TerminalText;
 import app.dunhollow.db.error.ErrorCode;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.rig.cluster.DeviceClient;
+import app.dunhollow.db.rig.command.TextInput;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -39,6 +41,15 @@ final class SqlRunner {
     this.groupId = groupId;
     this.output = output;
     this.json = json;
+  }
+
+  /** Reads a SQL file. An empty one is an error, because a failed export leaves such a file. */
+  static String readScript(Path file) throws IOException {
+    String script = TextInput.readFile(file);
+    if (SqlStatement.splitScript(script).isEmpty()) {
+      throw new InvalidSqlException("File " + file + " has no statement outside of comments");
+    }
+    return script;
   }
 
   boolean hasCommitted() {

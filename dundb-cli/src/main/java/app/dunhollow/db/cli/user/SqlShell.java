@@ -65,7 +65,7 @@ final class SqlShell {
   private @Nullable String readInput(LineReader reader) {
     try {
       String input = reader.readLine(runner.hasOpenTransaction() ? "dundb*> " : "dundb> ");
-      while (!input.isBlank() && !isDotCommand(input) && !SqlStatement.isCompleteScript(input)) {
+      while (!input.isBlank() && !isDotCommand(input) && needsMoreInput(input)) {
         input += "\n" + reader.readLine("  ...> ");
       }
       return Set.of(".quit", ".exit").contains(input.strip()) ? null : input;
@@ -73,6 +73,15 @@ final class SqlShell {
       return "";
     } catch (EndOfFileException e) {
       return null;
+    }
+  }
+
+  /** Returns false for an invalid script too, so that running it reports the error. */
+  private static boolean needsMoreInput(String script) {
+    try {
+      return !SqlStatement.isCompleteScript(script);
+    } catch (DunDbException e) {
+      return false;
     }
   }
 

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import app.dunhollow.db.server.node.http.HttpServer;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfEnvironmentVariable;
 
 class HttpProtocolTest extends ApiFixture {
   private static final String LAST_REQUEST = formatHead("GET /v1/device", "Connection: close");
@@ -30,6 +33,16 @@ class HttpProtocolTest extends ApiFixture {
         assertThat(readToEnd(sendRaw(head))).startsWith("HTTP/1.1 401").contains("UNAUTHENTICATED");
       }
     }
+  }
+
+  @Test
+  @DisabledIfEnvironmentVariable(named = ApiToken.ENVIRONMENT_VARIABLE, matches = ".*")
+  void generatedTokenIsKeptInAnOwnerOnlyFile() throws IOException {
+    String secret = ApiToken.loadOrCreate(directory).getSecret();
+
+    assertThat(ApiToken.loadOrCreate(directory).getSecret()).isEqualTo(secret).hasSize(43);
+    assertThat(Files.getPosixFilePermissions(directory.resolve("api-token")))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
   }
 
   @Test
