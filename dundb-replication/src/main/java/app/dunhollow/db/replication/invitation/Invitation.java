@@ -28,12 +28,14 @@ public final class Invitation {
   private final GroupId groupId;
   private final ByteString secret;
   private final List<Endpoint> donors;
+  private final int fallbackCount;
   private final Identity key;
 
-  Invitation(GroupId groupId, ByteString secret, List<Endpoint> donors) {
+  Invitation(GroupId groupId, ByteString secret, List<Endpoint> donors, int fallbackCount) {
     this.groupId = groupId;
     this.secret = secret;
     this.donors = List.copyOf(donors);
+    this.fallbackCount = fallbackCount;
     key = deriveKey(secret);
   }
 
@@ -42,11 +44,14 @@ public final class Invitation {
     return InvitationCodec.decode(text);
   }
 
-  static Invitation create(Membership membership, ByteString secret, Endpoint inviter) {
+  static Invitation create(
+      Membership membership, ByteString secret, Endpoint inviter, List<Endpoint> fallbacks) {
     GroupId groupId = membership.getFounding().getGroupId();
     List<Endpoint> donors = new ArrayList<>(membership.getHosts());
     donors.add(inviter);
-    while (InvitationCodec.encode(groupId, secret, donors).length() > TARGET_TEXT_LENGTH) {
+    donors.addAll(fallbacks);
+    while (InvitationCodec.encode(groupId, secret, donors, fallbacks.size()).length()
+        > TARGET_TEXT_LENGTH) {
       Endpoint largest =
           Collections.max(donors, Comparator.comparingInt(donor -> donor.addresses().size()));
       List<Address> addresses = largest.addresses();
@@ -56,7 +61,7 @@ public final class Invitation {
       donors.set(
           donors.indexOf(largest), new Endpoint(largest.id(), dropLeastUsefulAddress(addresses)));
     }
-    return new Invitation(groupId, secret, donors);
+    return new Invitation(groupId, secret, donors, fallbacks.size());
   }
 
   static ByteString generateSecret(Random random) {
@@ -69,14 +74,14 @@ public final class Invitation {
 
   /** Returns URL-safe text that contains the secret. */
   public String encode() {
-    return InvitationCodec.encode(groupId, secret, donors);
+    return InvitationCodec.encode(groupId, secret, donors, fallbackCount);
   }
 
   public GroupId getGroupId() {
     return groupId;
   }
 
-  /** Returns the group's hosts by rank, then the inviter. */
+  /** Returns the group's hosts by rank, then the inviter, then the fallback writers. */
   public List<Endpoint> getDonors() {
     return donors;
   }
@@ -123,7 +128,7 @@ public final class Invitation {
   }
 
   private MachineId getInviter() {
-    return donors.get(donors.size() - 1).id();
+    return donors.get(donors.size() - 1 - fallbackCount).id();
   }
 
   /** Drops the last direct address if there is one, because a relay works from any network. */

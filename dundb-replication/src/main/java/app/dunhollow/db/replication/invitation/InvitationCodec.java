@@ -44,8 +44,9 @@ final class InvitationCodec {
 
   private InvitationCodec() {}
 
-  static String encode(GroupId groupId, ByteString secret, List<Endpoint> donors) {
-    ByteString content = groupId.bytes().concat(secret).concat(encodeDonors(donors));
+  static String encode(
+      GroupId groupId, ByteString secret, List<Endpoint> donors, int fallbackCount) {
+    ByteString content = groupId.bytes().concat(secret).concat(encodeDonors(donors, fallbackCount));
     return "dundb"
         + FORMAT_VERSION
         + "_"
@@ -72,10 +73,12 @@ final class InvitationCodec {
     }
     try {
       ByteString content = decodeContent(matcher.group(2));
+      DonorList donors = DonorList.parseFrom(inflate(content.substring(DONORS_OFFSET)));
       return new Invitation(
           new GroupId(content.substring(0, GroupId.LENGTH)),
           content.substring(GroupId.LENGTH, DONORS_OFFSET),
-          decodeDonors(content.substring(DONORS_OFFSET)));
+          decodeDonors(donors),
+          donors.getFallbackCount());
     } catch (IllegalArgumentException | DataFormatException | InvalidProtocolBufferException e) {
       throw new InvalidInvitationException(
           "Invitation is incomplete or damaged; copy or scan it again");
@@ -98,8 +101,8 @@ final class InvitationCodec {
     return bytes.substring(0, contentLength);
   }
 
-  private static ByteString encodeDonors(List<Endpoint> donors) {
-    DonorList.Builder list = DonorList.newBuilder();
+  private static ByteString encodeDonors(List<Endpoint> donors, int fallbackCount) {
+    DonorList.Builder list = DonorList.newBuilder().setFallbackCount(fallbackCount);
     for (Endpoint endpoint : donors) {
       DonorList.Donor.Builder donor =
           DonorList.Donor.newBuilder().setMachineId(endpoint.id().bytes());
@@ -115,16 +118,17 @@ final class InvitationCodec {
     return compressed.toByteString();
   }
 
-  private static List<Endpoint> decodeDonors(ByteString compressed)
-      throws DataFormatException, InvalidProtocolBufferException {
+  private static List<Endpoint> decodeDonors(DonorList list) throws DataFormatException {
     List<Endpoint> donors = new ArrayList<>();
-    for (DonorList.Donor donor : DonorList.parseFrom(inflate(compressed)).getDonorsList()) {
+    for (DonorList.Donor donor : list.getDonorsList()) {
       donors.add(
           new Endpoint(
               new MachineId(donor.getMachineId()),
               donor.getAddressesList().stream().map(Address::new).collect(toList())));
     }
-    if (donors.isEmpty() || donors.size() > HostList.HOSTS_PER_GROUP + 1) {
+    if (list.getFallbackCount() < 0
+        || list.getFallbackCount() >= donors.size()
+        || donors.size() > HostList.HOSTS_PER_GROUP + 1) {
       throw new DataFormatException("Donor count out of range");
     }
     return donors;

@@ -1,5 +1,8 @@
 package app.dunhollow.db.replication.invitation;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toList;
+
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
@@ -15,6 +18,8 @@ import java.util.List;
 /** A new invitation. It works once {@code controlRecord} has been appended to the log. */
 public record IssuedInvitation(
     String invitationId, Invitation invitation, ByteString controlRecord) {
+  private static final int MAX_FALLBACK_COUNT = 2;
+
   /**
    * Creates an invitation on the device {@code self}.
    *
@@ -28,11 +33,13 @@ public record IssuedInvitation(
       List<ContentKey> keys,
       InvitationOptions options,
       Environment environment) {
+    List<Endpoint> fallbacks = selectFallbacks(membership, self);
     Invitation invitation =
         Invitation.create(
             membership,
             Invitation.generateSecret(environment.random()),
-            new Endpoint(self, selfAddresses));
+            new Endpoint(self, selfAddresses),
+            fallbacks);
     MachineId publicKey = invitation.getKey().getId();
     long nowMillis = environment.clock().getWallMillis();
     long expiresAtMillis = nowMillis + options.lifetimeMillis();
@@ -49,6 +56,13 @@ public record IssuedInvitation(
       terms.setCreatedAtMillis(nowMillis);
       membership.getHosts().forEach(host -> terms.addAdmitters(host.id().bytes()));
     }
+    // An inviter that cannot serve a joiner delegates the admission. Only hosts can share a use
+    // count.
+    if (selfAddresses.isEmpty() || !membership.canVouch(self)) {
+      fallbacks.stream()
+          .limit(options.maxUses() > 0 ? 1 : MAX_FALLBACK_COUNT)
+          .forEach(writer -> terms.addAdmitters(writer.id().bytes()));
+    }
     for (ContentKey key : keys) {
       terms.addKeys(key.createShares(List.of(publicKey), List.of(), environment.random()));
     }
@@ -56,6 +70,23 @@ public record IssuedInvitation(
         Bytes.encodeText(invitation.getId()),
         invitation,
         new MembershipEditor(membership, self).createInvitation(terms.build()));
+  }
+
+  /** Returns the most senior other writers that have an address, unless the group has hosts. */
+  private static List<Endpoint> selectFallbacks(Membership membership, MachineId self) {
+    if (!membership.getHosts().isEmpty()) {
+      return List.of();
+    }
+    return membership.getMembers().stream()
+        .flatMap(
+            member ->
+                member.devices().stream()
+                    .filter(device -> !member.unconfirmedDevices().contains(device)))
+        .filter(device -> !device.equals(self) && membership.canVouch(device))
+        .map(device -> requireNonNull(membership.getDevice(device)))
+        .filter(writer -> !writer.addresses().isEmpty())
+        .limit(MAX_FALLBACK_COUNT)
+        .collect(toList());
   }
 
   @Override

@@ -6,6 +6,7 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Random;
 
 /**
@@ -32,6 +33,6 @@ public final class RecoveryKey {
   public Invitation toInvitation(Founding founding) {
     Membership membership = new Membership(founding);
     return Invitation.create(
-        membership, secret, requireNonNull(membership.getDevice(founding.getFounder())));
+        membership, secret, requireNonNull(membership.getDevice(founding.getFounder())), List.of());
   }
 }

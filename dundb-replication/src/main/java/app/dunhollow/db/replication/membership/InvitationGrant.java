@@ -52,7 +52,7 @@ final class InvitationGrant {
         admitted.stream().map(grant -> grant.device).collect(toList()));
   }
 
-  /** Returns the machines that decide the uses of a limited invitation. */
+  /** Returns the named admitters, else the inviter. They decide a limited invitation's uses. */
   List<MachineId> getAdmitters() {
     return terms.getAdmittersCount() == 0
         ? List.of(source.author)
@@ -61,14 +61,18 @@ final class InvitationGrant {
 
   /**
    * Returns whether a writer or host may admit with this invitation. The order of admissions
-   * decides seniority, so an invitation that can yield an admin is restricted to hosts and the
-   * inviter.
+   * decides seniority, so an invitation that can yield an admin is restricted to hosts, the inviter
+   * and the admitters that it names.
    */
   boolean allowsDonor(MachineId donor, boolean donorIsHost) {
     if (isLimited()) {
       return getAdmitters().contains(donor);
     }
     boolean decidesSeniority = terms.getLinkDevice() || terms.getRole() == Role.ADMIN.toCode();
-    return isRecovery() || !decidesSeniority || donorIsHost || donor.equals(source.author);
+    return isRecovery()
+        || !decidesSeniority
+        || donorIsHost
+        || donor.equals(source.author)
+        || getAdmitters().contains(donor);
   }
 }
