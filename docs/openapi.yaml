@@ -133,7 +133,7 @@ paths:
               required: [statements]
               properties:
                 statements: {type: array, items: {$ref: '#/components/schemas/Statement'}}
-                idempotency_key: {type: string}
+                idempotency_key: {type: string, description: "A retry must repeat the same statements."}
       responses:
         '200':
           description: OK

@@ -79,13 +79,16 @@ public interface Group {
     return executeBatch(null, List.of(SqlStatement.of(sql, parameters)));
   }
 
-  /** Runs {@code statements} as one transaction; see {@link #runTransaction(String, Consumer)}. */
+  /**
+   * Runs {@code statements} as one transaction; see {@link #runTransaction(String, Consumer)}. A
+   * retry must have the same statements and parameters; any other reuse of the key is refused.
+   */
   Commit executeBatch(@Nullable String idempotencyKey, List<SqlStatement> statements);
 
   /**
    * Adds the tables, columns, indexes and views of {@code schema} that are missing, and writes
    * nothing if none is. Safe at every start, on any number of devices at once. Never recreates a
-   * dropped table.
+   * dropped table. A reader is refused only if something is missing.
    *
    * @param schema CREATE statements, one per element
    */

@@ -15,9 +15,13 @@ class HostlessInvitationTest {
 
   @Test
   void readerLinksADevice() {
-    Group phone = devices.joinGroup("phone", devices.foundGroup().createInvitation(InvitationOptions.DEFAULT.withRole(Role.READER)));
+    Group phone =
+        devices.joinGroup(
+            "phone",
+            devices.foundGroup().createInvitation(InvitationOptions.DEFAULT.withRole(Role.READER)));
 
-    Group laptop = devices.joinGroup("laptop", phone.createInvitation(InvitationOptions.LINK_DEVICE));
+    Group laptop =
+        devices.joinGroup("laptop", phone.createInvitation(InvitationOptions.LINK_DEVICE));
 
     assertThat(laptop.getStatus().state()).isEqualTo(GroupState.READ_ONLY);
     assertThat(laptop.getStatus().memberId()).isEqualTo(phone.getStatus().memberId());
@@ -32,7 +36,8 @@ class HostlessInvitationTest {
       IssuedInvitation link = phone.createInvitation(InvitationOptions.LINK_DEVICE.withMaxUses(1));
 
       assertThat(devices.joinGroup("laptop", link).getStatus().memberId()).isEqualTo(memberId);
-      assertThat(devices.joinGroup("tablet", link).getStatus().lastError().code()).isEqualTo("INVITATION_EXHAUSTED");
+      assertThat(devices.joinGroup("tablet", link).getStatus().lastError().code())
+          .isEqualTo("INVITATION_EXHAUSTED");
     }
   }
 
@@ -44,6 +49,7 @@ class HostlessInvitationTest {
     assertThat(founder.awaitReplicated(TIMEOUT).replicated()).isTrue();
     devices.getDevice("founder").close();
 
-    assertThat(devices.joinGroup("joiner", invitation).getStatus().state()).isEqualTo(GroupState.WRITABLE);
+    assertThat(devices.joinGroup("joiner", invitation).getStatus().state())
+        .isEqualTo(GroupState.WRITABLE);
   }
 }

@@ -99,6 +99,42 @@ class TransactionTest {
   }
 
   @Test
+  void idempotencyKeyOfAnotherRequestIsRefused() {
+    Group group = devices.foundGroup();
+    group.executeBatch("key", List.of(SqlStatement.of(INSERT_CHORE, "Cook")));
+
+    for (SqlStatement other :
+        List.of(
+            SqlStatement.of(INSERT_CHORE, "Sweep"),
+            SqlStatement.of("DELETE FROM chores WHERE title = ?", "Cook"))) {
+      assertThatThrownBy(() -> group.executeBatch("key", List.of(other)))
+          .hasMessageContaining("other statements or parameters");
+    }
+    assertThat(queryColumn(group, SELECT_TITLES)).containsExactly("Cook");
+  }
+
+  @Test
+  void readerRunsSetupThatChangesNothing() {
+    Group founder = devices.foundGroup();
+    String insert = "INSERT INTO chores (id, title) VALUES (?, 'Cook')";
+    founder.seed(List.of(SqlStatement.of(insert, "a")));
+    Group reader =
+        devices.joinGroup(
+            "reader", founder.createInvitation(InvitationOptions.DEFAULT.withRole(Role.READER)));
+
+    assertThat(reader.ensureSchema(TestDevices.SCHEMA).getId()).isNull();
+    assertThat(reader.seed(List.of(SqlStatement.of(insert, "a"))).getId()).isNull();
+    assertThatThrownBy(() -> reader.ensureSchema(List.of("CREATE TABLE t (id TEXT PRIMARY KEY)")))
+        .hasMessageContaining("is a reader");
+    assertThatThrownBy(() -> reader.seed(List.of(SqlStatement.of(insert, "b"))))
+        .hasMessageContaining("is a reader");
+
+    Group restarted = devices.restartDevice("reader");
+    assertThat(restarted.getTableNames()).containsExactly("chores");
+    assertThat(queryColumn(restarted, SELECT_TITLES)).containsExactly("Cook");
+  }
+
+  @Test
   void idempotencyKeyCoversATransactionThatChangedNothing() {
     Group group = devices.foundGroup();
     List<SqlStatement> deleteAll = List.of(SqlStatement.of("DELETE FROM chores"));

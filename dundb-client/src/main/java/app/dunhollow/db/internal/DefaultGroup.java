@@ -135,21 +135,21 @@ final class DefaultGroup implements Group {
     List<QueryResult> results = new ArrayList<>(statements.size());
     return awaitCommit(
         engine.runTransaction(
-            idempotencyKey, transaction -> results.addAll(transaction.executeBatch(statements))),
+            idempotencyKey,
+            statements,
+            transaction -> results.addAll(transaction.executeBatch(statements))),
         results);
   }
 
   @Override
   public Commit ensureSchema(List<String> schema) {
-    return awaitCommit(
-        engine.runTransaction(null, transaction -> transaction.ensureSchema(schema)), List.of());
+    return awaitCommit(engine.runSetup(transaction -> transaction.ensureSchema(schema)), List.of());
   }
 
   @Override
   public Commit seed(List<SqlStatement> inserts) {
     return awaitCommit(
-        engine.runTransaction(null, transaction -> inserts.forEach(transaction::seedRows)),
-        List.of());
+        engine.runSetup(transaction -> inserts.forEach(transaction::seedRows)), List.of());
   }
 
   @Override

@@ -3,17 +3,21 @@ package app.dunhollow.db.tables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.error.ConstraintViolationException;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.merge.TableConflict;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.sql.ParsedStatement;
+import app.dunhollow.db.tables.storage.SqlConnection;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class GroupDatabaseTest extends TwoDeviceFixture {
@@ -162,6 +166,19 @@ class GroupDatabaseTest extends TwoDeviceFixture {
         .extracting(Version::author, Version::timestamp)
         .containsExactly(second.id, clock.wallMillis);
     assertThat(first.database.listConflicts()).isEmpty();
+  }
+
+  @Test
+  void openingCheckpointsTheCommitsOfAKilledProcess() throws IOException {
+    first.execute(CHORES, "INSERT INTO chores VALUES ('a', 'recovered', 1)");
+    Path copy = Files.copy(first.file, first.file.resolveSibling("killed.db"));
+    Files.copy(Path.of(first.file + "-wal"), Path.of(copy + "-wal"));
+    assertThat(copy).content(StandardCharsets.ISO_8859_1).doesNotContain("recovered");
+
+    Environment environment = new Environment(clock, new Random(1), new VirtualScheduler());
+    try (SqlConnection unused = new SqlConnection(copy, false, environment)) {
+      assertThat(copy).content(StandardCharsets.ISO_8859_1).contains("recovered");
+    }
   }
 
   private String readDatabaseFiles() throws IOException {

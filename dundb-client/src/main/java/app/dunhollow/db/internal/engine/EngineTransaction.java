@@ -30,6 +30,7 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
   private final LocalTransaction transaction;
   private @Nullable String idempotencyKey;
   private @Nullable ByteString earlierHash;
+  private ByteString requestHash = ByteString.EMPTY;
   private boolean ended;
 
   EngineTransaction(GroupDatabase database, Replica replica, GroupLock lock) {
@@ -111,12 +112,24 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
 
   /**
    * Returns false if an earlier commit has {@code key}; this transaction then repeats its result.
+   * Throws if that commit had other {@code statements}, because these would be acknowledged without
+   * having run.
    */
-  synchronized boolean claimIdempotencyKey(String key) {
+  synchronized boolean claimIdempotencyKey(String key, List<SqlStatement> statements) {
     Limits.checkLimit("Length of the idempotency key", key.length(), MAX_IDEMPOTENCY_KEY_LENGTH);
     idempotencyKey = key;
-    earlierHash = database.findIdempotencyRecord(key);
-    return earlierHash == null;
+    requestHash = IdempotencyRecord.hashStatements(statements);
+    ByteString stored = database.findIdempotencyRecord(key);
+    if (stored == null) {
+      return true;
+    }
+    IdempotencyRecord earlier = IdempotencyRecord.parse(stored);
+    if (!earlier.requestHash().equals(requestHash)) {
+      throw new InvalidRequestException(
+          "The idempotency key belongs to a commit with other statements or parameters");
+    }
+    earlierHash = earlier.commitHash();
+    return false;
   }
 
   /**
@@ -150,7 +163,8 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
               ? new LocalCommit(ByteString.EMPTY, 0)
               : replica.appendCommit(output.payload(), output.needsAdmin());
       if (idempotencyKey != null) {
-        database.saveIdempotencyRecord(idempotencyKey, commit.hash());
+        database.saveIdempotencyRecord(
+            idempotencyKey, new IdempotencyRecord(requestHash, commit.hash()).toByteString());
       }
       transaction.release();
       return new CommitReceipt(commit.hash(), commit.position(), false);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.ChangeEvent;
 import app.dunhollow.db.GroupState;
 import app.dunhollow.db.GroupStatus;
+import app.dunhollow.db.SqlStatement;
 import app.dunhollow.db.SyncError;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
@@ -140,9 +141,15 @@ public final class GroupEngine {
 
   /** Begins a transaction, which owns the group's executor until it ends. */
   public EngineTransaction beginTransaction() {
+    return beginTransaction(false);
+  }
+
+  private EngineTransaction beginTransaction(boolean allowsReader) {
     lock.acquire();
     try {
-      replica.checkWritable();
+      if (!allowsReader || replica.getStatus().state() != JoinState.READ_ONLY) {
+        replica.checkWritable();
+      }
       return new EngineTransaction(database, replica, lock);
     } catch (RuntimeException | Error e) {
       lock.release();
@@ -156,10 +163,26 @@ public final class GroupEngine {
    */
   public CompletableFuture<CommitReceipt> runTransaction(
       @Nullable String idempotencyKey, Consumer<? super EngineTransaction> body) {
+    return runTransaction(idempotencyKey, List.of(), body);
+  }
+
+  /** Also binds {@code idempotencyKey} to the {@code statements} that {@code body} runs. */
+  public CompletableFuture<CommitReceipt> runTransaction(
+      @Nullable String idempotencyKey,
+      List<SqlStatement> statements,
+      Consumer<? super EngineTransaction> body) {
     try (EngineTransaction transaction = beginTransaction()) {
-      if (idempotencyKey == null || transaction.claimIdempotencyKey(idempotencyKey)) {
+      if (idempotencyKey == null || transaction.claimIdempotencyKey(idempotencyKey, statements)) {
         body.accept(transaction);
       }
+      return transaction.commitAsync();
+    }
+  }
+
+  /** Runs setup that an app repeats at every start. A reader is refused only if it has changes. */
+  public CompletableFuture<CommitReceipt> runSetup(Consumer<EngineTransaction> body) {
+    try (EngineTransaction transaction = beginTransaction(true)) {
+      body.accept(transaction);
       return transaction.commitAsync();
     }
   }

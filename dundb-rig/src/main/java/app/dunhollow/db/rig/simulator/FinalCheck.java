@@ -7,7 +7,9 @@ import app.dunhollow.db.core.net.VirtualLink;
 import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.ReplicaStatus;
 import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.invitation.IssuedInvitation;
 import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.BranchRecord;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
@@ -126,8 +128,9 @@ final class FinalCheck {
     if (joiner.isMember() || state == JoinState.REMOVED || state == JoinState.REJECTED) {
       return false;
     }
-    Invitation invitation =
-        joiner.getInvitations().get(joiner.getInvitations().size() - 1).issued().invitation();
+    IssuedInvitation issued =
+        joiner.getInvitations().get(joiner.getInvitations().size() - 1).issued();
+    Invitation invitation = issued.invitation();
     Connectivity connectivity = new Connectivity(world);
     return connectivity.getMachines().stream()
         .anyMatch(
@@ -136,8 +139,20 @@ final class FinalCheck {
                     && donor.getMembership().canVouch(donor.getId())
                     && invitation.isRecordedIn(donor.getMembership())
                     && MembershipChecker.listUnconfirmed(donor.getMembership()).isEmpty()
+                    && mayAdmit(donor, issued.invitationId())
                     && invitation.getDonors().stream()
                         .anyMatch(endpoint -> connectivity.isReachableAt(donor, endpoint)));
+  }
+
+  /** A fallback writer admits only with an unlimited invitation for a writer or a reader. */
+  private static boolean mayAdmit(SimulatedMachine donor, String invitationId) {
+    return !(donor instanceof SimulatedDevice)
+        || donor.getMembership().getInvitations().stream()
+            .filter(view -> view.invitationId().equals(invitationId))
+            .anyMatch(
+                view ->
+                    view.inviter().equals(donor.getId())
+                        || (view.maxUses() == 0 && view.role() != Role.ADMIN));
   }
 
   private Set<MachineId> findRemovedDevices() {

@@ -83,6 +83,9 @@ public final class SqlConnection implements AutoCloseable {
       connection.setLimit(SQLiteLimits.SQLITE_LIMIT_ATTACHED, 0);
       // The driver lowers this to 1 MB. The tokenizer enforces the documented limit instead.
       connection.setLimit(SQLiteLimits.SQLITE_LIMIT_SQL_LENGTH, Integer.MAX_VALUE);
+      if (!readOnly) {
+        syncRecoveredCommits();
+      }
       connection.setAutoCommit(readOnly);
       registerCallbacks();
       // In its auto-commit mode, the driver would add BEGIN and COMMIT to each empty query.
@@ -272,6 +275,20 @@ public final class SqlConnection implements AutoCloseable {
   /** Names the cursor whose running time SQLite's progress callback counts. */
   void setTimedCursor(@Nullable RowCursor cursor) {
     timedCursor = cursor;
+  }
+
+  /**
+   * A process that was killed before its fsync leaves a commit in the page cache, and SQLite
+   * recovers it without an fsync. A checkpoint syncs the WAL before a peer or a retry is told that
+   * the commit is stored.
+   */
+  private void syncRecoveredCommits() {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("PRAGMA wal_checkpoint(PASSIVE)");
+    } catch (SQLException e) {
+      // A full disk fails the copy that follows the sync, and must not prevent reading.
+      LOG.warn("Cannot checkpoint the group's file", e);
+    }
   }
 
   private void registerCallbacks() throws SQLException {
