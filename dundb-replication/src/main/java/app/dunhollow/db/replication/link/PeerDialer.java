@@ -39,8 +39,8 @@ final class PeerDialer {
    */
   private static final int MAX_UNRESTRICTED_PEER_COUNT = 8;
 
-  /** This many rounds outlast a connection and a handshake at a round-trip time of 1.8 s. */
-  private static final int RESTRICTED_ROUND_COUNT = 6;
+  /** This many rounds outlast a round trip of 1.8 s. */
+  private static final int ROUNDS_PER_ROUND_TRIP = 3;
 
   private record PendingStream(
       MultiplexedStream stream, List<Address> addresses, Set<Address> unrefusedAddresses) {}
@@ -157,6 +157,7 @@ final class PeerDialer {
     boolean restricted =
         context.unreachablePeers().size() > MAX_UNRESTRICTED_PEER_COUNT
             && context.unreachablePeers().contains(link.getPeer());
+    int roundTripCount = addresses.stream().mapToInt(PeerDialer::countRoundTrips).max().orElse(0);
     List<Address> relays =
         addresses.stream().filter(Address::isRelayed).collect(Collectors.toList());
     if (restricted && !relays.isEmpty()) {
@@ -165,8 +166,17 @@ final class PeerDialer {
     }
     addresses.forEach(address -> link.dial(address, segments));
     if (restricted) {
-      link.limitAttempts(1 + RESTRICTED_ROUND_COUNT * addresses.size());
+      link.limitAttempts(1 + ROUNDS_PER_ROUND_TRIP * roundTripCount * addresses.size());
     }
+  }
+
+  /** Counts TCP and the handshake, and any WebSocket upgrade and TLS 1.3 handshake. */
+  private static int countRoundTrips(Address address) {
+    return switch (address.getServerUri().getScheme()) {
+      case "wss" -> 4;
+      case "ws" -> 3;
+      default -> 2;
+    };
   }
 
   private static List<LinkSegment> createOpeningSegments(List<PendingStream> candidates) {

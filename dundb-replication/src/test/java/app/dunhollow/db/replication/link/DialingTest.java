@@ -172,6 +172,25 @@ class DialingTest extends LinkFixture {
   }
 
   @Test
+  void attemptsOverTlsAreNotCancelledEarlyWhileManyPeersAreUnreachable() {
+    // The virtual network opens in two round trips; at this delay they last as long as four.
+    network.setDefaultDelayMillis(1_800);
+    List<RecordingListener> streams = new ArrayList<>();
+    for (int index = 0; index < 12; index++) {
+      LinkMachine peer = addMachine("wss://peer" + index);
+      network.cutLinks(client.transport, peer.transport);
+      streams.add(client.openStream(peer));
+      scheduler.advanceTime(1_000);
+    }
+    scheduler.advanceTime(20_000);
+
+    network.healAllLinks();
+
+    assertWithin(
+        1_000 + 7_200, () -> streams.stream().noneMatch(stream -> stream.messages.isEmpty()));
+  }
+
+  @Test
   void discoveredAddressIsDialedAtOnce() {
     Endpoint withoutAddress = new Endpoint(server.transport.getId(), List.of());
     RecordingListener opened = client.openStream(withoutAddress, LinkMachine.HELLO);
