@@ -1,5 +1,6 @@
 package app.dunhollow.db.internal;
 
+import app.dunhollow.db.core.runtime.DaemonThreads;
 import app.dunhollow.db.core.runtime.Scheduler;
 import app.dunhollow.db.core.runtime.ThreadPoolScheduler;
 import java.util.concurrent.ExecutorService;
@@ -13,12 +14,7 @@ public final class ThreadPools implements AutoCloseable {
       new ThreadPoolScheduler(Math.max(8, 4 * Runtime.getRuntime().availableProcessors()));
 
   private final ExecutorService callbackPool =
-      Executors.newCachedThreadPool(
-          task -> {
-            Thread thread = new Thread(task, "dundb-callback");
-            thread.setDaemon(true);
-            return thread;
-          });
+      Executors.newCachedThreadPool(DaemonThreads.createFactory("dundb-callback"));
 
   Scheduler getScheduler() {
     return scheduler;

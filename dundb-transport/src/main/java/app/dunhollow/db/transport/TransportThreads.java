@@ -1,13 +1,12 @@
 package app.dunhollow.db.transport;
 
+import app.dunhollow.db.core.runtime.DaemonThreads;
 import app.dunhollow.db.transport.socket.HostResolver;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -78,15 +77,7 @@ public final class TransportThreads {
   }
 
   private static ExecutorService createExecutor(String name, int threadCount) {
-    ThreadPoolExecutor executor =
-        new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            IDLE_SECONDS,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory(name, true));
-    executor.allowCoreThreadTimeOut(true);
-    return executor;
+    return DaemonThreads.createPool(
+        new DefaultThreadFactory(name, true), threadCount, IDLE_SECONDS);
   }
 }

@@ -1,12 +1,9 @@
 package app.dunhollow.db.core.runtime;
 
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,7 +22,7 @@ public final class ThreadPoolScheduler implements Scheduler, AutoCloseable {
     backgroundWorkers = createPool("dundb-background", Math.max(1, workerCount / 4));
     timer =
         new ScheduledThreadPoolExecutor(
-            1, createThreadFactory("dundb-timer"), new ThreadPoolExecutor.DiscardPolicy());
+            1, DaemonThreads.createFactory("dundb-timer"), new ThreadPoolExecutor.DiscardPolicy());
     timer.setRemoveOnCancelPolicy(true);
   }
 
@@ -68,24 +65,9 @@ public final class ThreadPoolScheduler implements Scheduler, AutoCloseable {
 
   private static ThreadPoolExecutor createPool(String name, int threadCount) {
     ThreadPoolExecutor pool =
-        new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            IDLE_THREAD_TIMEOUT_SECONDS,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            createThreadFactory(name),
-            new ThreadPoolExecutor.DiscardPolicy());
-    pool.allowCoreThreadTimeOut(true);
+        DaemonThreads.createPool(
+            DaemonThreads.createFactory(name), threadCount, IDLE_THREAD_TIMEOUT_SECONDS);
+    pool.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
     return pool;
-  }
-
-  private static ThreadFactory createThreadFactory(String name) {
-    AtomicInteger threadCount = new AtomicInteger();
-    return task -> {
-      Thread thread = new Thread(task, name + "-" + threadCount.incrementAndGet());
-      thread.setDaemon(true);
-      return thread;
-    };
   }
 }

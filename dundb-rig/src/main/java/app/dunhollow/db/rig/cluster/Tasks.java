@@ -1,5 +1,6 @@
 package app.dunhollow.db.rig.cluster;
 
+import app.dunhollow.db.core.runtime.DaemonThreads;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -18,12 +19,7 @@ import java.util.stream.IntStream;
 public final class Tasks {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Executor EXECUTOR =
-      Executors.newCachedThreadPool(
-          task -> {
-            Thread thread = new Thread(task, "rig-task");
-            thread.setDaemon(true);
-            return thread;
-          });
+      Executors.newCachedThreadPool(DaemonThreads.createFactory("rig-task"));
 
   private Tasks() {}
 
