@@ -92,7 +92,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   @Override
   public Connection dial(
       MachineId peer, Address address, ByteString firstFrame, ConnectionListener listener) {
-    SecureConnection.checkFrameSize(firstFrame);
+    Connection.checkFrameSize(firstFrame);
     EventLoop loop = threads.getEventLoops().next();
     OutgoingConnection connection =
         new OutgoingConnection(loop, connections, peer, address, listener);

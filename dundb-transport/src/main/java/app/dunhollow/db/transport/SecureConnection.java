@@ -43,13 +43,6 @@ abstract class SecureConnection implements Connection, PacketChannel.Listener {
   /** Handles a packet that arrives before {@link #setCipher}. */
   abstract void onHandshakePacket(ByteString packet) throws IOException;
 
-  static void checkFrameSize(ByteString frame) {
-    if (frame.size() > MAX_FRAME_BYTES) {
-      throw new IllegalArgumentException(
-          "Frame has " + frame.size() + " bytes, limit " + MAX_FRAME_BYTES);
-    }
-  }
-
   final void attachChannel(PacketChannel channel) {
     this.channel = channel;
     channel.setListener(this);
@@ -70,7 +63,7 @@ abstract class SecureConnection implements Connection, PacketChannel.Listener {
 
   @Override
   public final void sendFrame(ByteString frame) {
-    checkFrameSize(frame);
+    Connection.checkFrameSize(frame);
     if (closed) {
       return;
     }

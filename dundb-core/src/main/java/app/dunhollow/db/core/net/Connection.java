@@ -8,6 +8,14 @@ public interface Connection {
   /** The limit for any frame; it fits one Noise message together with the handshake. */
   int MAX_FRAME_BYTES = 60 * 1024;
 
+  /** Throws {@link IllegalArgumentException} if {@code frame} exceeds {@link #MAX_FRAME_BYTES}. */
+  static void checkFrameSize(ByteString frame) {
+    if (frame.size() > MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException(
+          "Frame has " + frame.size() + " bytes, limit " + MAX_FRAME_BYTES);
+    }
+  }
+
   MachineId getPeer();
 
   /** Queues {@code frame}. A dialer may call it only after {@link ConnectionListener#onOpen}. */

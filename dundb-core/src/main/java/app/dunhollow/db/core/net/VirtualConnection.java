@@ -41,7 +41,7 @@ final class VirtualConnection implements Connection {
 
   @Override
   public void sendFrame(ByteString frame) {
-    checkFrameSize(frame);
+    Connection.checkFrameSize(frame);
     if (closed) {
       return;
     }
@@ -75,7 +75,7 @@ final class VirtualConnection implements Connection {
    * round trip itself, so through a relay the first frame also crosses a one-way link.
    */
   void dial(ByteString firstFrame, ConnectionListener dialerListener, boolean resolved) {
-    checkFrameSize(firstFrame);
+    Connection.checkFrameSize(firstFrame);
     listener = dialerListener;
     VirtualConnection acceptor =
         new VirtualConnection(network, /* owner= */ target, /* target= */ owner, address);
@@ -178,12 +178,5 @@ final class VirtualConnection implements Connection {
             event.accept(listener);
           }
         });
-  }
-
-  private static void checkFrameSize(ByteString frame) {
-    if (frame.size() > MAX_FRAME_BYTES) {
-      throw new IllegalArgumentException(
-          "Frame has " + frame.size() + " bytes, limit " + MAX_FRAME_BYTES);
-    }
   }
 }
