@@ -58,11 +58,6 @@ public final class ChildProcess implements AutoCloseable {
     return name;
   }
 
-  /** Returns the file that holds the output of every run of this command. */
-  public Path getLogFile() {
-    return logFile;
-  }
-
   /** Starts or restarts the server and waits for its {@code ready} line. */
   public void start() {
     boolean ready =

@@ -80,13 +80,6 @@ public final class TableRows {
     return table;
   }
 
-  /** Returns whether no change has ever named a row of this table. */
-  public boolean hasNoStates() {
-    return connection.queryValue(
-            "SELECT 1 FROM _dundb_rows WHERE table_number = ? LIMIT 1", ids.findNumber(tableId))
-        == null;
-  }
-
   /** Returns whether a row has a value for {@code columnId}, which the table does not have yet. */
   boolean hasValueWithoutColumn(String columnId) {
     BinaryWriter encodedId = new BinaryWriter();
