@@ -6,7 +6,6 @@ import app.dunhollow.db.core.runtime.SerialExecutor;
 import app.dunhollow.db.core.state.ReplicatedState;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.error.NotYetSyncedException;
-import app.dunhollow.db.error.PermissionDeniedException;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.keys.KeyRing;
@@ -14,8 +13,6 @@ import app.dunhollow.db.replication.link.PeerStream;
 import app.dunhollow.db.replication.link.StreamListener;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
-import app.dunhollow.db.replication.membership.Role;
-import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.state.Gate;
 import app.dunhollow.db.replication.state.GroupState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
@@ -165,25 +162,18 @@ public final class Replica {
 
   /** Throws unless the gate is open and this device is a writer. */
   public void checkWritable() {
-    if (!checkMember().canWrite()) {
-      throw new PermissionDeniedException(
-          "Write rejected, this device is a reader: groupId=" + groupId);
-    }
+    createPermissions().checkCommit(false);
   }
 
   /** Appends a commit. It is not durable, and must not be acknowledged, until the next flush. */
   public LocalCommit appendCommit(ByteString payload, boolean needsAdmin) {
-    checkWritable();
-    if (needsAdmin && checkMember() != Role.ADMIN) {
-      throw new PermissionDeniedException(
-          "Write rejected, it requires the admin role: groupId=" + groupId);
-    }
+    createPermissions().checkCommit(needsAdmin);
     return getEngine().getState().appendCommit(payload, needsAdmin);
   }
 
   /** Appends a control record. It is not durable until the next flush. */
   public LocalCommit appendControl(ByteString record) {
-    checkMember();
+    createPermissions().checkMember();
     GroupState state = getEngine().getState();
     LocalCommit appended = state.appendControl(record);
     state.rotateKeyEarly();
@@ -306,24 +296,8 @@ public final class Replica {
     return channel;
   }
 
-  private Role checkMember() {
-    GateRecord.Phase phase = getEngine().getState().getGate().getPhase();
-    if (phase == GateRecord.Phase.NONE || phase == GateRecord.Phase.JOINING) {
-      throw new NotYetSyncedException(
-          "Write rejected, not yet synced: groupId=" + groupId + ", state=" + status.state());
-    }
-    Role role =
-        phase == GateRecord.Phase.SYNCED && !getMembership().isDeleted()
-            ? getMembership().getRole(machine.identity().getId())
-            : null;
-    if (role == null) {
-      throw new PermissionDeniedException(
-          "Write rejected, this device is not a member: groupId="
-              + groupId
-              + ", state="
-              + status.state());
-    }
-    return role;
+  private WritePermissions createPermissions() {
+    return new WritePermissions(getEngine().getState(), machine.identity().getId(), status.state());
   }
 
   private SyncEngine getEngine() {
