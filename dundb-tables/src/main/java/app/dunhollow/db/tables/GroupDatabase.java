@@ -26,10 +26,12 @@ import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.snapshot.SnapshotEncoder;
 import app.dunhollow.db.tables.snapshot.SnapshotMerger;
-import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.Parameters;
 import app.dunhollow.db.tables.sql.ParsedStatement;
+import app.dunhollow.db.tables.sql.StatementCache;
+import app.dunhollow.db.tables.storage.DataEraser;
 import app.dunhollow.db.tables.storage.DatabaseFormat;
+import app.dunhollow.db.tables.storage.KeyValueTable;
 import app.dunhollow.db.tables.storage.RowCursor;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import app.dunhollow.db.tables.storage.TableStore;
@@ -37,11 +39,9 @@ import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -55,9 +55,7 @@ import org.jspecify.annotations.Nullable;
  * ownership of the group's executor.
  */
 public final class GroupDatabase implements GroupStore, ReplicatedState, AutoCloseable {
-  private static final int MAX_PARSED_STATEMENTS = 512;
-  private static final int MAX_CACHED_SQL_LENGTH = 4 * 1024;
-  private static final String ERASURE_PROPERTY = "erasure pending";
+
   private static final String IDEMPOTENCY_PREFIX = "idempotency:";
 
   private final Environment environment;
@@ -68,13 +66,14 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   private final Merger merger;
   private final ReaderPool readers;
   private final Consumer<TableChanges> listener;
-  private final Map<String, ParsedStatement> parsedStatements = new ConcurrentHashMap<>();
+  private final StatementCache statementCache = new StatementCache();
+  private final KeyValueTable keyValues;
+  private final DataEraser eraser;
   private volatile Catalog committedCatalog;
   private volatile Set<String> installedTableNames = Set.of();
   private @Nullable SnapshotMerger snapshotMerger;
   private volatile @Nullable String committedGroupName;
   private boolean uncommitted;
-  private boolean erasurePending;
 
   /**
    * Opens or creates {@code file}.
@@ -103,17 +102,14 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     readers = new ReaderPool(file, environment);
     committedCatalog = store.getCatalog();
     committedGroupName = store.readGroupName();
-    eraseClearedData();
+    keyValues = new KeyValueTable(connection);
+    eraser = new DataEraser(store);
+    eraser.eraseClearedData();
   }
 
   /** Validates and classifies {@code sql}, with a cache. Thread-safe. */
   public ParsedStatement parseStatement(String sql) {
-    if (parsedStatements.size() > MAX_PARSED_STATEMENTS) {
-      parsedStatements.clear();
-    }
-    return sql.length() > MAX_CACHED_SQL_LENGTH
-        ? ParsedStatement.parse(sql)
-        : parsedStatements.computeIfAbsent(sql, ParsedStatement::parse);
+    return statementCache.parseStatement(sql);
   }
 
   /** Starts a read-only query on the committed state. Thread-safe. */
@@ -227,41 +223,18 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     uncommitted = true;
     snapshotMerger = null;
     installedTableNames = Set.of();
-    for (List<Object> view :
-        connection.queryRows("SELECT name FROM sqlite_master WHERE type = 'view'")) {
-      connection.execute("DROP VIEW " + Names.quote((String) view.get(0)));
-    }
-    store
-        .getCatalog()
-        .getAllTables()
-        .forEach(table -> connection.execute("DROP TABLE " + Names.quote(table.getName())));
-    List.of("rows", "schema", "ids", "conflicts", "properties")
-        .forEach(table -> connection.execute("DELETE FROM " + Names.INTERNAL_PREFIX + table));
-    store.reload();
-    store.writeProperty(ERASURE_PROPERTY, 1L);
-    erasurePending = true;
+    eraser.clearTables();
   }
 
   @Override
   public @Nullable ByteString get(ByteString key) {
-    return (ByteString) connection.queryValue("SELECT value FROM _dundb_store WHERE key = ?", key);
+    return keyValues.readValue(key);
   }
 
   @Override
   public void scan(
       ByteString startKey, ByteString endKey, BiPredicate<ByteString, ByteString> visitor) {
-    try (RowCursor cursor =
-        connection.query(
-            "SELECT key, value FROM _dundb_store WHERE key >= ? AND key < ? ORDER BY key",
-            startKey,
-            endKey)) {
-      @Nullable Object[] row = cursor.readValues();
-      while (row != null
-          && visitor.test(
-              (ByteString) requireNonNull(row[0]), (ByteString) requireNonNull(row[1]))) {
-        row = cursor.readValues();
-      }
-    }
+    keyValues.scanRange(startKey, endKey, visitor);
   }
 
   @Override
@@ -271,25 +244,12 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
 
   @Override
   public void commit(SortedMap<ByteString, ByteString> changes) {
-    changes.forEach(
-        (key, value) -> {
-          if (value.isEmpty()) {
-            connection.execute("DELETE FROM _dundb_store WHERE key = ?", key);
-          } else {
-            connection.execute(
-                "INSERT INTO _dundb_store VALUES (?, ?) ON CONFLICT DO UPDATE SET value = excluded.value",
-                key,
-                value);
-          }
-        });
+    keyValues.writeChanges(changes);
     String groupName = store.readGroupName();
     connection.commit();
     committedGroupName = groupName;
     uncommitted = false;
-    if (erasurePending) {
-      erasurePending = false;
-      eraseClearedData();
-    }
+    eraser.handleCommit();
     TableChanges tableChanges = merger.takeChanges(committedCatalog);
     committedCatalog = store.getCatalog();
     if (snapshotMerger != null) {
@@ -327,14 +287,6 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   public <T extends @Nullable Object> T readCommitted(Function<TableStore, T> action) {
     try (ReaderPool.PinnedReader reader = readers.pinState()) {
       return action.apply(new TableStore(store.getGroupId(), reader.connection()));
-    }
-  }
-
-  /** Removes what {@link #clear} has deleted from the disk; after a failure, at the next open. */
-  private void eraseClearedData() {
-    if (store.readProperty(ERASURE_PROPERTY) != null && connection.tryRewriteFile()) {
-      store.deleteProperty(ERASURE_PROPERTY);
-      connection.commit();
     }
   }
 }

@@ -1,0 +1,53 @@
+package app.dunhollow.db.tables.storage;
+
+import app.dunhollow.db.tables.sql.Names;
+import java.util.List;
+
+/** Deletes the tables of a group, and then rewrites the file so that no free page keeps a row. */
+public final class DataEraser {
+  private static final String ERASURE_PROPERTY = "erasure pending";
+
+  private final TableStore store;
+  private final SqlConnection connection;
+  private boolean erasurePending;
+
+  public DataEraser(TableStore store) {
+    this.store = store;
+    connection = store.getConnection();
+  }
+
+  /** Deletes all views, tables and their metadata in the open transaction. */
+  public void clearTables() {
+    for (List<Object> view :
+        connection.queryRows("SELECT name FROM sqlite_master WHERE type = 'view'")) {
+      connection.execute("DROP VIEW " + Names.quote((String) view.get(0)));
+    }
+    store
+        .getCatalog()
+        .getAllTables()
+        .forEach(table -> connection.execute("DROP TABLE " + Names.quote(table.getName())));
+    List.of("rows", "schema", "ids", "conflicts", "properties")
+        .forEach(table -> connection.execute("DELETE FROM " + Names.INTERNAL_PREFIX + table));
+    store.reload();
+    store.writeProperty(ERASURE_PROPERTY, 1L);
+    erasurePending = true;
+  }
+
+  /** Call after each commit. Rewrites the file if the commit included {@link #clearTables}. */
+  public void handleCommit() {
+    if (erasurePending) {
+      erasurePending = false;
+      eraseClearedData();
+    }
+  }
+
+  /**
+   * Removes what {@link #clearTables} has deleted from the disk; after a failure, at the next open.
+   */
+  public void eraseClearedData() {
+    if (store.readProperty(ERASURE_PROPERTY) != null && connection.tryRewriteFile()) {
+      store.deleteProperty(ERASURE_PROPERTY);
+      connection.commit();
+    }
+  }
+}
