@@ -8,14 +8,13 @@ import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.BinaryReader;
 import app.dunhollow.db.tables.row.Cell;
+import app.dunhollow.db.tables.row.Compression;
 import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.SchemaChange;
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -56,21 +55,11 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
     checkData(
         format == CommitPayload.PLAIN_FORMAT || format == CommitPayload.COMPRESSED_FORMAT,
         "unknown payload format");
-    byte[] body = bytes.substring(1).toByteArray();
-    return readPayload(
-        new BinaryReader(
-            format == CommitPayload.PLAIN_FORMAT ? Bytes.wrap(body) : decompress(body)),
-        author);
-  }
-
-  private static ByteString decompress(byte[] compressed) {
-    long size = compressed.length == 0 ? -1 : Zstd.getFrameContentSize(compressed);
-    checkData(size > 0 && size <= Limits.MAX_COMMIT_BYTES, "invalid decompressed size");
-    try {
-      return Bytes.wrap(Zstd.decompress(compressed, (int) size));
-    } catch (ZstdException e) {
-      throw new MalformedDataException("invalid compressed data");
+    ByteString body = bytes.substring(1);
+    if (format == CommitPayload.COMPRESSED_FORMAT) {
+      body = Bytes.wrap(Compression.decompressBytes(body, Limits.MAX_COMMIT_BYTES));
     }
+    return readPayload(new BinaryReader(body), author);
   }
 
   private static CommitPayload readPayload(BinaryReader reader, MachineId author) {

@@ -4,6 +4,7 @@ import static app.dunhollow.db.tables.row.MalformedDataException.checkData;
 
 import app.dunhollow.db.core.id.MachineId;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import java.math.BigInteger;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -77,10 +78,7 @@ public final class BinaryReader {
   public @Nullable Object readValue() {
     return switch (readIndex(BinaryWriter.BLOB + 1)) {
       case BinaryWriter.TEXT -> readText();
-      case BinaryWriter.INTEGER -> {
-        long zigzag = readNumber();
-        yield (zigzag >>> 1) ^ -(zigzag & 1);
-      }
+      case BinaryWriter.INTEGER -> CodedInputStream.decodeZigZag64(readNumber());
       case BinaryWriter.REAL -> {
         double number = Double.longBitsToDouble(readFixed(Long.BYTES));
         checkData(!Double.isNaN(number), "SQLite has no NaN");

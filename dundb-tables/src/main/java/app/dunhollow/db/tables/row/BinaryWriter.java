@@ -2,6 +2,7 @@ package app.dunhollow.db.tables.row;
 
 import app.dunhollow.db.core.id.Bytes;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Map;
@@ -57,7 +58,7 @@ public final class BinaryWriter {
       writeText(text);
     } else if (value instanceof Long number) {
       writeNumber(INTEGER);
-      writeNumber((number << 1) ^ (number >> 63));
+      writeNumber(CodedOutputStream.encodeZigZag64(number));
     } else if (value instanceof Double number) {
       writeNumber(REAL);
       writeFixed(Double.doubleToLongBits(number), Long.BYTES);

@@ -1,6 +1,7 @@
 package app.dunhollow.db.tables.snapshot;
 
 import static app.dunhollow.db.tables.row.MalformedDataException.checkData;
+import static app.dunhollow.db.tables.row.MalformedDataException.checkRange;
 
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.tables.Limits;
@@ -38,8 +39,7 @@ final class SegmentReader {
     checkData(rowCount > 0 && keyColumnCount > 0, "Segment has no row or no key column");
     for (long index : reader.readIntegers(reader.readCount(ChunkLimits.MAX_FIELD_COUNT))) {
       String columnId =
-          headerColumnIds.get(
-              ColumnReader.checkLimit("Column index", index, headerColumnIds.size() - 1));
+          headerColumnIds.get(checkRange("Column index", index, headerColumnIds.size() - 1));
       checkData(
           columnIds.isEmpty() || columnId.compareTo(columnIds.get(columnIds.size() - 1)) > 0,
           "Columns are out of order");
@@ -88,7 +88,7 @@ final class SegmentReader {
       long[] ranks = reader.readIntegers(rowCount);
       for (int index = 0; index < rowCount; index++) {
         if (ranks[index] < 0 || ranks[index] > highestRanks[index]) {
-          highestRanks[index] = ColumnReader.checkLimit("Version rank", ranks[index], maxRank);
+          highestRanks[index] = checkRange("Version rank", ranks[index], maxRank);
         }
       }
       sequences[sequenceIndex] = ranks;
@@ -138,7 +138,7 @@ final class SegmentReader {
       keyValues.add(value);
     }
     ByteString key = RowKeys.encodeKey(keyValues);
-    ColumnReader.checkLimit("Key size", key.size(), Limits.MAX_KEY_BYTES);
+    checkRange("Key size", key.size(), Limits.MAX_KEY_BYTES);
     return new KeyedRow(keyValues, key, state);
   }
 

@@ -1,6 +1,7 @@
 package app.dunhollow.db.tables.snapshot;
 
 import static app.dunhollow.db.tables.row.MalformedDataException.checkData;
+import static app.dunhollow.db.tables.row.MalformedDataException.checkRange;
 
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.id.Bytes;
@@ -141,8 +142,7 @@ public final class SnapshotMerger implements SnapshotInstaller {
       checkData(
           progress.getCompleteTableCount() < header.getTablesCount(), "Rows follow the last table");
       SegmentReader segment = new SegmentReader(reader, header.getColumnIdsList());
-      remainingFieldCount -=
-          ColumnReader.checkLimit("Field count", segment.countFields(), remainingFieldCount);
+      remainingFieldCount -= checkRange("Field count", segment.countFields(), remainingFieldCount);
       List<KeyedRow> rows = segment.readRows(dictionary);
       long digest = progress.getDigest();
       for (KeyedRow row : rows) {

@@ -1,5 +1,7 @@
 package app.dunhollow.db.tables.snapshot;
 
+import static app.dunhollow.db.tables.row.MalformedDataException.checkRange;
+
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.tables.Limits;
@@ -54,10 +56,8 @@ final class VersionDictionary {
     long[] timestamps = reader.readIntegers(versions.length);
     long[] originIndexes = reader.readIntegers(versions.length);
     for (int index = 0; index < versions.length; index++) {
-      int originIndex =
-          ColumnReader.checkLimit("Origin index", originIndexes[index], originCount - 1);
-      int authorIndex =
-          ColumnReader.checkLimit("Author index", authorIndexes[originIndex], authors.size() - 1);
+      int originIndex = checkRange("Origin index", originIndexes[index], originCount - 1);
+      int authorIndex = checkRange("Author index", authorIndexes[originIndex], authors.size() - 1);
       MalformedDataException.checkData(timestamps[index] >= 0, "Timestamp is negative");
       BigInteger overflow =
           timestamps[index] == Long.MAX_VALUE ? readOverflow(reader) : BigInteger.ZERO;
@@ -102,13 +102,12 @@ final class VersionDictionary {
   }
 
   Version getVersion(long index) {
-    return versions[ColumnReader.checkLimit("Version index", index, versions.length - 1)];
+    return versions[checkRange("Version index", index, versions.length - 1)];
   }
 
   private static BigInteger readOverflow(ColumnReader reader) {
     if (reader.readValues(1)[0] instanceof ByteString overflow) {
-      ColumnReader.checkLimit(
-          "Version overflow size", overflow.size(), ChunkLimits.MAX_OVERFLOW_BYTES);
+      checkRange("Version overflow size", overflow.size(), ChunkLimits.MAX_OVERFLOW_BYTES);
       return new BigInteger(1, overflow.toByteArray());
     }
     throw new MalformedDataException("Overflow of a version is not a blob");

@@ -6,7 +6,7 @@ import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.core.state.SnapshotInstaller;
 import app.dunhollow.db.tables.TestDevice;
 import app.dunhollow.db.tables.capture.LocalTransaction;
-import app.dunhollow.db.tables.snapshot.column.Compression;
+import app.dunhollow.db.tables.row.Compression;
 import app.dunhollow.db.tables.snapshot.format.ColumnBlock;
 import app.dunhollow.db.tables.snapshot.format.HeaderChunk;
 import com.github.luben.zstd.Zstd;

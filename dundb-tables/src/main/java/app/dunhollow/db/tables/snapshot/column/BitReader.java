@@ -1,5 +1,7 @@
 package app.dunhollow.db.tables.snapshot.column;
 
+import static app.dunhollow.db.tables.row.MalformedDataException.checkRange;
+
 import app.dunhollow.db.tables.row.MalformedDataException;
 
 /** Reverses {@link BitWriter}. Throws {@link MalformedDataException} on malformed input. */
@@ -30,7 +32,7 @@ final class BitReader {
   }
 
   int readBitLength() {
-    return ColumnReader.checkLimit("Bit length", readBits(BitWriter.LENGTH_BITS), Long.SIZE);
+    return checkRange("Bit length", readBits(BitWriter.LENGTH_BITS), Long.SIZE);
   }
 
   long readNumber() {

@@ -1,6 +1,9 @@
 package app.dunhollow.db.tables.snapshot.column;
 
+import static app.dunhollow.db.tables.row.MalformedDataException.checkRange;
+
 import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.tables.row.Compression;
 import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.snapshot.format.ColumnBlock;
 import com.google.protobuf.ByteString;
@@ -49,16 +52,8 @@ public final class ColumnReader {
     return Long.BYTES + (value instanceof ByteString blob ? blob.size() : 0);
   }
 
-  /** Returns {@code value} if it is from 0 to {@code limit}, else throws. */
-  public static int checkLimit(String name, long value, int limit) {
-    if (value < 0 || value > limit) {
-      throw new MalformedDataException(name + " is " + value + ", expected 0 to " + limit);
-    }
-    return (int) value;
-  }
-
   public int readCount(int limit) {
-    return checkLimit("Count", bits.readNumber(), limit);
+    return checkRange("Count", bits.readNumber(), limit);
   }
 
   public long[] readIntegers(int count) {
@@ -77,7 +72,7 @@ public final class ColumnReader {
     long[] occurrenceCounts = new long[dictionary.length];
     Object[] values = new Object[count];
     for (int index = 0; index < count; index++) {
-      int dictionaryIndex = checkLimit("Dictionary index", indexes[index], dictionary.length - 1);
+      int dictionaryIndex = checkRange("Dictionary index", indexes[index], dictionary.length - 1);
       values[index] = dictionary[dictionaryIndex];
       occurrenceCounts[dictionaryIndex]++;
     }
@@ -91,7 +86,7 @@ public final class ColumnReader {
     long[] tags = readIntegers(count);
     int[] countsByTag = new int[ValueKind.BY_TAG.size()];
     for (long tag : tags) {
-      countsByTag[checkLimit("Value tag", tag, countsByTag.length - 1)]++;
+      countsByTag[checkRange("Value tag", tag, countsByTag.length - 1)]++;
     }
     Object[][] valuesByTag = new Object[countsByTag.length][];
     for (int tag = 0; tag < countsByTag.length; tag++) {
@@ -133,7 +128,7 @@ public final class ColumnReader {
     return switch (kind) {
       case DECIMAL -> ValueKind.fromDecimal(integer);
       case REAL -> decodeReal(integer);
-      case BLOB -> readBlob(checkLimit("Blob size", integer, remainingBlobs.size()));
+      case BLOB -> readBlob(checkRange("Blob size", integer, remainingBlobs.size()));
       default -> integer;
     };
   }
@@ -154,6 +149,6 @@ public final class ColumnReader {
   }
 
   private void consumeBytes(long byteCount) {
-    remainingBytes -= checkLimit("Size of values", byteCount, remainingBytes);
+    remainingBytes -= checkRange("Size of values", byteCount, remainingBytes);
   }
 }

@@ -1,6 +1,7 @@
 package app.dunhollow.db.tables.snapshot.column;
 
 import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.tables.row.Compression;
 import app.dunhollow.db.tables.snapshot.format.ColumnBlock;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;

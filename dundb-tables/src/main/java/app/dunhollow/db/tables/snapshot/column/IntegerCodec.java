@@ -1,5 +1,7 @@
 package app.dunhollow.db.tables.snapshot.column;
 
+import static app.dunhollow.db.tables.row.MalformedDataException.checkRange;
+
 import java.util.Arrays;
 
 /**
@@ -59,7 +61,7 @@ final class IntegerCodec {
   private static long readExponentialCode(BitReader input, int width) {
     int bitLength = width;
     while (input.readBits(1) == 1) {
-      bitLength = ColumnReader.checkLimit("Bit length", bitLength + 1L, Long.SIZE);
+      bitLength = checkRange("Bit length", bitLength + 1L, Long.SIZE);
     }
     return bitLength == width
         ? input.readBits(width)

@@ -1,5 +1,7 @@
 package app.dunhollow.db.tables.snapshot.column;
 
+import static app.dunhollow.db.tables.row.MalformedDataException.checkRange;
+
 import app.dunhollow.db.tables.row.MalformedDataException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -40,7 +42,7 @@ final class TextReader {
       if (index >= shortCodeCount) {
         index = shortCodeCount + (index - shortCodeCount) * Vocabulary.PAGE_SIZE + readCode();
       }
-      byte[] token = tokens[ColumnReader.checkLimit("Token index", index, tokens.length - 1)];
+      byte[] token = tokens[checkRange("Token index", index, tokens.length - 1)];
       appendToken(token, 0, token.length, maxBytes);
     }
     return new String(buffer, 0, length, StandardCharsets.UTF_8);
@@ -60,7 +62,7 @@ final class TextReader {
   private void appendToken(byte[] source, int offset, int byteCount, int maxBytes) {
     boolean word = Tokenizer.isWordCharacter(source[offset] & 0xff);
     int start = word && endsWithWord ? length + 1 : length;
-    int end = ColumnReader.checkLimit("Text size", (long) start + byteCount, maxBytes);
+    int end = checkRange("Text size", (long) start + byteCount, maxBytes);
     if (end > buffer.length) {
       buffer = Arrays.copyOf(buffer, (int) Math.min(maxBytes, 2L * end));
     }

@@ -1,5 +1,7 @@
 package app.dunhollow.db.tables.snapshot.column;
 
+import static app.dunhollow.db.tables.row.MalformedDataException.checkRange;
+
 import app.dunhollow.db.tables.row.MalformedDataException;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
@@ -45,7 +47,7 @@ public final class Vocabulary {
     while (start < bytes.length) {
       int end = findTerminator(bytes, start);
       tokens.add(Arrays.copyOfRange(bytes, start, end));
-      ColumnReader.checkLimit("Token count", tokens.size(), MAX_TOKEN_COUNT);
+      checkRange("Token count", tokens.size(), MAX_TOKEN_COUNT);
       start = end + 1;
     }
     return new Vocabulary(tokens.toArray(new byte[0][]));

@@ -1,7 +1,6 @@
-package app.dunhollow.db.tables.snapshot.column;
+package app.dunhollow.db.tables.row;
 
 import app.dunhollow.db.core.id.Bytes;
-import app.dunhollow.db.tables.row.MalformedDataException;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
@@ -32,9 +31,9 @@ public final class Compression {
       return input;
     }
     try {
-      int byteCount =
-          ColumnReader.checkLimit("Decompressed size", Zstd.getFrameContentSize(input), maxBytes);
-      return Zstd.decompress(input, byteCount);
+      long byteCount = Zstd.getFrameContentSize(input);
+      return Zstd.decompress(
+          input, MalformedDataException.checkRange("Decompressed size", byteCount, maxBytes));
     } catch (ZstdException e) {
       throw new MalformedDataException("Invalid Zstandard frame: " + e.getMessage(), e);
     }
