@@ -8,7 +8,7 @@ import app.dunhollow.db.internal.files.PrivateFiles;
 import app.dunhollow.db.rig.cluster.ChildProcess;
 import app.dunhollow.db.rig.cluster.LocalCluster;
 import app.dunhollow.db.rig.cluster.Tasks;
-import app.dunhollow.db.rig.command.ServerCommand;
+import app.dunhollow.db.server.command.ServerCommand;
 import app.dunhollow.db.server.fleet.FleetDirectory;
 import app.dunhollow.db.server.node.ApiToken;
 import java.io.IOException;

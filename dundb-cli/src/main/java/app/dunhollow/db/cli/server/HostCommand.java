@@ -3,7 +3,7 @@ package app.dunhollow.db.cli.server;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.net.Address;
-import app.dunhollow.db.rig.command.ServerCommand;
+import app.dunhollow.db.server.command.ServerCommand;
 import app.dunhollow.db.server.fleet.FleetFiles;
 import app.dunhollow.db.server.host.Host;
 import app.dunhollow.db.server.host.HostOptions;

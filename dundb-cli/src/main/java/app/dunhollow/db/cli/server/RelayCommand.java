@@ -1,7 +1,7 @@
 package app.dunhollow.db.cli.server;
 
 import app.dunhollow.db.core.net.Address;
-import app.dunhollow.db.rig.command.ServerCommand;
+import app.dunhollow.db.server.command.ServerCommand;
 import app.dunhollow.db.server.metrics.MetricsServer;
 import app.dunhollow.db.server.relay.RelayServer;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;

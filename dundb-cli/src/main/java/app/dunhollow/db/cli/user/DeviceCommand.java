@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.cli.DataDirectoryOption;
 import app.dunhollow.db.error.NotFoundException;
-import app.dunhollow.db.rig.command.NetworkOptions;
+import app.dunhollow.db.server.command.NetworkOptions;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;

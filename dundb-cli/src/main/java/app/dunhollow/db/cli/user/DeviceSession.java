@@ -4,7 +4,7 @@ import app.dunhollow.db.Device;
 import app.dunhollow.db.cli.ApiUrlFile;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.rig.cluster.DeviceClient;
-import app.dunhollow.db.rig.command.NetworkOptions;
+import app.dunhollow.db.server.command.NetworkOptions;
 import app.dunhollow.db.server.node.ApiServer;
 import app.dunhollow.db.server.node.ApiToken;
 import com.fasterxml.jackson.core.JsonFactory;

@@ -4,7 +4,7 @@ import app.dunhollow.db.GroupState;
 import app.dunhollow.db.cli.CommandException;
 import app.dunhollow.db.cli.ExitCode;
 import app.dunhollow.db.cli.TerminalText;
-import app.dunhollow.db.rig.command.TextInput;
+import app.dunhollow.db.server.command.TextInput;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;

@@ -3,7 +3,7 @@ package app.dunhollow.db.cli.user;
 import app.dunhollow.db.cli.TerminalText;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.InvalidSqlException;
-import app.dunhollow.db.rig.command.TextInput;
+import app.dunhollow.db.server.command.TextInput;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;

@@ -7,7 +7,7 @@ import app.dunhollow.db.cli.TerminalText;
 import app.dunhollow.db.error.ErrorCode;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.rig.cluster.DeviceClient;
-import app.dunhollow.db.rig.command.TextInput;
+import app.dunhollow.db.server.command.TextInput;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.runtime.Cancellable;
-import app.dunhollow.db.rig.command.ServerCommand;
+import app.dunhollow.db.server.command.ServerCommand;
 import app.dunhollow.db.server.relay.RelayServer;
 import java.time.Duration;
 import java.util.Map;

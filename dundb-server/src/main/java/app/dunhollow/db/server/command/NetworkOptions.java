@@ -1,4 +1,4 @@
-package app.dunhollow.db.rig.command;
+package app.dunhollow.db.server.command;
 
 import app.dunhollow.db.Device;
 import app.dunhollow.db.DeviceBuilder;

@@ -1,4 +1,4 @@
-package app.dunhollow.db.rig.command;
+package app.dunhollow.db.server.command;
 
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -1,4 +1,4 @@
-package app.dunhollow.db.rig.command;
+package app.dunhollow.db.server.command;
 
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.error.InvalidRequestException;
