@@ -132,7 +132,10 @@ final class FaultInjector {
         .ifPresent(
             target ->
                 startRestart(
-                    "KILL", target, duration, () -> diskFaults.backUpDisk(target.disks().get(0))));
+                    "KILL",
+                    target,
+                    duration,
+                    () -> target.disks().stream().findFirst().ifPresent(diskFaults::backUpDisk)));
   }
 
   private void startDiskLoss(String role, Duration duration) {
