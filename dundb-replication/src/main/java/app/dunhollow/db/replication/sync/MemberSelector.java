@@ -50,7 +50,7 @@ final class MemberSelector {
         upstream == null ? SAMPLE_PERIOD_WITHOUT_UPSTREAM_MILLIS : SAMPLE_PERIOD_MILLIS;
     while (sample.isEmpty()
         || upstream != sampleUpstream
-        || context.isDue(sampleMillis + periodMillis)) {
+        || (needsRotation(upstream) && context.isDue(sampleMillis + periodMillis))) {
       List<Endpoint> members = new ArrayList<>(membership.getDevices());
       members.removeIf(member -> member.addresses().isEmpty() || member.id().equals(context.self));
       members.sort(Comparator.comparing(Endpoint::id, rankOrder));
@@ -66,6 +66,18 @@ final class MemberSelector {
     List<Endpoint> selected = new ArrayList<>();
     sample.stream().map(membership::getDevice).filter(Objects::nonNull).forEach(selected::add);
     return selected;
+  }
+
+  /** The root of a tree keeps looking for a better one. Others keep a sample that is connected. */
+  private boolean needsRotation(@Nullable Session upstream) {
+    if (upstream == null
+        && !context.self.equals(context.state.getMembership().getFounding().getFounder())) {
+      return true;
+    }
+    return !sample.stream()
+        .allMatch(
+            member ->
+                context.sessions.stream().anyMatch(session -> session.getPeer().equals(member)));
   }
 
   private void drawSample(List<Endpoint> members, @Nullable Session upstream) {
