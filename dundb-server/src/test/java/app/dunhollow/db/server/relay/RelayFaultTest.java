@@ -56,7 +56,7 @@ class RelayFaultTest extends NetworkFixture {
     oldRelay.close();
 
     waitUntil(() -> readGauge("registrations") == 1);
-    startMachine().dial(target, publicAddress);
+    startMachine(options -> options.proxy(front.getHttpUri())).dial(target, publicAddress);
     assertThat(target.takeConnection().takeText()).isEqualTo("first");
   }
 
