@@ -22,18 +22,14 @@ of 9,000, so it is the faster way to hunt.
 | 2251 (biased) | `NO_EARLY_ACKNOWLEDGEMENT` | A reader erased its commits to rebuild, and then forwarded an invitation without the commits before it. The receiver admitted a joiner that lacked two of the inviter's writes. | A rebuilding reader sends nothing until it has caught up. |
 | 1370 (biased), by analogy | none | If the upstream is a reader, a removed writer's accepted commits have no path between two writers. | A device that refuses commits from its upstream activates its sessions with writers. |
 
-The fix for 2251 is partial. A rebuilt log still has its control records first, so a peer that lacks an
-invitation can hold it ahead of its commits for the rest of one transfer, or longer if the link drops.
-Replaying the reader's own log without the refused commits would remove the cause. Seed 2251 passes
-now, but other changes landed in between, so that does not isolate the fix. The last row has no failing
-seed of its own.
+The first fix for 2251 was partial: a rebuilt log still has its control records first, so a peer could
+hold an invitation ahead of its commits for the rest of a transfer. The gate relied on log order alone. Now
+an invitation's record lists the sequence of each writer's commits that the inviter held, and the joiner
+checks them itself (`InviterCommits`). The last row has no failing seed of its own.
 
-## Open
-
-Seeds 2126, 4785, 5291, 8130, 8388, 8772 and 9308, of 1-10,000, fail `QUIESCENCE`. The first four are
-groups of 26-36 devices without hosts; the others were not inspected. In the trace of 2126, idle devices
-keep dialing new members. Since commit 67511a8, a group of more than 16 members rotates a sample of
-passive sessions every 30 s, and each new session stores a cursor.
+Seeds 2126, 4785, 5291, 8130, 8388, 8772 and 9308, of 1-10,000, failed `QUIESCENCE` after commit 67511a8: in a
+hostless group of more than 16 members, each device replaced its sampled session every 30 s, and stored a
+cursor each time. A device now keeps a sample that is connected.
 
 ## Failures that became stated conditions
 

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import app.dunhollow.db.core.net.VirtualLink;
 import app.dunhollow.db.error.NotYetSyncedException;
 import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.store.RecordStore;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -118,6 +121,33 @@ class JoinTest {
 
     group.network.healLinks(group.founder.transport, group.hosts.get(2).transport);
 
+    group.assertWithin(2_000, joiner::isWritable);
+    assertThat(joiner.disk.getRows()).contains("written before the invitation");
+  }
+
+  @Test
+  void donorThatHoldsTheInvitationAheadOfItsCommitsDoesNotOpenTheGate() {
+    TestGroup group = new TestGroup(1, 50);
+    group.waitUntilQuiet();
+    TestMachine host = group.hosts.get(0);
+    host.powerOff();
+    group.founder.writeRow("written before the invitation");
+    Invitation invitation = group.founder.createInvitation();
+    group.founder.powerOff();
+    // A reader that has rebuilt its log forwards control records ahead of commits in this way.
+    EntryLog founderLog = new EntryLog(new RecordStore(group.founder.disk));
+    EntryLog hostLog = new EntryLog(new RecordStore(host.disk));
+    hostLog.appendEntry(
+        Entry.parse(group.groupId, founderLog.getItem(founderLog.getEnd()).getEntry()), false);
+    hostLog.commit();
+    host.start();
+
+    TestMachine joiner = group.startJoin(invitation);
+    group.waitUntilQuiet();
+    assertThat(joiner.getStatus().memberId()).isNotNull();
+    assertRefusesWrites(joiner);
+
+    group.founder.start();
     group.assertWithin(2_000, joiner::isWritable);
     assertThat(joiner.disk.getRows()).contains("written before the invitation");
   }

@@ -123,7 +123,7 @@ public final class Invitation {
     return "Invitation[groupId=" + groupId + ", invitationId=" + Bytes.encodeText(getId()) + "]";
   }
 
-  ByteString getId() {
+  public ByteString getId() {
     return JoinProofs.deriveInvitationId(getInviter(), key.getId());
   }
 

@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.membership;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
 import app.dunhollow.db.core.id.MachineId;
@@ -10,6 +11,7 @@ import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.membership.wire.AddressRecord;
 import app.dunhollow.db.replication.membership.wire.ControlRecord;
 import app.dunhollow.db.replication.membership.wire.HostListRecord;
+import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
@@ -223,6 +225,11 @@ public final class Membership {
 
   public boolean hasInvitation(ByteString invitationId) {
     return graph.invitationsById.containsKey(invitationId);
+  }
+
+  /** Returns the record of an invitation for which {@link #hasInvitation} holds. */
+  public InvitationRecord getInvitationRecord(ByteString invitationId) {
+    return requireNonNull(graph.invitationsById.get(invitationId)).terms;
   }
 
   /** Returns a record that publishes {@code addresses}, or null if they are already recorded. */

@@ -166,8 +166,9 @@ public final class GroupState {
 
   /** Appends a control record by this machine. */
   public LocalCommit appendControl(ByteString record) {
-    checkSize("Control record", record, Entry.MAX_CONTROL_BYTES);
-    return appendOwnEntry(Entry.KIND_CONTROL, ByteString.EMPTY, record);
+    ByteString payload = InviterCommits.addToInvitation(this, record);
+    checkSize("Control record", payload, Entry.MAX_CONTROL_BYTES);
+    return appendOwnEntry(Entry.KIND_CONTROL, ByteString.EMPTY, payload);
   }
 
   /**

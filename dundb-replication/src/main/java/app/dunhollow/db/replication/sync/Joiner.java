@@ -19,6 +19,7 @@ import app.dunhollow.db.replication.proto.Refusal;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.state.InviterCommits;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -96,6 +97,7 @@ final class Joiner {
         && (snapshotId.isEmpty() || (snapshot != null && snapshot.getState().getComplete()))
         && state.getAncestry().getLastPosition(founderCommits) > 0
         && invitation.isRecordedIn(membership)
+        && InviterCommits.areHeld(state, membership.getInvitationRecord(invitation.getId()))
         && membership.getRole(context.self) != null
         && !requireNonNull(state.getApplier()).isWaitingForKey(this::isGrantExpected)) {
       state.getGate().markSynced();
