@@ -4,10 +4,19 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.GroupState;
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.core.runtime.VirtualScheduler;
+import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.keys.KeyRing;
 import app.dunhollow.db.rig.cluster.ChildProcess;
 import app.dunhollow.db.rig.cluster.DeviceClient;
 import app.dunhollow.db.rig.cluster.LocalCluster;
 import app.dunhollow.db.rig.cluster.Tasks;
+import app.dunhollow.db.tables.GroupDatabase;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +26,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -36,6 +46,7 @@ class ConfidentialityTest {
   void serversAndTrafficHoldNoSecret() throws IOException {
     Map<String, String> contents = new LinkedHashMap<>();
     String hostedGroupId;
+    String relayedGroupId;
     String relayedDeviceId;
     try (RecordingProxy proxy = new RecordingProxy();
         LocalCluster cluster = TestClusters.createCluster(directory)) {
@@ -53,7 +64,7 @@ class ConfidentialityTest {
                           "device-" + index, List.of(options.get(index), proxy.getProxyOption()))
                       .getClient());
       hostedGroupId = shareGroup(devices.get(0), devices.get(1));
-      shareGroup(devices.get(1), devices.get(0));
+      relayedGroupId = shareGroup(devices.get(1), devices.get(0));
       relayedDeviceId =
           devices.get(1).send("GET", "/v1/device", null).body().path("device_id").asText();
       Tasks.runInParallel(cluster.getProcesses(), ChildProcess::terminate);
@@ -67,6 +78,9 @@ class ConfidentialityTest {
         contents.put(directory.relativize(file).toString(), Files.readString(file, ISO_8859_1));
       }
     }
+
+    addContentKeys(directory.resolve("device-0"), hostedGroupId);
+    addContentKeys(directory.resolve("device-1"), relayedGroupId);
 
     // The same search finds what a device stores in plain text, and what servers need to see.
     for (String text : List.of(TABLE_NAME, ROW_VALUE, GROUP_NAME)) {
@@ -83,6 +97,25 @@ class ConfidentialityTest {
             assertThat(findSources(contents, secret))
                 .as(label)
                 .allMatch(name -> name.startsWith("device-")));
+  }
+
+  /** Derives the group's keys as its founder does, because no file holds them in plain text. */
+  private void addContentKeys(Path device, String groupIdText) throws IOException {
+    GroupId groupId = GroupId.parse(groupIdText);
+    Identity identity = new Identity(Bytes.wrap(Files.readAllBytes(device.resolve("device.key"))));
+    VirtualScheduler scheduler = new VirtualScheduler();
+    Environment environment = new Environment(scheduler, new Random(1), scheduler);
+    Path file =
+        device.resolve("groups/" + HexFormat.of().formatHex(groupId.bytes().toByteArray()) + ".db");
+    try (GroupDatabase database =
+        new GroupDatabase(file, groupId, identity.getId(), environment, changes -> {})) {
+      KeyRing keys =
+          new GroupState(new Machine(identity, environment, null), groupId, database, database)
+              .getKeyRing();
+      secrets.put(
+          "content key of " + groupId,
+          keys.findKey(keys.getEncryptionKeyId()).getSecret().toByteArray());
+    }
   }
 
   private String shareGroup(DeviceClient founder, DeviceClient joiner) {
