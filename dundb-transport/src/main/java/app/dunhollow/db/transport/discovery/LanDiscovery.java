@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -35,6 +36,8 @@ import org.slf4j.LoggerFactory;
 public final class LanDiscovery implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LanDiscovery.class);
   private static final String SERVICE_TYPE = "_dundb._tcp.local.";
+  private static final ThreadFactory CLOSE_THREADS =
+      new DefaultThreadFactory("dundb-discovery-close", true);
 
   private final ScheduledExecutorService executor =
       new ScheduledThreadPoolExecutor(
@@ -43,6 +46,7 @@ public final class LanDiscovery implements AutoCloseable {
           new ThreadPoolExecutor.DiscardPolicy());
   private final Announcements announcements = new Announcements();
   private final List<JmDNS> responders = new ArrayList<>();
+  private final Listener listener = new Listener();
   private final Random random = new SecureRandom();
   private final MachineId localId;
   private final InetSocketAddress listenAddress;
@@ -89,7 +93,7 @@ public final class LanDiscovery implements AutoCloseable {
       JmDNS responder =
           JmDNS.create(InetAddress.getByAddress(name, interfaceAddress.getAddress()), name);
       responders.add(responder);
-      responder.addServiceListener(SERVICE_TYPE, new Listener());
+      responder.addServiceListener(SERVICE_TYPE, listener);
       responder.registerService(
           ServiceInfo.create(
               SERVICE_TYPE, name, listenAddress.getPort(), 0, 0, Map.of("txtvers", "1")));
@@ -100,14 +104,20 @@ public final class LanDiscovery implements AutoCloseable {
 
   private void closeResponders() {
     for (JmDNS responder : responders) {
-      try {
-        responder.close();
-      } catch (IOException e) {
-        LOG.debug("Cannot close an mDNS socket", e);
-      }
+      responder.removeServiceListener(SERVICE_TYPE, listener);
+      // Closing blocks for 10 s if the responder's address no longer exists.
+      CLOSE_THREADS.newThread(() -> closeResponder(responder)).start();
     }
     responders.clear();
     announcements.clear();
+  }
+
+  private static void closeResponder(JmDNS responder) {
+    try {
+      responder.close();
+    } catch (IOException e) {
+      LOG.debug("Cannot close an mDNS socket", e);
+    }
   }
 
   private final class Listener implements ServiceListener {
