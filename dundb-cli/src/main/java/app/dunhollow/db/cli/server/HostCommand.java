@@ -12,6 +12,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code dundb host}. */
@@ -50,15 +51,11 @@ public final class HostCommand extends ServerCommand {
       description = "socks5://[USER:PASSWORD@]ADDR, for every outgoing connection.")
   private @Nullable String proxyUri;
 
-  @Option(
-      names = "--metrics",
-      paramLabel = "ADDR",
-      description = "Serves /metrics, /health and /ready at this address.")
-  private @Nullable String metricsAddress;
+  @Mixin private final MetricsOption metricsOption = new MetricsOption();
 
   @Override
   protected String start() {
-    Address metrics = metricsAddress == null ? null : Address.parse(metricsAddress);
+    Address metrics = metricsOption.parseAddress();
     HostOptions options =
         new HostOptions(
             FleetFiles.readKey(requireNonNull(keyFile)),
@@ -74,6 +71,6 @@ public final class HostCommand extends ServerCommand {
     PrometheusMeterRegistry registry = MetricsServer.createRegistry();
     host.bindTo(registry);
     MetricsServer server = closeOnStop(MetricsServer.start(metrics, registry, host::isReady));
-    return addresses + " metrics=" + metrics.getServerUri().getHost() + ":" + server.getPort();
+    return addresses + " metrics=" + server.getAddress();
   }
 }

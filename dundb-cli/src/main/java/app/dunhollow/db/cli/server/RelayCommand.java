@@ -5,8 +5,8 @@ import app.dunhollow.db.server.command.ServerCommand;
 import app.dunhollow.db.server.metrics.MetricsServer;
 import app.dunhollow.db.server.relay.RelayServer;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code dundb relay}. */
@@ -21,27 +21,19 @@ public final class RelayCommand extends ServerCommand {
       description = "Accept TCP and WebSocket connections at this host:port.")
   private String listenAddress = "";
 
-  @Option(
-      names = "--metrics",
-      paramLabel = "ADDR",
-      description = "Serve /metrics, /health and /ready at this host:port.")
-  private @Nullable String metricsAddress;
+  @Mixin private final MetricsOption metricsOption = new MetricsOption();
 
   @Override
   protected String start() {
     RelayServer.Builder builder = RelayServer.builder(Address.parse(listenAddress));
+    Address metricsAddress = metricsOption.parseAddress();
     if (metricsAddress == null) {
       return startRelay(builder);
     }
     PrometheusMeterRegistry registry = MetricsServer.createRegistry();
     String addresses = startRelay(builder.meterRegistry(registry));
-    MetricsServer metrics =
-        closeOnStop(MetricsServer.start(Address.parse(metricsAddress), registry, () -> true));
-    return addresses
-        + " metrics="
-        + Address.parse(metricsAddress).getServerUri().getHost()
-        + ":"
-        + metrics.getPort();
+    MetricsServer metrics = closeOnStop(MetricsServer.start(metricsAddress, registry, () -> true));
+    return addresses + " metrics=" + metrics.getAddress();
   }
 
   private String startRelay(RelayServer.Builder builder) {

@@ -43,9 +43,7 @@ public final class NetworkOptions {
           "Send every outgoing connection through socks5://[USER:PASSWORD@]ADDR or http://[USER:PASSWORD@]ADDR.")
   private @Nullable String proxyUri;
 
-  @Option(
-      names = "--lan-discovery",
-      description = "Find members on the local network by mDNS. Needs --listen.")
+  @Option(names = "--lan-discovery", description = "Find members on the local network by mDNS.")
   private boolean lanDiscovery;
 
   /** Returns whether the user gave none of these options. */

@@ -28,6 +28,7 @@ import java.util.function.BooleanSupplier;
 public final class MetricsServer implements AutoCloseable {
   private static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
+  private final String host;
   private final HttpServer server;
   private final PrometheusMeterRegistry registry;
   private final BooleanSupplier ready;
@@ -37,7 +38,8 @@ public final class MetricsServer implements AutoCloseable {
       Executors.newCachedThreadPool(new DefaultThreadFactory("dundb-metrics", true));
 
   private MetricsServer(
-      HttpServer server, PrometheusMeterRegistry registry, BooleanSupplier ready) {
+      String host, HttpServer server, PrometheusMeterRegistry registry, BooleanSupplier ready) {
+    this.host = host;
     this.server = server;
     this.registry = registry;
     this.ready = ready;
@@ -63,6 +65,7 @@ public final class MetricsServer implements AutoCloseable {
     ServerLocation location = ServerLocation.parse(address);
     try {
       return new MetricsServer(
+          address.getServerUri().getHost(),
           HttpServer.create(new InetSocketAddress(location.host(), location.port()), 0),
           registry,
           ready);
@@ -70,6 +73,11 @@ public final class MetricsServer implements AutoCloseable {
       throw new InvalidRequestException(
           "Cannot serve metrics on " + address + ": " + e.getMessage(), e);
     }
+  }
+
+  /** Returns the bound {@code host:port}. */
+  public String getAddress() {
+    return host + ":" + getPort();
   }
 
   public int getPort() {
