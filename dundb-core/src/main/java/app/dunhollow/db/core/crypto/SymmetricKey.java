@@ -73,7 +73,8 @@ public final class SymmetricKey {
     return cipher;
   }
 
-  private static Cipher createCipher() {
+  /** Returns a new instance of the platform's AES-GCM. */
+  public static Cipher createCipher() {
     try {
       return Cipher.getInstance("AES/GCM/NoPadding");
     } catch (GeneralSecurityException e) {

@@ -2,6 +2,7 @@ package app.dunhollow.db.transport.noise;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.crypto.SymmetricKey;
 import com.southernstorm.noise.protocol.CipherState;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
@@ -20,17 +21,9 @@ final class AesGcmCipher implements CipherState {
   private static final int KEY_BYTES = 32;
   private static final int NONCE_BYTES = 12;
 
-  private final Cipher cipher;
+  private final Cipher cipher = SymmetricKey.createCipher();
   private @Nullable SecretKeySpec key;
   private long nonce;
-
-  AesGcmCipher() {
-    try {
-      cipher = Cipher.getInstance("AES/GCM/NoPadding");
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("The platform has no AES-GCM provider", e);
-    }
-  }
 
   @Override
   public int encryptWithAd(
