@@ -112,7 +112,7 @@ public final class SocketDialer {
     InetSocketAddress remoteAddress = new InetSocketAddress(candidate, getFirstHop(target).port());
     if (proxy != null) {
       // The handler queues writes until the proxy has connected to the target.
-      channel.pipeline().addFirst(proxy.createHandler(remoteAddress));
+      channel.pipeline().addFirst(proxy.createHandler(remoteAddress), new TunnelActivation());
       InetAddress literal = NetUtil.createInetAddressFromIpAddressString(target.host());
       remoteAddress =
           literal == null

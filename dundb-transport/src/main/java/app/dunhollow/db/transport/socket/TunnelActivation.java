@@ -1,0 +1,24 @@
+package app.dunhollow.db.transport.socket;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.proxy.ProxyConnectionEvent;
+
+/**
+ * Reports a proxied channel as active only once the proxy has reached the target. TLS would
+ * otherwise generate key pairs for every attempt that the target never answers.
+ */
+final class TunnelActivation extends ChannelInboundHandlerAdapter {
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    // Only the connection to the proxy is open.
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ProxyConnectionEvent) {
+      context.fireChannelActive();
+    }
+    context.fireUserEventTriggered(event);
+  }
+}
