@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import app.dunhollow.db.GroupState;
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
@@ -12,6 +11,7 @@ import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.keys.KeyRing;
+import app.dunhollow.db.replication.state.GroupState;
 import app.dunhollow.db.rig.cluster.ChildProcess;
 import app.dunhollow.db.rig.cluster.DeviceClient;
 import app.dunhollow.db.rig.cluster.LocalCluster;
