@@ -84,7 +84,14 @@ public final class FleetBenchCommand implements Callable<Integer> {
         CompletableFuture<SampleGroup> sample =
             Tasks.supplyAsync(
                 () -> new SampleGroup(cluster.getDirectory(), hosts.readCredential(), seed));
-        recordFailures(population.foundGroups(groupCount), "groups were not founded");
+        int unfoundedCount = population.foundGroups(groupCount);
+        if (unfoundedCount > 0) {
+          throw new IllegalStateException(
+              unfoundedCount
+                  + " groups were not founded within "
+                  + Population.TIMEOUT_SECONDS
+                  + " s");
+        }
         double setupSeconds = (System.nanoTime() - startNanos) / 1e9;
         List<FleetReport.PhaseResult> results = new ArrayList<>();
         for (Phase phase : phases) {

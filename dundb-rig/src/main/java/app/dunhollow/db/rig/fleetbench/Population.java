@@ -80,6 +80,7 @@ final class Population implements AutoCloseable {
           LoadGroup group = groups.get((firstIndex + index) % groups.size());
           LoadDevice.Run run = createDevice(group).startRun();
           return run.joinGroup(group.invitation())
+              .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
               .thenRun(() -> onlineDevices.add(new OnlineDevice(group, run)));
         });
   }

@@ -161,8 +161,11 @@ public final class HostService implements MeterBinder {
           stream.close();
         };
     HostList list = policy.getHostList();
+    // The repair queue would discard the summaries of a caller that still counts as unreachable.
     boolean permitted =
-        list.findHost(caller) != null && request.getListVersion() == list.getVersion();
+        list.findHost(caller) != null
+            && peers.isReachable(caller)
+            && request.getListVersion() == list.getVersion();
     switch (permitted ? request.getKindCase() : FleetRequest.KindCase.KIND_NOT_SET) {
       case SUMMARIES -> {
         repairQueue.compareSummaries(caller, request.getSummaries());

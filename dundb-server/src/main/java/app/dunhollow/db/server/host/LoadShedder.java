@@ -12,19 +12,15 @@ import app.dunhollow.db.replication.sync.Channel;
 import app.dunhollow.db.replication.sync.OpeningMessage;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.MeterBinder;
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
-import java.time.Duration;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.LongStream;
 
 /**
  * Limits the requests, which are the device streams that the host has accepted and not answered.
@@ -47,12 +43,8 @@ final class LoadShedder implements PeerNetwork.StreamAcceptor, MeterBinder {
   private final PeerNetwork.StreamAcceptor acceptor;
   private final AtomicInteger requestCount = new AtomicInteger();
   private final Map<GroupId, Integer> groupRequestCounts = new ConcurrentHashMap<>();
-  private final CompositeMeterRegistry meters = new CompositeMeterRegistry();
-  private final Counter hostRefusals = createRefusalCounter("host_overloaded");
-  private final Counter groupRefusals = createRefusalCounter("group_overloaded");
-  private final Counter inputRefusals = createRefusalCounter("request_refused");
-  private final Timer joinLatency = createTimer("join", "From a join request to its acceptance");
-  private final Timer reconnectLatency = createTimer("reconnect", "From a stream to its session");
+
+  private volatile RequestMeters meters = new RequestMeters(new SimpleMeterRegistry());
   private volatile long joinExpiryMillis = Long.MIN_VALUE;
   private volatile long sheddingExpiryMillis = Long.MIN_VALUE;
 
@@ -75,7 +67,7 @@ final class LoadShedder implements PeerNetwork.StreamAcceptor, MeterBinder {
     Gauge.builder("dundb.pending.requests", requestCount::get)
         .description("Device streams that await their first answer")
         .register(registry);
-    meters.add(registry);
+    meters = new RequestMeters(registry);
   }
 
   @Override
@@ -89,9 +81,9 @@ final class LoadShedder implements PeerNetwork.StreamAcceptor, MeterBinder {
     }
     request.releaseCount();
     if (groupFull) {
-      groupRefusals.increment();
+      meters.groupRefusals.increment();
     } else {
-      hostRefusals.increment();
+      meters.hostRefusals.increment();
       sheddingExpiryMillis = getNowMillis() + RECENT_MILLIS;
     }
     Refusal.Builder refusal =
@@ -107,23 +99,6 @@ final class LoadShedder implements PeerNetwork.StreamAcceptor, MeterBinder {
 
   private long getNowMillis() {
     return environment.clock().getMonotonicMillis();
-  }
-
-  private Counter createRefusalCounter(String reason) {
-    return Counter.builder("dundb.refusals")
-        .description("Refused device streams")
-        .tag("reason", reason)
-        .register(meters);
-  }
-
-  private Timer createTimer(String name, String description) {
-    return Timer.builder("dundb." + name + ".latency")
-        .description(description)
-        .serviceLevelObjectives(
-            LongStream.of(1, 2, 5, 10, 25, 50, 100, 250, 500, 1_000, 2_500, 10_000)
-                .mapToObj(Duration::ofMillis)
-                .toArray(Duration[]::new))
-        .register(meters);
   }
 
   /** Observes the answers on one stream until its session starts. */
@@ -195,12 +170,12 @@ final class LoadShedder implements PeerNetwork.StreamAcceptor, MeterBinder {
       if (kind == SyncMessage.JOIN_ACCEPTED_FIELD_NUMBER) {
         established = true;
         joinExpiryMillis = getNowMillis() + RECENT_MILLIS;
-        joinLatency.record(latencyMillis, TimeUnit.MILLISECONDS);
+        meters.joinLatency.record(latencyMillis, TimeUnit.MILLISECONDS);
       } else if (kind == SyncMessage.STATE_FIELD_NUMBER) {
         established = true;
-        reconnectLatency.record(latencyMillis, TimeUnit.MILLISECONDS);
+        meters.reconnectLatency.record(latencyMillis, TimeUnit.MILLISECONDS);
       } else if (kind == SyncMessage.REFUSAL_FIELD_NUMBER) {
-        inputRefusals.increment();
+        meters.inputRefusals.increment();
       }
     }
   }
