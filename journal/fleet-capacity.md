@@ -44,6 +44,10 @@ socket, not at cryptography or storage. It also means that the short phases over
   6-17 ms, is unexplained; a pause of the load generator would also produce it.
 - A refill took 7.5 s and about 60 CPU seconds for 1,500 groups, including the start of a JVM. By its design the
   empty host fetches each group from both other hosts, and those two sync with each other as well.
-- Not measured: 12 hosts, a classroom burst, a refill of large groups, and add and drain at the stress load.
+- Not measured: 12 hosts, a refill of large groups, and add and drain at the stress load. One light run on a busy
+  8-core machine added a fourth host (140 to 157 of 201 groups on each), drained one to 0, and lost no write.
+- In that run a burst of 300 joins to one group took 14.6 s and raised other groups' p99 to 13 s. The 300 devices
+  verify each other's entries on the same generator threads that time the other groups, so this does not show
+  whether the hosts were slow. The burst needs a generator process of its own.
 - A restart with 18,000 connected devices gave no result. The load generator timed out or could not start the
   host, probably because the redials exhausted its 20,000 descriptors.
