@@ -2,7 +2,7 @@
 
 A model that wrote none of the code looked for logic written twice, files with several jobs, internal types in
 the public API, code that a chosen library provides, and dead code. It searched all Java sources for repeated
-runs of six lines, equal method bodies and unreferenced methods, and read about 120 of some 560 main files,
+runs of six lines, equal method bodies and unreferenced methods, and read about 100 of 585 main files,
 most of the largest among them. Tests were only searched, and the simulator, fault test and fleet benchmark
 were barely read. Nearly all repeated runs were option declarations and `.proto` fields.
 

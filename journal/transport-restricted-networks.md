@@ -14,10 +14,28 @@ dialer both used `wss` to a `dundb relay` process. The dialer had a 20 Mbit/s em
 | 50 ms | 523, 547, 536 | 1,367, 1,396, 1,367 |
 | 900 ms | 7,328, 7,312, 7,268 | 8,167, 8,150, 8,131 |
 
-That is four round trips: TCP, TLS, upgrade and Noise. The two extra ones add 3.6 s at 900 ms, more than the
-1.6 s that the 10-second heal has spare, so expect `wss` to miss it at that delay. Neither a whole join nor a
-heal has been measured over `wss`. Sending a small first flight in a header of the upgrade would save one
-round trip; it was not built.
+That is four round trips: TCP, TLS, upgrade and Noise. Sending a small first flight in a header of the upgrade
+would save one; it was not built.
+
+### Heals over `wss`
+
+`docs/networking.md` has the method and the present figures. With 12 members and three hosts, on saturated
+cores, after partitions of 3, 5, 12 and 20 s:
+
+| Version | 900 ms (s) | 50 ms (s) |
+| --- | --- | --- |
+| Attempts cancelled after 6 rounds | unfinished, 74.2, 1.9, 11.5 | Not run |
+| Three rounds per round trip | 6.6, 21.2, 2.0, 47.9 | 2.0, 67.1, 1.2, 4.8 |
+| Also TLS only after the proxy has connected | 15.5, 13.5, 2.1, 15.2; again 15.8, 8.8, 2.2, 9.7 | 5.4, 3.7, 1.3, 4.8 |
+| The same, without a second run of this benchmark on those cores | 7.5, 8.3, 2.0, 9.8 | Not run |
+
+- With more than 8 unreachable peers, a device cancelled attempts after 4.5-6 s, before a `wss` connection
+  could open. Four members, which stay below that count, healed in at most 8.3 s. `DialingTest` reproduces
+  the fault in virtual time.
+- The miss at 50 ms needed another cause. During a partition, stack samples showed the event loops busy, one
+  with a ClientHello's keys: Netty started TLS as soon as the SOCKS proxy accepted, for attempts that nobody
+  would answer. `TunnelActivation` delays that.
+- Still sized for TCP: a relay parks a dial for 5 s, less than a `wss` registration takes at 900 ms.
 
 ## LAN discovery
 
@@ -29,6 +47,10 @@ it is trying to reach. The host name is replaced too.
 Two transports in two network namespaces, joined by a veth pair, found each other after 5.0 s and connected.
 After a reported network change, that one found its peer again in 3.0 s. The committed tests cover only the
 names, because multicast would leave the test machine. JmDNS's own record cache has no limit that DunDB sets.
+
+Full devices whose addresses really changed took 14.6-15.9 s to sync again: JmDNS waits twice for 5 s to
+withdraw a name from an address that no longer exists. Closing the old responder on its own thread removed
+that wait.
 
 ## Fuzzing
 
