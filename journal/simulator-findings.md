@@ -31,6 +31,13 @@ Seeds 2126, 4785, 5291, 8130, 8388, 8772 and 9308, of 1-10,000, failed `QUIESCEN
 hostless group of more than 16 members, each device replaced its sampled session every 30 s, and stored a
 cursor each time. A device now keeps a sample that is connected.
 
+## Open
+
+On commit c437ffc, seeds 1-40,000 and 90,001-100,000 ran, and two failed: 31422 and 96704. In both, `QUIESCENCE`
+expects `caught_up` from a device that reports `AWAITING_CONFIRMATION`, which by design is not caught up. The
+check looks wrong rather than the product, but it has not been changed. Thirteen full heals needed the extra round
+trips below; the slowest took 13.0 s.
+
 ## Failures that became stated conditions
 
 Each is behaviour that the design intends or cannot avoid. [The manual](../docs/simulator.md) has the
