@@ -78,3 +78,10 @@ scheme now use an HTTP proxy or a second registration, with the same faults and 
 and 0.014 cores in background mode. Detection within 2.5 s is what makes it expensive: by extrapolation,
 85,000 foreground registrations would need nine cores. Devices whose upstream is a host should not stay
 registered without need.
+
+## Open: one slow join from a relayed founder
+
+At 900 ms and 20,000 rows, the slowest join of a run took 10.0 s, and 10.9 s in a second run; the medians were 4.1 s.
+The likely cause, not yet confirmed: the benchmark raises the founder's delay after it has registered, and
+`CongestionWindow` keeps the small window of the short path until a transfer grows it. A phone whose path slows down
+would see the same. The next thing to try is to resize the window from pings on an idle registration.

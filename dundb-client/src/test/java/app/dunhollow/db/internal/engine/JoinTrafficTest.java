@@ -1,0 +1,84 @@
+package app.dunhollow.db.internal.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.GroupState;
+import app.dunhollow.db.InvitationOptions;
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.net.VirtualNetwork;
+import app.dunhollow.db.core.net.VirtualTransport;
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.core.runtime.VirtualScheduler;
+import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.ReplicaRouter;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.link.MultiplexedNetwork;
+import app.dunhollow.db.replication.membership.Founding;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class JoinTrafficTest {
+  @TempDir Path directory;
+
+  @Test
+  void framesOfAJoinerDoNotDependOnTheTableCount() {
+    assertThat(countJoinerFrames(60)).isPositive().isEqualTo(countJoinerFrames(1));
+  }
+
+  private long countJoinerFrames(int tableCount) {
+    VirtualScheduler scheduler = new VirtualScheduler();
+    Environment environment = new Environment(scheduler, new Random(1), scheduler);
+    VirtualNetwork network = new VirtualNetwork(scheduler, environment.random());
+    Identity founderKey = Identity.generate(environment.random());
+    Identity joinerKey = Identity.generate(environment.random());
+    VirtualTransport founderTransport =
+        network.attach(founderKey.getId(), List.of(Address.parse("founder:1")));
+    VirtualTransport joinerTransport = network.attach(joinerKey.getId(), List.of());
+    Founding founding =
+        Founding.create(
+            founderKey, founderTransport.getLocalAddresses(), null, environment.random());
+    GroupEngine founder =
+        createEngine(
+            new Machine(
+                founderKey, environment, new MultiplexedNetwork(founderTransport, environment)),
+            founding,
+            tableCount);
+    GroupEngine joiner =
+        createEngine(
+            new Machine(
+                joinerKey, environment, new MultiplexedNetwork(joinerTransport, environment)),
+            founding,
+            tableCount);
+    try {
+      List<String> schema = new ArrayList<>();
+      for (int index = 0; index < tableCount; index++) {
+        schema.add("CREATE TABLE table_" + index + " (id TEXT PRIMARY KEY)");
+      }
+      founder.foundGroup(founding, "Home", schema);
+      joiner.joinGroup(
+          Invitation.parse(
+              founder.getMembership().createInvitation(InvitationOptions.DEFAULT).text()));
+
+      assertThat(scheduler.runUntil(() -> joiner.getStatus().state() == GroupState.WRITABLE, 1_000))
+          .isTrue();
+      assertThat(joiner.getStatus().tablesSynced()).isEqualTo(tableCount);
+      return network.getLink(joinerTransport, founderTransport).getFrameCount();
+    } finally {
+      founder.close();
+      joiner.close();
+    }
+  }
+
+  private GroupEngine createEngine(Machine machine, Founding founding, int tableCount) {
+    Path file = directory.resolve(machine.identity().getId() + "-" + tableCount + ".db");
+    GroupEngine engine =
+        new GroupEngine(machine, founding.getGroupId(), file, store -> store, EngineListener.NONE);
+    machine.network().acceptStreams(new ReplicaRouter(groupId -> engine.getReplica()));
+    return engine;
+  }
+}
