@@ -4,6 +4,7 @@ import app.dunhollow.db.rig.bench.BenchCommand;
 import app.dunhollow.db.rig.checker.CheckHistoryCommand;
 import app.dunhollow.db.rig.devices.DevicesCommand;
 import app.dunhollow.db.rig.faulttest.FaultTestCommand;
+import app.dunhollow.db.rig.network.RigProxyCommand;
 import app.dunhollow.db.rig.network.RigRelayCommand;
 import app.dunhollow.db.rig.simulator.SimulateCommand;
 import picocli.CommandLine.Command;
@@ -15,6 +16,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       DevicesCommand.class,
       RigRelayCommand.class,
+      RigProxyCommand.class,
       BenchCommand.class,
       SimulateCommand.class,
       FaultTestCommand.class,

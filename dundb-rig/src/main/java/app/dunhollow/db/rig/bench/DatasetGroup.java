@@ -47,6 +47,10 @@ final class DatasetGroup {
     return groupId;
   }
 
+  String getInvitation() {
+    return invitation;
+  }
+
   DatasetSummary getSummary() {
     return summary;
   }

@@ -7,6 +7,8 @@ import app.dunhollow.db.rig.cluster.TestbedOptions;
 import app.dunhollow.db.rig.dataset.Dataset;
 import app.dunhollow.db.rig.network.DelayRange;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -71,6 +73,17 @@ final class JoinBenchCommand implements Callable<Integer> {
       description = "Untimed joins of another group, per joiner process.")
   int warmupJoinCount = 20;
 
+  @Option(
+      names = "--donor-warmup-joins",
+      description = "Untimed joins of small groups that the donors serve first.")
+  int donorWarmupJoinCount;
+
+  @Option(
+      names = "--joiner-jvm-option",
+      paramLabel = "OPTION",
+      description = "Option for the joiners' JVMs, such as a heap limit; repeatable.")
+  List<String> joinerJvmOptions = new ArrayList<>();
+
   @Option(names = "--devices-per-process", description = "Timed joiners that share a warm JVM.")
   int devicesPerProcess = 150;
 
@@ -89,6 +102,12 @@ final class JoinBenchCommand implements Callable<Integer> {
       description = "Kills the serving host halfway through the arrival window.")
   boolean killHost;
 
+  @Option(
+      names = "--interruptions",
+      description =
+          "Resets, crashes and silent cuts during each join but the first, which is clean.")
+  int interruptionCount;
+
   @Mixin TestbedOptions testbedOptions = new TestbedOptions();
 
   @Override
@@ -101,6 +120,12 @@ final class JoinBenchCommand implements Callable<Integer> {
     requireAtLeast("--devices-per-process", devicesPerProcess, 1);
     requireAtLeast("--load-batch", loadBatchSize, 1);
     requireAtLeast("--timeout-s", timeoutSeconds, 1);
+    requireAtLeast("--donor-warmup-joins", donorWarmupJoinCount, 0);
+    requireAtLeast("--interruptions", interruptionCount, 0);
+    if (interruptionCount > 0 && (!coldJvm || arrivalWindowSeconds > 0 || joinerCount < 2)) {
+      throw new IllegalArgumentException(
+          "--interruptions needs --cold-jvm, --arrival-window-s 0 and at least 2 --joiners");
+    }
     if (killHost && donor != Donor.HOSTS) {
       throw new IllegalArgumentException("--kill-host needs --donor hosts, but it is " + donor);
     }

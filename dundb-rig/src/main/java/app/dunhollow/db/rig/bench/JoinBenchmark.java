@@ -1,6 +1,7 @@
 package app.dunhollow.db.rig.bench;
 
 import app.dunhollow.db.rig.bench.JoinBenchCommand.Donor;
+import app.dunhollow.db.rig.bench.JoinReport.Sample;
 import app.dunhollow.db.rig.cluster.ChildProcess;
 import app.dunhollow.db.rig.cluster.EmulatedDevice;
 import app.dunhollow.db.rig.cluster.Tasks;
@@ -30,8 +31,6 @@ final class JoinBenchmark {
   private static final int WARMUP_ROW_COUNT = 5_000;
   private static final Duration PROPAGATION_TIMEOUT = Duration.ofSeconds(60);
 
-  private record Sample(double seconds, double floorSeconds, long receivedBytes, long sentBytes) {}
-
   private final JoinBenchCommand options;
   private final Testbed testbed;
   private final Random random;
@@ -50,13 +49,23 @@ final class JoinBenchmark {
 
   JoinReport measureJoins(Dataset dataset) {
     EmulatedDevice founder = startDonors();
+    if (options.donorWarmupJoinCount > 0) {
+      LOGGER.info("Running {} warm-up joins for the donors", options.donorWarmupJoinCount);
+      DonorWarmUp.runJoins(
+          testbed, founder, options.donorWarmupJoinCount, options.testbedOptions.getSeed() + 2);
+    }
+    testbed.addJvmOptions(options.joinerJvmOptions);
     startJoiners();
     DatasetGroup group = prepareGroup(founder, dataset);
     configureLinks(founder);
     Tasks.sleep(Duration.ofSeconds(options.settleSeconds));
 
     LOGGER.info("Timing {} joins", joiners.size());
-    testbed.getHosts().forEach(host -> host.machine().resetCounters());
+    List<EmulatedMachine> donorMachines =
+        options.donor == Donor.HOSTS
+            ? testbed.getHosts().stream().map(Testbed.Server::machine).toList()
+            : List.of(founder.machine());
+    donorMachines.forEach(EmulatedMachine::resetCounters);
     CpuMeter donorCpu =
         new CpuMeter(
             options.donor == Donor.HOSTS
@@ -66,9 +75,7 @@ final class JoinBenchmark {
     CpuMeter joinerCpu =
         new CpuMeter(joiners.stream().map(EmulatedDevice::process).distinct().toList());
     List<Sample> samples =
-        isSequential()
-            ? joiners.stream().map(joiner -> measureJoin(group, joiner, System.nanoTime())).toList()
-            : measureConcurrentJoins(group);
+        isSequential() ? measureSequentialJoins(group) : measureConcurrentJoins(group);
     // The CPU times include the fan-out of the last write.
     Tasks.sleep(Duration.ofMillis(2L * options.delayRange.maxMillis() + 100));
     JoinReport.CpuMillis cpuMillis =
@@ -77,6 +84,7 @@ final class JoinBenchmark {
             relayCpu.getMillisPer(samples.size()),
             joinerCpu.getMillisPer(samples.size()));
 
+    long donorSentBytes = donorMachines.stream().mapToLong(EmulatedMachine::getSentByteCount).sum();
     members.add(founder);
     verifyMembers(group);
     return new JoinReport(
@@ -87,7 +95,9 @@ final class JoinBenchmark {
         samples.stream().filter(sample -> Double.isInfinite(sample.seconds())).count(),
         Distribution.of(samples, sample -> (double) sample.receivedBytes()),
         Distribution.of(samples, sample -> (double) sample.sentBytes()),
+        donorSentBytes / samples.size(),
         cpuMillis,
+        samples,
         List.copyOf(failures));
   }
 
@@ -144,6 +154,11 @@ final class JoinBenchmark {
     Tasks.runInParallel(
         warmupDevicesByProcess,
         devices -> devices.forEach(device -> warmupGroup.joinAndWrite(device, timeout)));
+    Tasks.runInParallel(
+        warmupDevicesByProcess,
+        devices ->
+            devices.forEach(device -> device.client().forgetGroup(warmupGroup.getGroupId())));
+    founder.client().forgetGroup(warmupGroup.getGroupId());
     return group;
   }
 
@@ -167,6 +182,20 @@ final class JoinBenchmark {
       joiner.machine().setDelay(delay, delay.minus(minDelay.dividedBy(2)));
       joiner.machine().setBandwidth(options.bandwidthMegabits, options.bandwidthMegabits);
     }
+  }
+
+  private List<Sample> measureSequentialJoins(DatasetGroup group) {
+    List<Sample> samples = new ArrayList<>();
+    for (EmulatedDevice joiner : joiners) {
+      long startNanos = System.nanoTime();
+      if (options.interruptionCount > 0 && !samples.isEmpty()) {
+        joiner.client().joinGroup(group.getInvitation());
+        new JoinInterrupter(testbed.getNetwork(), random, options.interruptionCount, timeout)
+            .interruptJoin(joiner, samples.get(0).receivedBytes());
+      }
+      samples.add(measureJoin(group, joiner, startNanos));
+    }
+    return samples;
   }
 
   private List<Sample> measureConcurrentJoins(DatasetGroup group) {
@@ -216,7 +245,11 @@ final class JoinBenchmark {
         options.bandwidthMegabits > 0 ? megabits / options.bandwidthMegabits : 0;
     double floorSeconds = 4 * joiner.getDelay().toMillis() / 1e3 + transferSeconds;
     return new Sample(
-        seconds, floorSeconds, joiner.getReceivedByteCount(), joiner.getSentByteCount());
+        joiner.getDelay().toMillis(),
+        seconds,
+        floorSeconds,
+        joiner.getReceivedByteCount(),
+        joiner.getSentByteCount());
   }
 
   private void verifyMembers(DatasetGroup group) {

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param floorRatio each join's time divided by the floor for its own delay
  * @param receivedBytes TCP payload up to the acknowledgement
+ * @param donorSentBytesPerJoin TCP payload from all hosts, or from the founder, fan-out included
+ * @param samples every timed join, in the order of their starts
  */
 record JoinReport(
     Parameters parameters,
@@ -21,9 +23,14 @@ record JoinReport(
     long unfinishedCount,
     Distribution receivedBytes,
     Distribution sentBytes,
+    long donorSentBytesPerJoin,
     CpuMillis cpuMillisPerJoin,
+    List<Sample> samples,
     List<String> failures)
     implements Report {
+
+  record Sample(
+      long delayMillis, double seconds, double floorSeconds, long receivedBytes, long sentBytes) {}
 
   /** Whole-process CPU time; {@code donor} is the sum over all hosts, or the founder's. */
   record CpuMillis(double donor, double relay, double joiner) {}
@@ -41,6 +48,8 @@ record JoinReport(
       int arrivalWindowSeconds,
       boolean coldJvm,
       int warmupJoinCount,
+      int donorWarmupJoinCount,
+      int interruptionCount,
       int settleSeconds,
       boolean killHost) {
     static Parameters of(JoinBenchCommand options, int tableCount, DatasetSummary summary) {
@@ -59,6 +68,8 @@ record JoinReport(
           options.arrivalWindowSeconds,
           options.coldJvm,
           options.warmupJoinCount,
+          options.donorWarmupJoinCount,
+          options.interruptionCount,
           options.settleSeconds,
           options.killHost);
     }
@@ -81,6 +92,11 @@ record JoinReport(
         floorRatio.formatLine("time / floor", 2),
         receivedBytes.formatLine("received bytes", 0),
         sentBytes.formatLine("sent bytes", 0),
+        String.format(
+            Locale.ROOT,
+            "most received bytes / the first join's: %.3f",
+            receivedBytes.max() / samples.get(0).receivedBytes()),
+        "donor's sent bytes per join: " + donorSentBytesPerJoin,
         String.format(
             Locale.ROOT,
             "CPU per join (ms): donor %.1f, relay %.1f, joiner %.1f",

@@ -90,6 +90,11 @@ public final class DeviceClient {
     return send("POST", "/v1/joins", Map.of("invitation", invitation)).requireSuccess();
   }
 
+  /** Erases the group from this device, unreplicated writes included. */
+  public void forgetGroup(String groupId) {
+    send("DELETE", "/v1/groups/" + groupId + "?discard_unreplicated=true", null).requireSuccess();
+  }
+
   public JsonNode getStatus(String groupId) {
     return send("GET", getGroupPath(groupId, "status"), null).requireSuccess();
   }

@@ -34,6 +34,11 @@ public final class Testbed implements AutoCloseable {
     }
   }
 
+  /** Applies to the processes that start after this call. */
+  public void addJvmOptions(List<String> options) {
+    cluster.addJvmOptions(options);
+  }
+
   public NetworkEmulator getNetwork() {
     return network;
   }
