@@ -11,6 +11,8 @@ import java.util.Queue;
  *
  * <p>The sender interleaves pings with its data. Each pong acknowledges the preceding bytes, and
  * scales their share of the window by the ratio of the allowed to the measured round-trip time.
+ * Between transfers, pings measure the empty path, so that a transfer starts with a window for the
+ * present round-trip time.
  */
 final class CongestionWindow {
   private static final int PING_INTERVAL_BYTES = 16 * 1024;
@@ -24,8 +26,10 @@ final class CongestionWindow {
   /** Until the first pong, the path is assumed to be the longest that is supported. */
   private static final long INITIAL_ROUND_TRIP_MILLIS = 1_800;
 
-  /** The first measurement is often inflated by class loading or a busy processor. */
-  private static final int INITIAL_PING_COUNT = 4;
+  private static final long MEASUREMENT_INTERVAL_MILLIS = 2_000;
+
+  /** A smaller change of an empty path's round-trip time is jitter. */
+  private static final long MIN_PATH_CHANGE_MILLIS = 20;
 
   private record Ping(
       long sentMillis, long sentBytes, long inFlightBytes, boolean atMinimumWindow) {}
@@ -36,16 +40,16 @@ final class CongestionWindow {
   private long sentBytes;
   private long pingedBytes;
   private long acknowledgedBytes;
-  private long pingCount;
-  private boolean measured;
+  private long nextMeasurementMillis = Long.MIN_VALUE;
+  private long lastIdleRoundTripMillis = Long.MAX_VALUE;
 
   CongestionWindow() {
     resetWindow(INITIAL_ROUND_TRIP_MILLIS);
   }
 
-  /** Returns whether an idle session should send a ping in place of its next heartbeat. */
-  boolean needsMeasurement() {
-    return pingCount < INITIAL_PING_COUNT;
+  /** Returns whether the latest measurement is old, so that the session should send a ping. */
+  boolean needsMeasurement(long nowMillis) {
+    return nowMillis >= nextMeasurementMillis;
   }
 
   boolean hasSpace() {
@@ -59,7 +63,7 @@ final class CongestionWindow {
   }
 
   void recordPing(long nowMillis) {
-    pingCount++;
+    nextMeasurementMillis = nowMillis + MEASUREMENT_INTERVAL_MILLIS;
     pingedBytes = sentBytes;
     pings.add(
         new Ping(
@@ -72,9 +76,8 @@ final class CongestionWindow {
       throw new ProtocolException("Received a pong without a ping");
     }
     long roundTripMillis = Math.max(1, nowMillis - ping.sentMillis());
-    if (!measured || (roundTripMillis < baseRoundTripMillis && sentBytes < MIN_WINDOW_BYTES)) {
-      measured = true;
-      resetWindow(roundTripMillis);
+    if (ping.inFlightBytes() < PING_INTERVAL_BYTES) {
+      recordIdleRoundTrip(roundTripMillis);
     }
     // At the minimum window the queue is short, so a long round trip means a longer path.
     if (roundTripMillis < baseRoundTripMillis || ping.atMinimumWindow()) {
@@ -86,6 +89,19 @@ final class CongestionWindow {
       windowBytes = Math.max(MIN_WINDOW_BYTES, Math.min(windowBytes, MAX_WINDOW_BYTES));
     }
     acknowledgedBytes = ping.sentBytes();
+  }
+
+  /**
+   * Starts over if the path has changed. One long sample is often caused by a busy processor, so it
+   * takes two.
+   */
+  private void recordIdleRoundTrip(long roundTripMillis) {
+    long pathMillis = Math.min(roundTripMillis, lastIdleRoundTripMillis);
+    lastIdleRoundTripMillis = roundTripMillis;
+    if (Math.abs(pathMillis - baseRoundTripMillis)
+        > Math.max(MIN_PATH_CHANGE_MILLIS, baseRoundTripMillis / 8)) {
+      resetWindow(pathMillis);
+    }
   }
 
   private void resetWindow(long roundTripMillis) {

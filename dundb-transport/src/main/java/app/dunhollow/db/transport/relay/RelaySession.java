@@ -237,7 +237,9 @@ public final class RelaySession implements PacketChannel.Listener {
       socket.abort("Heartbeat timeout");
       return;
     }
-    if (liveness.isHeartbeatDue() && window.needsMeasurement()) {
+    // In the background, a ping only replaces a heartbeat, so that it never wakes the radio.
+    if (window.needsMeasurement(getNowMillis())
+        && (liveness.isHeartbeatDue() || (!liveness.isBackground() && !streams.isEmpty()))) {
       sendPing();
     } else if (liveness.isHeartbeatDue()) {
       sendHeartbeat();

@@ -51,6 +51,32 @@ class CongestionWindowTest {
     assertThat(sendData(5_000, 625, 100).maxQueueMillis()).isLessThan(1_000);
   }
 
+  @Test
+  void fillsAPathThatBecameLongerWhileIdleWithoutASlowStart() throws Exception {
+    measureIdlePath(2);
+    sendData(1_000, 2_500, 2);
+    drainPongs();
+    measureIdlePath(1_800);
+    measureIdlePath(1_800);
+
+    assertThat(sendData(5_000, 2_500, 1_800).utilization()).isGreaterThan(0.99);
+  }
+
+  @Test
+  void oneLongIdleSampleDoesNotEnlargeTheWindow() throws Exception {
+    measureIdlePath(100);
+    measureIdlePath(1_000);
+
+    assertThat(sendData(5_000, 625, 100).maxQueueMillis()).isLessThan(1_000);
+  }
+
+  private void drainPongs() throws IOException {
+    while (!pongTimes.isEmpty()) {
+      nowMillis = Math.max(nowMillis, (int) Math.ceil(pongTimes.remove()));
+      window.recordPong(nowMillis);
+    }
+  }
+
   private void measureIdlePath(int roundTripMillis) throws IOException {
     window.recordPing(-roundTripMillis);
     window.recordPong(0);
