@@ -9,6 +9,8 @@ import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.core.storage.MemoryGroupStore;
 import app.dunhollow.db.error.StorageException;
 import com.google.protobuf.ByteString;
+import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -19,6 +21,9 @@ import java.util.function.Consumer;
 
 /** A store with a set of rows in place of SQL tables. A commit's payload is one row. */
 public final class TestDisk implements GroupStore, ReplicatedState {
+  /** Starts a row that continues with the commit count that it requires. */
+  public static final String COUNT_PREFIX = "after commit ";
+
   private MemoryGroupStore records = new MemoryGroupStore();
   private Set<String> committedRows = new TreeSet<>();
   private Set<String> rows = new TreeSet<>();
@@ -26,6 +31,7 @@ public final class TestDisk implements GroupStore, ReplicatedState {
   public boolean buildsInvalidSnapshots;
   public int commitCount;
   public int installedSnapshotCount;
+  public final List<String> concurrentRows = new ArrayList<>();
 
   public TestDisk copy() {
     TestDisk copy = new TestDisk();
@@ -79,8 +85,21 @@ public final class TestDisk implements GroupStore, ReplicatedState {
   }
 
   @Override
-  public SnapshotInstaller beginSnapshot(ByteString headerChunk) {
+  public BigInteger getRequiredCommitCount(ByteString payload) {
+    String row = payload.toStringUtf8();
+    return row.startsWith(COUNT_PREFIX)
+        ? new BigInteger(row.substring(COUNT_PREFIX.length()))
+        : BigInteger.ZERO;
+  }
+
+  @Override
+  public SnapshotInstaller beginSnapshot(ByteString headerChunk, BigInteger commitCount) {
     return new SnapshotInstaller() {
+      @Override
+      public void addConcurrentCommit(MachineId author, ByteString payload) {
+        concurrentRows.add(payload.toStringUtf8());
+      }
+
       @Override
       public void installChunk(int chunkIndex, ByteString chunk) {
         rows.add(chunk.toStringUtf8());

@@ -16,6 +16,7 @@ import app.dunhollow.db.tables.capture.LocalTransaction;
 import app.dunhollow.db.tables.capture.VersionSource;
 import app.dunhollow.db.tables.merge.ConflictLog;
 import app.dunhollow.db.tables.merge.Merger;
+import app.dunhollow.db.tables.merge.PayloadDecoder;
 import app.dunhollow.db.tables.merge.TableChanges;
 import app.dunhollow.db.tables.merge.TableConflict;
 import app.dunhollow.db.tables.query.ReaderPool;
@@ -36,6 +37,7 @@ import app.dunhollow.db.tables.storage.RowCursor;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -152,7 +154,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
                     + table.getDefinition().keyIds());
           }
           RowState state = view.getRows(table.getId()).readState(RowKeys.encodeKey(key));
-          return state.equals(RowState.EMPTY)
+          return state.isEmpty()
               ? null
               : state.isVisible() ? state.getHighestVersion() : state.base().version();
         });
@@ -195,8 +197,14 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   }
 
   @Override
-  public SnapshotInstaller beginSnapshot(ByteString headerChunk) {
-    snapshotMerger = new SnapshotMerger(store, merger, headerChunk, () -> uncommitted = true);
+  public BigInteger getRequiredCommitCount(ByteString payload) {
+    return PayloadDecoder.readRequiredCommitCount(payload);
+  }
+
+  @Override
+  public SnapshotInstaller beginSnapshot(ByteString headerChunk, BigInteger commitCount) {
+    snapshotMerger =
+        new SnapshotMerger(store, merger, headerChunk, commitCount, () -> uncommitted = true);
     return snapshotMerger;
   }
 

@@ -40,19 +40,19 @@ class FormatTest {
     }
     try (SqlConnection connection = openConnection()) {
       assertMatchesVector(
-          (ByteString) connection.queryValue("SELECT state FROM _dundb_rows"), "row metadata");
+          (ByteString) connection.queryValue("SELECT state FROM _dundb_visible"), "row metadata");
     }
   }
 
   @Test
   void unknownFileVersionIsRefused() {
     try (SqlConnection connection = openConnection()) {
-      connection.execute("PRAGMA user_version = 2");
+      connection.execute("PRAGMA user_version = 99");
       connection.commit();
     }
     assertThatThrownBy(this::openDatabase)
         .isInstanceOf(StorageException.class)
-        .hasMessageContaining("format version 2");
+        .hasMessageContaining("format version 99");
   }
 
   private static void runStatement(GroupDatabase database, String sql, String vectorName)

@@ -29,7 +29,8 @@ class GroupDatabaseTest extends TwoDeviceFixture {
         "CREATE TABLE Chores (id TEXT PRIMARY KEY, room, title TEXT)",
         "INSERT INTO chores VALUES ('b', 'hall', 'sweep')");
 
-    assertSyncedRows("SELECT * FROM chores", "[[a, dishes, 2, null], [b, sweep, 1, hall]]");
+    assertSyncedRows(
+        "SELECT * FROM chores ORDER BY id", "[[a, dishes, 2, null], [b, sweep, 1, hall]]");
   }
 
   @Test

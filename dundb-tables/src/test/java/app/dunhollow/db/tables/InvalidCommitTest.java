@@ -5,15 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.tables.merge.PayloadEncoder;
+import app.dunhollow.db.tables.merge.RowUpdate;
 import app.dunhollow.db.tables.merge.TableConflict;
+import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.BinaryWriter;
+import app.dunhollow.db.tables.row.Cell;
+import app.dunhollow.db.tables.row.RowKeys;
+import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Every device must skip and report an invalid commit alike, and go on syncing. */
@@ -49,17 +57,48 @@ class InvalidCommitTest extends TwoDeviceFixture {
   }
 
   @Test
-  void smallPayloadCannotRepeatALongVersionInEveryRow() {
+  void versionCannotExceedTheDeclaredCommitCount() {
     BinaryWriter version = new BinaryWriter();
-    version.writeVersion(new Version(Long.MAX_VALUE, BigInteger.ONE.shiftLeft(800_000), AUTHOR, 0));
-    // Deletes of the key ('a'): the first defines the table id and the version, 400 refer to them.
-    applyToBothDevices(
+    version.writeVersion(new Version(Long.MAX_VALUE, BigInteger.valueOf(8 << 20), AUTHOR, 0));
+    // A delete of the key ('a').
+    ByteString payload =
         ByteString.fromHex("0100000010" + "ab".repeat(16) + "03026100020000")
             .concat(version.toByteString())
-            .concat(ByteString.fromHex("000000030261000200".repeat(400) + "0000")));
+            .concat(ByteString.fromHex("0000"));
+    for (String prefix : List.of("", "030107", "030108", "0311" + "7f".repeat(17))) {
+      applyToBothDevices(ByteString.fromHex(prefix).concat(payload));
+    }
     first.execute();
-    assertThat(first.database.listConflicts().get(0).lostValues())
-        .containsEntry("reason", "too many values");
+
+    assertThat(first.database.getRequiredCommitCount(ByteString.fromHex("030108").concat(payload)))
+        .isEqualTo(8);
+    String tooHigh = "a version's overflow counter is too high for the history's commit count";
+    assertThat(first.database.listConflicts())
+        .extracting(conflict -> conflict.lostValues().get("reason"))
+        .containsExactly(tooHigh, tooHigh, "the required commit count is too long");
+  }
+
+  @Test
+  void rowWithTheHighestAllowedVersionStaysEditable() {
+    first.execute(CHORES, "INSERT INTO chores VALUES ('a', 'dishes', 1)");
+    Version highest =
+        new Version(Long.MAX_VALUE, BigInteger.valueOf((9 << 20) - 1), AUTHOR, Long.MAX_VALUE);
+    PayloadEncoder encoder = new PayloadEncoder(AUTHOR);
+    encoder.addRow(
+        new RowUpdate(
+            first.database.getCatalog().getTable("chores").getId(),
+            RowKeys.encodeKey(List.of("a")),
+            new RowState(Base.NONE, Map.of("title", new Cell(highest, "defaced"))),
+            Set.of()));
+    ByteString payload = encoder.finishPayload(null, List.of());
+    applyToBothDevices(payload);
+    assertSyncedRows("SELECT title FROM chores", "[[defaced]]");
+
+    second.execute("UPDATE chores SET title = 'repaired'");
+
+    assertSyncedRows("SELECT title FROM chores", "[[repaired]]");
+    assertThat(first.database.getRequiredCommitCount(payload)).isEqualTo(8);
+    assertThat(first.database.getRequiredCommitCount(second.commits.get(0).payload())).isEqualTo(9);
   }
 
   @Test

@@ -38,8 +38,8 @@ class SqlRefusalTest extends TwoDeviceFixture {
           INSERT OR FAIL INTO chores (title) VALUES ('x')           | OR ABORT
           INSERT INTO chores (title) VALUES ('x'), (CAST(x'ff' AS TEXT)) | BLOB
           DELETE FROM chores; DELETE FROM chores                    | separately
-          DELETE FROM '_dundb_rows'                                 | reserved
-          UPDATE '_dundb_rows' SET state = NULL                     | no such table
+          DELETE FROM '_dundb_visible'                                 | reserved
+          UPDATE '_dundb_visible' SET state = NULL                     | no such table
           INSERT INTO '_dundb_store' VALUES (1, 2)                  | no such table
           SELECT * FROM [_DUNDB_store]                              | reserved
           SELECT * FROM chores, /* ' */ ('_dundb_store')            | reserved
@@ -48,6 +48,9 @@ class SqlRefusalTest extends TwoDeviceFixture {
           SELECT * FROM sqlite_dbpage                               | reserved
           SELECT load_extension('library')                          | reserved
           SELECT last_insert_rowid()                                | RETURNING
+          SELECT rowid FROM chores                                  | primary key
+          UPDATE chores SET 'rowid' = 7                             | no such column
+          INSERT INTO chores (oid, title) VALUES (7, 'a')           | no such column
           EXPLAIN QUERY PLAN PRAGMA recursive_triggers = OFF        | expected SELECT
           PRAGMA recursive_triggers = OFF                           | Unsupported statement
           ATTACH ':memory:' AS other                                | Unsupported statement

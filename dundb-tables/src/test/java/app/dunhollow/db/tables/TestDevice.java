@@ -52,8 +52,10 @@ public final class TestDevice implements AutoCloseable {
   }
 
   public void receiveFrom(TestDevice author) {
-    author.commits.forEach(
-        commit -> database.applyCommit(author.id, commit.payload(), commit.needsAdmin()));
+    for (LocalTransaction.Output commit : author.commits) {
+      database.applyCommit(author.id, commit.payload(), commit.needsAdmin());
+      commit.continuations().forEach(payload -> database.applyCommit(author.id, payload, true));
+    }
     database.commit(new TreeMap<>(Bytes.ORDER));
   }
 

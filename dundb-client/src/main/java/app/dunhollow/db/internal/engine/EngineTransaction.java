@@ -159,9 +159,7 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
     LocalTransaction.Output output = transaction.finish();
     try {
       LocalCommit commit =
-          output == null
-              ? new LocalCommit(ByteString.EMPTY, 0)
-              : replica.appendCommit(output.payload(), output.needsAdmin());
+          output == null ? new LocalCommit(ByteString.EMPTY, 0) : appendEntries(output);
       if (idempotencyKey != null) {
         database.saveIdempotencyRecord(
             idempotencyKey, new IdempotencyRecord(requestHash, commit.hash()).toByteString());
@@ -176,6 +174,14 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
       database.markAborted();
       throw e;
     }
+  }
+
+  private LocalCommit appendEntries(LocalTransaction.Output output) {
+    LocalCommit commit = replica.appendCommit(output.payload(), output.needsAdmin());
+    for (ByteString continuation : output.continuations()) {
+      commit = replica.appendCommit(continuation, output.needsAdmin());
+    }
+    return commit;
   }
 
   private void checkNotEnded() {

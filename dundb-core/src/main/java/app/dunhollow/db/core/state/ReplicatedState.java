@@ -2,6 +2,7 @@ package app.dunhollow.db.core.state;
 
 import app.dunhollow.db.core.id.MachineId;
 import com.google.protobuf.ByteString;
+import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +17,20 @@ public interface ReplicatedState {
   /** Merges one commit. {@code byAdmin} tells whether it may contain admin-only changes. */
   void applyCommit(MachineId author, ByteString payload, boolean byAdmin);
 
-  /** Begins or resumes the merge of the snapshot whose first chunk is {@code headerChunk}. */
-  SnapshotInstaller beginSnapshot(ByteString headerChunk);
+  /**
+   * Returns how many commits the log must have, this one included, before {@code payload} may be
+   * applied. Only a modified peer sends a commit for which its receiver has too few.
+   */
+  default BigInteger getRequiredCommitCount(ByteString payload) {
+    return BigInteger.ZERO;
+  }
+
+  /**
+   * Begins or resumes the merge of the snapshot whose first chunk is {@code headerChunk}.
+   *
+   * @param commitCount the number of commits up to the snapshot's frontier
+   */
+  SnapshotInstaller beginSnapshot(ByteString headerChunk, BigInteger commitCount);
 
   /** Removes all tables. Called only on a joiner that abandons a partly installed snapshot. */
   void clear();

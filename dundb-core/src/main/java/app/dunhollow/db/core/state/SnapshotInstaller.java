@@ -1,5 +1,6 @@
 package app.dunhollow.db.core.state;
 
+import app.dunhollow.db.core.id.MachineId;
 import com.google.protobuf.ByteString;
 
 /**
@@ -7,6 +8,13 @@ import com.google.protobuf.ByteString;
  * calls, and after a restart a new installer continues with the first uncommitted chunk.
  */
 public interface SnapshotInstaller {
+  /**
+   * Names a commit that this device has applied and the snapshot lacks, so that conflicts between
+   * the two are detected. Called before the first chunk. An empty {@code payload} stands for
+   * commits that this device holds only inside another snapshot.
+   */
+  default void addConcurrentCommit(MachineId author, ByteString payload) {}
+
   /** Merges the chunk at {@code chunkIndex}; the header has index 0. */
   void installChunk(int chunkIndex, ByteString chunk);
 

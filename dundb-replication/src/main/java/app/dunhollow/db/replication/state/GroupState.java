@@ -64,7 +64,10 @@ public final class GroupState {
     gate = new Gate(store);
     log = new EntryLog(store);
     snapshots = new SnapshotStore(groupId, store);
-    applier = tables == null ? null : new LogApplier(groupId, store, snapshots, tables);
+    applier =
+        tables == null
+            ? null
+            : new LogApplier(groupId, machine.identity().getId(), log, store, snapshots, tables);
     if (!gate.getFounding().isEmpty()) {
       initializeMembership(Founding.parseTrusted(gate.getFounding()));
       log.readControlItems().forEach(item -> addControlItem(getMembership(), item));
@@ -298,7 +301,14 @@ public final class GroupState {
   /** Applies the items whose keys have arrived. */
   public void retryUnapplied() {
     if (applier != null) {
-      applier.retryUnapplied(log, getKeyRing());
+      applier.retryUnapplied(getKeyRing());
+    }
+  }
+
+  /** Applies the commits that waited for a longer history. Call it before each store commit. */
+  public void applyWaitingCommits() {
+    if (applier != null && hasFounding()) {
+      applier.handleLongerHistory(getKeyRing());
     }
   }
 

@@ -2,10 +2,12 @@ package app.dunhollow.db.replication.state;
 
 import app.dunhollow.db.core.crypto.SymmetricKey;
 import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.state.ReplicatedState;
 import app.dunhollow.db.core.state.SnapshotInstaller;
 import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.replication.keys.KeyRing;
+import app.dunhollow.db.replication.log.Coverage;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.proto.LogItem;
@@ -14,6 +16,7 @@ import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
+import java.math.BigInteger;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -22,25 +25,39 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decrypts log items and merges them into a device's tables. An item whose key has not arrived, or
- * whose kind this release does not know, is remembered and tried again; later items do not wait.
+ * Decrypts log items and merges them into a device's tables. An item whose key has not arrived,
+ * whose kind this release does not know, or that needs a longer history, is remembered and tried
+ * again; later items do not wait.
  */
 public final class LogApplier {
   private static final Logger LOG = LoggerFactory.getLogger(LogApplier.class);
 
   private final GroupId groupId;
+  private final MachineId self;
+  private final EntryLog log;
   private final RecordStore store;
   private final SnapshotStore snapshots;
   private final ReplicatedState tables;
 
-  /** Log position to the missing key's id, which is empty for an entry of an unknown kind. */
+  /** Log position to the missing key's id, which is empty if the entry waits for no key. */
   private final Map<Long, ByteString> unappliedItems = new TreeMap<>();
+
+  /** The least commit count for which an unapplied commit waits, if any does. */
+  private @Nullable BigInteger awaitedCommitCount;
 
   /** The installer of the partly installed snapshot. */
   private @Nullable SnapshotInstaller earlyInstaller;
 
-  LogApplier(GroupId groupId, RecordStore store, SnapshotStore snapshots, ReplicatedState tables) {
+  LogApplier(
+      GroupId groupId,
+      MachineId self,
+      EntryLog log,
+      RecordStore store,
+      SnapshotStore snapshots,
+      ReplicatedState tables) {
     this.groupId = groupId;
+    this.self = self;
+    this.log = log;
     this.store = store;
     this.snapshots = snapshots;
     this.tables = tables;
@@ -106,19 +123,39 @@ public final class LogApplier {
   void applyCommit(Entry entry, long position, KeyRing keyRing) {
     boolean byAdmin = entry.getKind() == Entry.KIND_ADMIN_COMMIT;
     boolean knownKind = byAdmin || entry.getKind() == Entry.KIND_COMMIT;
-    SymmetricKey key =
-        findKeyOrDefer(knownKind ? entry.getKeyId() : ByteString.EMPTY, position, keyRing);
-    if (key != null) {
-      tables.applyCommit(entry.getAuthor(), decrypt(key, entry.getPayload()), byAdmin);
+    SymmetricKey key = knownKind ? keyRing.findKey(entry.getKeyId()) : null;
+    if (key == null) {
+      deferItem(position, knownKind ? entry.getKeyId() : ByteString.EMPTY);
+      return;
+    }
+    ByteString payload = decrypt(key, entry.getPayload());
+    BigInteger commitCount = tables.getRequiredCommitCount(payload);
+    if (commitCount.signum() > 0 && !hasCommitCount(commitCount)) {
+      awaitedCommitCount =
+          awaitedCommitCount == null ? commitCount : commitCount.min(awaitedCommitCount);
+      deferItem(position, ByteString.EMPTY);
+      return;
+    }
+    markApplied(position);
+    tables.applyCommit(entry.getAuthor(), payload, byAdmin);
+  }
+
+  /** Applies the commits that waited for the present commit count. */
+  void handleLongerHistory(KeyRing keyRing) {
+    if (awaitedCommitCount != null && hasCommitCount(awaitedCommitCount)) {
+      retryUnapplied(keyRing);
     }
   }
 
   void applySnapshot(StoredSnapshot snapshot, long position, KeyRing keyRing) {
-    SymmetricKey key = findKeyOrDefer(snapshot.getManifest().getKeyId(), position, keyRing);
+    SymmetricKey key = keyRing.findKey(snapshot.getManifest().getKeyId());
     if (key == null) {
+      deferItem(position, snapshot.getManifest().getKeyId());
       return;
     }
+    markApplied(position);
     SnapshotInstaller installer = beginSnapshot(snapshot, key);
+    addConcurrentCommits(snapshot, installer, keyRing);
     for (int index = 1; index < snapshot.getStoredChunkCount(); index++) {
       installer.installChunk(index, decrypt(key, snapshot.readChunk(index)));
     }
@@ -129,7 +166,8 @@ public final class LogApplier {
   }
 
   /** Applies the deferred items that have become applicable. */
-  void retryUnapplied(EntryLog log, KeyRing keyRing) {
+  void retryUnapplied(KeyRing keyRing) {
+    awaitedCommitCount = null;
     for (Map.Entry<Long, ByteString> unapplied : new TreeMap<>(unappliedItems).entrySet()) {
       if (unapplied.getValue().isEmpty() || keyRing.findKey(unapplied.getValue()) != null) {
         LogItem item = log.getItem(unapplied.getKey());
@@ -142,14 +180,43 @@ public final class LogApplier {
     }
   }
 
-  private @Nullable SymmetricKey findKeyOrDefer(ByteString keyId, long position, KeyRing keyRing) {
-    SymmetricKey key = keyId.isEmpty() ? null : keyRing.findKey(keyId);
-    if (key == null && unappliedItems.put(position, keyId) == null) {
+  private void deferItem(long position, ByteString keyId) {
+    if (!keyId.equals(unappliedItems.put(position, keyId))) {
       store.putBytes(RecordType.UNAPPLIED.createKey(position), keyId);
-    } else if (key != null && unappliedItems.remove(position) != null) {
+    }
+  }
+
+  private void markApplied(long position) {
+    if (unappliedItems.remove(position) != null) {
       store.deleteRecord(RecordType.UNAPPLIED.createKey(position));
     }
-    return key;
+  }
+
+  private boolean hasCommitCount(BigInteger commitCount) {
+    return Frontiers.countCommits(log.getAncestry().getTipsAfter(0)).compareTo(commitCount) >= 0;
+  }
+
+  private void addConcurrentCommits(
+      StoredSnapshot snapshot, SnapshotInstaller installer, KeyRing keyRing) {
+    Coverage coverage =
+        Frontiers.estimateCoverage(log.getAncestry(), snapshot.getManifest().getFrontier(), self);
+    for (long position = coverage.extendPrefix(0, log.getEnd()) + 1;
+        position <= log.getEnd();
+        position++) {
+      LogItem item = log.getItem(position);
+      if (coverage.containsItem(item)) {
+        continue;
+      }
+      if (item.getSnapshotSlot() != 0) {
+        installer.addConcurrentCommit(self, ByteString.EMPTY);
+        continue;
+      }
+      Entry entry = Entry.parse(groupId, item.getEntry());
+      SymmetricKey key = keyRing.findKey(entry.getKeyId());
+      if (key != null && !entry.isControl()) {
+        installer.addConcurrentCommit(entry.getAuthor(), decrypt(key, entry.getPayload()));
+      }
+    }
   }
 
   private SnapshotInstaller getEarlyInstaller(StoredSnapshot snapshot, SymmetricKey key) {
@@ -160,7 +227,9 @@ public final class LogApplier {
   }
 
   private SnapshotInstaller beginSnapshot(StoredSnapshot snapshot, SymmetricKey key) {
-    return tables.beginSnapshot(decrypt(key, snapshot.readChunk(0)));
+    return tables.beginSnapshot(
+        decrypt(key, snapshot.readChunk(0)),
+        Frontiers.countCommits(snapshot.getManifest().getFrontier()));
   }
 
   /** A signed but undecryptable payload becomes an empty one, which the tables report. */

@@ -128,6 +128,7 @@ public final class SyncEngine {
     if (hasMembershipChanged()) {
       handleMembershipChange();
     }
+    state.applyWaitingCommits();
     duties.grantKeysIfDue();
     context.limitedAdmissions.proposeClaims();
     if (joiner != null

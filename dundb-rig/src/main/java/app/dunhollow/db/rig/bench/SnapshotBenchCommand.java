@@ -1,5 +1,6 @@
 package app.dunhollow.db.rig.bench;
 
+import java.math.BigInteger;
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.Bytes;
@@ -125,7 +126,7 @@ final class SnapshotBenchCommand implements Callable<Integer> {
 
   /** Commits after every chunk, as a joiner does when its link is the bottleneck. */
   private static void installSnapshot(GroupDatabase joiner, List<ByteString> chunks) {
-    SnapshotInstaller installer = joiner.beginSnapshot(chunks.get(0));
+    SnapshotInstaller installer = joiner.beginSnapshot(chunks.get(0), BigInteger.ZERO);
     for (int index = 1; index < chunks.size(); index++) {
       joiner.commit(new TreeMap<>(Bytes.ORDER));
       installer.installChunk(index, chunks.get(index));

@@ -1,5 +1,6 @@
 package app.dunhollow.db.rig.fleetbench;
 
+import java.math.BigInteger;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.state.ReplicatedState;
@@ -46,7 +47,7 @@ final class LoadState implements ReplicatedState {
   }
 
   @Override
-  public SnapshotInstaller beginSnapshot(ByteString headerChunk) {
+  public SnapshotInstaller beginSnapshot(ByteString headerChunk, BigInteger commitCount) {
     return new SnapshotInstaller() {
       @Override
       public void installChunk(int chunkIndex, ByteString chunk) {

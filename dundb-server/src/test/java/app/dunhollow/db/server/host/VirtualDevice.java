@@ -1,5 +1,6 @@
 package app.dunhollow.db.server.host;
 
+import java.math.BigInteger;
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
@@ -109,7 +110,7 @@ final class VirtualDevice implements ReplicatedState {
   }
 
   @Override
-  public SnapshotInstaller beginSnapshot(ByteString headerChunk) {
+  public SnapshotInstaller beginSnapshot(ByteString headerChunk, BigInteger commitCount) {
     throw new AssertionError("Unexpected snapshot");
   }
 

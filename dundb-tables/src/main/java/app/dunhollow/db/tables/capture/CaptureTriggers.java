@@ -11,6 +11,7 @@ import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.storage.TableStore;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -74,6 +75,15 @@ final class CaptureTriggers {
     }
   }
 
+  /** Refuses a write to the rowid, under any of its names, because metadata is stored by rowid. */
+  static void checkColumnsExist(CatalogTable table, Collection<String> columnIds) {
+    for (String columnId : columnIds) {
+      if (table.getDefinition().findColumn(columnId) == null) {
+        throw new InvalidSqlException("no such column: " + table.getName() + "." + columnId);
+      }
+    }
+  }
+
   private boolean isParent(CatalogTable table) {
     return parents.contains(table);
   }
@@ -92,7 +102,8 @@ final class CaptureTriggers {
     }
     int index = tables.indexOf(table);
     List<String> keyIds = table.getDefinition().keyIds();
-    List<String> newRow = qualify("NEW", keyIds);
+    List<String> oldRow = listRowIdentity("OLD", table);
+    List<String> newRow = listRowIdentity("NEW", table);
     table.getValueColumns().forEach(column -> newRow.add("NEW." + Names.quote(column.id())));
     List<String> updatedRow = new ArrayList<>(newRow);
     listReferenceColumns(table).forEach(column -> updatedRow.add(toChangedSql(List.of(column))));
@@ -100,11 +111,11 @@ final class CaptureTriggers {
     StringBuilder afterInsert =
         new StringBuilder(toRecordSql(ChangeRecorder.INSERTED, index, newRow, "1"));
     StringBuilder afterDelete =
-        new StringBuilder(toRecordSql(ChangeRecorder.DELETED, index, qualify("OLD", keyIds), "1"));
+        new StringBuilder(toRecordSql(ChangeRecorder.DELETED, index, oldRow, "1"));
     StringBuilder afterUpdate =
         new StringBuilder(
                 toRecordSql(ChangeRecorder.UPDATED, index, updatedRow, "NOT " + keyChanged))
-            .append(toRecordSql(ChangeRecorder.DELETED, index, qualify("OLD", keyIds), keyChanged))
+            .append(toRecordSql(ChangeRecorder.DELETED, index, oldRow, keyChanged))
             .append(toRecordSql(ChangeRecorder.INSERTED, index, newRow, keyChanged));
     for (int number = 0; number < relations.size(); number++) {
       Relation relation = relations.get(number);
@@ -266,6 +277,13 @@ final class CaptureTriggers {
             " OR ",
             id -> "NEW." + Names.quote(id) + " IS NOT OLD." + Names.quote(id) + " COLLATE BINARY")
         + ")";
+  }
+
+  /** Returns the first arguments of a row event: the row number, and the key. */
+  private static List<String> listRowIdentity(String row, CatalogTable table) {
+    List<String> values = qualify(row, table.getDefinition().keyIds());
+    values.add(0, row + "." + table.getRowNumberColumn());
+    return values;
   }
 
   private static List<String> qualify(String row, List<String> columns) {

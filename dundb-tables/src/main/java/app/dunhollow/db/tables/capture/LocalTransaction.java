@@ -12,6 +12,8 @@ import app.dunhollow.db.tables.merge.PayloadEncoder;
 import app.dunhollow.db.tables.merge.RowUpdate;
 import app.dunhollow.db.tables.query.StatementResult;
 import app.dunhollow.db.tables.row.Base;
+import app.dunhollow.db.tables.row.KeyedRow;
+import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
@@ -21,6 +23,7 @@ import app.dunhollow.db.tables.schema.SchemaStatement;
 import app.dunhollow.db.tables.sql.Parameters;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.storage.SqlConnection;
+import app.dunhollow.db.tables.storage.StoredRow;
 import app.dunhollow.db.tables.storage.TableRows;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
@@ -39,8 +42,14 @@ import org.jspecify.annotations.Nullable;
  * statement that throws has no effect.
  */
 public final class LocalTransaction {
-  /** The payload of a finished transaction, and whether only an admin may commit it. */
-  public record Output(ByteString payload, boolean needsAdmin) {}
+  /**
+   * The commit of a finished transaction.
+   *
+   * @param needsAdmin whether only an admin may commit it
+   * @param continuations the payloads that must follow {@code payload} in the log: the tombstones
+   *     of large dropped tables
+   */
+  public record Output(ByteString payload, boolean needsAdmin, List<ByteString> continuations) {}
 
   private final TableStore store;
   private final SqlConnection connection;
@@ -50,6 +59,7 @@ public final class LocalTransaction {
   private final TableStore.Savepoint savepoint;
   private final PendingChanges pendingChanges = new PendingChanges();
   private final List<SchemaChange> schemaChanges = new ArrayList<>();
+  private final List<ByteString> continuations = new ArrayList<>();
   private final PayloadEncoder encoder;
   private final ReferenceChecks references;
   private @Nullable String groupName;
@@ -146,7 +156,8 @@ public final class LocalTransaction {
     }
     return new Output(
         encoder.finishPayload(groupName, schemaChanges),
-        CommitPayload.needsAdmin(groupName, schemaChanges));
+        CommitPayload.needsAdmin(groupName, schemaChanges),
+        continuations);
   }
 
   /** Keeps the changes for the store's next commit, once the payload is in the log. */
@@ -167,21 +178,21 @@ public final class LocalTransaction {
     Version version = versions.createVersion(Version.ZERO);
     List<RowUpdate> updates = new ArrayList<>();
     for (ChangeRecorder.Event event : inserts) {
-      ByteString key = PendingChanges.readKey(table, event);
+      RowEvent row = RowEvent.parse(table, event);
+      ByteString key = row.key();
       TableRows rows = store.getRows(table.getId());
-      if (rows.readState(key).equals(RowState.EMPTY)) {
+      if (rows.readState(key).isEmpty()) {
         Map<String, @Nullable Object> values = new HashMap<>();
         table
             .getValueColumns()
-            .forEach(
-                column ->
-                    values.put(
-                        column.id(),
-                        event.values().get(table.getKeyColumns().size() + values.size())));
+            .forEach(column -> values.put(column.id(), row.values().get(values.size())));
         RowState state =
             new RowState(
                 new Base(Base.Kind.SEED, Version.ZERO, version, Version.ZERO, values), Map.of());
-        rows.writeState(key, state, false);
+        rows.writeRows(
+            writer ->
+                writer.writeRow(
+                    new KeyedRow(RowKeys.decodeKey(key), key, state), StoredRow.ABSENT));
         updates.add(new RowUpdate(table.getId(), key, state, Set.of()));
       }
     }
@@ -205,6 +216,8 @@ public final class LocalTransaction {
     CatalogTable table = store.getCatalog().getTable(statement.table());
     CaptureTriggers triggers = prepareTriggers(table);
     triggers.checkConflictPolicy(statement, table);
+    CaptureTriggers.checkColumnsExist(table, statement.insertedColumns());
+    CaptureTriggers.checkColumnsExist(table, statement.assignedColumns());
     Supplier<StatementResult> write =
         () -> {
           StatementResult result =
@@ -261,6 +274,7 @@ public final class LocalTransaction {
               return editor.getChanges();
             }));
     editor.getDeletedRows().forEach(encoder::addRow);
+    continuations.addAll(editor.getContinuations());
   }
 
   /** Brings the row metadata up to date, which a migration and a seed rely on. */

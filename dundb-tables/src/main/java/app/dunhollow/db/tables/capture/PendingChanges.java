@@ -1,12 +1,7 @@
 package app.dunhollow.db.tables.capture;
 
-import static java.util.Objects.requireNonNull;
-
-import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.merge.RowUpdate;
-import app.dunhollow.db.tables.row.RowKeys;
-import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Values;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
@@ -15,27 +10,18 @@ import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.storage.TableRows;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Folds the events of a transaction's statements into one change per row. */
 final class PendingChanges {
-  private record RowId(CatalogTable table, ByteString key) {}
-
-  private record Batch(TableRows table, List<PendingRow> rows) {}
-
-  private record RowEvent(int operation, RowId row, List<@Nullable Object> values) {}
-
-  private final Map<RowId, PendingRow> rows = new LinkedHashMap<>();
+  private final Map<CatalogTable, Map<ByteString, PendingRow>> rowsByTable = new LinkedHashMap<>();
   private final List<RowEvent> stagedEvents = new ArrayList<>();
   private long rowCount;
   private long byteCount;
@@ -44,35 +30,19 @@ final class PendingChanges {
   private long stagedValueCount;
 
   boolean isEmpty() {
-    return rows.isEmpty();
-  }
-
-  /** Returns the encoded primary key of the row of {@code event}. */
-  static ByteString readKey(CatalogTable table, ChangeRecorder.Event event) {
-    List<Object> values = new ArrayList<>();
-    event
-        .values()
-        .subList(0, table.getKeyColumns().size())
-        .forEach(value -> values.add(requireNonNull(value)));
-    ByteString key = RowKeys.encodeKey(values);
-    Limits.checkLimit("Primary key size in bytes", key.size(), Limits.MAX_KEY_BYTES);
-    return key;
+    return rowsByTable.isEmpty();
   }
 
   /**
    * Holds {@code event} until its statement ends. Throws if the transaction would exceed a limit.
    */
   void stageEvent(CatalogTable table, ChangeRecorder.Event event) {
-    List<@Nullable Object> values = event.values();
-    stagedEvents.add(
-        new RowEvent(
-            event.operation(),
-            new RowId(table, readKey(table, event)),
-            values.subList(table.getKeyColumns().size(), values.size())));
+    stagedEvents.add(RowEvent.parse(table, event));
+    List<@Nullable Object> values = event.values().subList(1, event.values().size());
     stagedByteCount += Values.estimateSize(values);
     stagedValueCount += values.size();
     Limits.checkLimit(
-        "Changed row count of the transaction",
+        "Changed row count of the transaction (use several, or DROP TABLE)",
         rowCount + stagedEvents.size(),
         Limits.MAX_COMMIT_ROWS);
     Limits.checkLimit(
@@ -95,71 +65,78 @@ final class PendingChanges {
     byteCount += stagedByteCount;
     valueCount += stagedValueCount;
     // REPLACE deletes a visible row and inserts it again, which replicates as an update.
-    Set<RowId> replacedRows = new LinkedHashSet<>();
+    Set<PendingRow> replacedRows = new LinkedHashSet<>();
     for (RowEvent event : stagedEvents) {
-      if (event.operation() == ChangeRecorder.DELETED
-          && statement.kind() == ParsedStatement.Kind.INSERT) {
-        replacedRows.add(event.row());
+      PendingRow row =
+          rowsByTable
+              .computeIfAbsent(event.table(), table -> new LinkedHashMap<>())
+              .computeIfAbsent(event.key(), key -> new PendingRow(event));
+      if (event.operation() != ChangeRecorder.DELETED) {
+        addWrite(statement, event, row, !replacedRows.isEmpty() && replacedRows.remove(row));
+      } else if (statement.kind() == ParsedStatement.Kind.INSERT) {
+        replacedRows.add(row);
       } else {
-        addEvent(statement, event, replacedRows.remove(event.row()));
+        row.recordDelete();
       }
     }
-    replacedRows.forEach(row -> getRow(row).recordDelete());
+    replacedRows.forEach(PendingRow::recordDelete);
   }
 
   /**
    * Gives the pending rows one version above all of theirs, stores their metadata, and moves them
-   * to {@code updates}. Key order makes page accesses sequential, here and on every peer.
+   * to {@code updates}.
    */
   void saveChanges(TableStore store, VersionSource versions, Consumer<RowUpdate> updates) {
-    Queue<Batch> batches = takeSortedBatches(store);
+    Map<TableRows, List<PendingRow>> tables = new LinkedHashMap<>();
+    rowsByTable.forEach(
+        (table, rows) -> tables.put(store.getRows(table.getId()), new ArrayList<>(rows.values())));
+    rowsByTable.clear();
     Version highest = Version.ZERO;
-    for (Batch batch : batches) {
-      List<ByteString> keys = new ArrayList<>();
-      batch.rows().forEach(row -> keys.add(row.getKey()));
-      Map<ByteString, ByteString> metadata = batch.table().readMetadata(keys);
-      for (PendingRow row : batch.rows()) {
-        highest =
-            Version.max(highest, row.loadHighestVersion(batch.table(), metadata.get(row.getKey())));
-      }
+    for (Map.Entry<TableRows, List<PendingRow>> table : tables.entrySet()) {
+      highest = Version.max(highest, loadMetadata(table.getKey(), table.getValue()));
     }
     Version version = versions.createVersion(highest);
-    for (Batch batch = batches.poll(); batch != null; batch = batches.poll()) {
-      Map<ByteString, RowState> states = new LinkedHashMap<>();
-      for (PendingRow row : batch.rows()) {
-        updates.accept(row.createUpdate(batch.table(), version, states));
-      }
-      batch.table().writeMetadata(states);
+    tables.forEach(
+        (table, rows) ->
+            table.writeRows(
+                writer -> {
+                  // A row can have taken the row number of another, so all deletions come first.
+                  rows.forEach(row -> row.deleteMovedMetadata(writer));
+                  rows.forEach(row -> updates.accept(row.saveChange(table, version, writer)));
+                }));
+  }
+
+  /**
+   * Loads the metadata that {@code rows} had before the transaction; returns its highest version.
+   */
+  private static Version loadMetadata(TableRows table, List<PendingRow> rows) {
+    table.findVisibleMetadata(
+        rows.size(),
+        index -> {
+          Long rowNumber = rows.get(index).getInitialRowNumber();
+          return rowNumber == null ? List.of() : List.of(rowNumber);
+        },
+        (metadata, index) -> rows.get(index).setMetadata(metadata));
+    if (rows.stream().anyMatch(row -> row.getInitialRowNumber() == null)) {
+      table.findHiddenMetadata(
+          rows.size(),
+          index -> {
+            PendingRow row = rows.get(index);
+            return row.getInitialRowNumber() == null ? List.of(row.getKey()) : List.of();
+          },
+          (metadata, index) -> rows.get(index).setMetadata(metadata));
     }
+    Version highest = Version.ZERO;
+    for (PendingRow row : rows) {
+      highest = Version.max(highest, row.decodeHeldState(table).getHighestVersion());
+    }
+    return highest;
   }
 
-  private Queue<Batch> takeSortedBatches(TableStore store) {
-    Map<CatalogTable, List<PendingRow>> rowsByTable = new LinkedHashMap<>();
-    rows.forEach(
-        (id, row) -> rowsByTable.computeIfAbsent(id.table(), table -> new ArrayList<>()).add(row));
-    rows.clear();
-    Queue<Batch> batches = new ArrayDeque<>();
-    rowsByTable.forEach(
-        (table, tableRows) -> {
-          tableRows.sort(Comparator.comparing(PendingRow::getKey, Bytes.ORDER));
-          for (int start = 0; start < tableRows.size(); start += TableRows.BATCH_SIZE) {
-            int end = Math.min(start + TableRows.BATCH_SIZE, tableRows.size());
-            batches.add(
-                new Batch(
-                    store.getRows(table.getId()), new ArrayList<>(tableRows.subList(start, end))));
-          }
-        });
-    return batches;
-  }
-
-  private void addEvent(ParsedStatement statement, RowEvent event, boolean replacesRow) {
-    PendingRow row = getRow(event.row());
-    CatalogTable table = event.row().table();
+  private static void addWrite(
+      ParsedStatement statement, RowEvent event, PendingRow row, boolean replacesRow) {
+    CatalogTable table = event.table();
     List<String> columns = new ArrayList<>();
-    if (event.operation() == ChangeRecorder.DELETED) {
-      row.recordDelete();
-      return;
-    }
     if (!statement.assignedColumns().isEmpty()
         && Names.normalize(table.getName()).equals(statement.table())) {
       columns.addAll(statement.assignedColumns());
@@ -168,17 +145,13 @@ final class PendingChanges {
     if (replacesRow) {
       table.getValueColumns().forEach(column -> columns.add(column.id()));
     } else if (event.operation() == ChangeRecorder.INSERTED) {
-      row.recordInsert(event.values(), statement.insertsIfAbsent());
+      row.recordInsert(statement.insertsIfAbsent());
     }
     for (int index = columnCount; index < event.values().size(); index++) {
       if (Long.valueOf(1).equals(event.values().get(index))) {
         columns.add(CaptureTriggers.listReferenceColumns(table).get(index - columnCount));
       }
     }
-    row.recordUpdate(event.values().subList(0, columnCount), columns);
-  }
-
-  private PendingRow getRow(RowId id) {
-    return rows.computeIfAbsent(id, unused -> new PendingRow(id.table(), id.key()));
+    row.recordValues(event, columns);
   }
 }

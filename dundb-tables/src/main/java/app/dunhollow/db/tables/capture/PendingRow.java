@@ -6,15 +6,18 @@ import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.storage.RowWriter;
 import app.dunhollow.db.tables.storage.TableRows;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +25,15 @@ import org.jspecify.annotations.Nullable;
 final class PendingRow {
   private final CatalogTable table;
   private final ByteString key;
+
+  /** Null if the row was not visible before the transaction. */
+  private final @Nullable Long initialRowNumber;
+
   private final Set<String> updatedColumns = new HashSet<>();
   private Base.Kind kind = Base.Kind.NONE;
+
+  /** Null once the row is deleted. */
+  private @Nullable Long rowNumber;
 
   /** The present value columns of the SQLite row; all null once it is deleted. */
   private List<@Nullable Object> row = new ArrayList<>();
@@ -31,9 +41,11 @@ final class PendingRow {
   /** Stays encoded, because 100,000 decoded states would strain the heap. */
   private @Nullable ByteString metadata;
 
-  PendingRow(CatalogTable table, ByteString key) {
-    this.table = table;
-    this.key = key;
+  PendingRow(RowEvent firstEvent) {
+    table = firstEvent.table();
+    key = firstEvent.key();
+    initialRowNumber =
+        firstEvent.operation() == ChangeRecorder.INSERTED ? null : firstEvent.rowNumber();
   }
 
   /** Returns fingerprints of the visible versions of {@code columns} in {@code state}. */
@@ -48,18 +60,19 @@ final class PendingRow {
     return fingerprints;
   }
 
-  void recordInsert(List<@Nullable Object> values, boolean ifAbsent) {
+  void recordInsert(boolean ifAbsent) {
     kind = ifAbsent && kind == Base.Kind.NONE ? Base.Kind.INSERT_IF_ABSENT : Base.Kind.INSERT;
-    row = values;
   }
 
-  void recordUpdate(List<@Nullable Object> values, Collection<String> columns) {
-    row = values;
+  void recordValues(RowEvent event, Collection<String> columns) {
+    rowNumber = event.rowNumber();
+    row = event.values().subList(0, table.getValueColumns().size());
     updatedColumns.addAll(columns);
   }
 
   void recordDelete() {
     kind = Base.Kind.DELETE;
+    rowNumber = null;
     row = Arrays.asList(new Object[table.getValueColumns().size()]);
   }
 
@@ -67,15 +80,29 @@ final class PendingRow {
     return key;
   }
 
-  /** Loads the row's versions. Its values are the new ones, which is all that the merge keeps. */
-  Version loadHighestVersion(TableRows rows, @Nullable ByteString storedMetadata) {
-    metadata = storedMetadata;
-    return rows.decodeState(metadata, () -> row).getHighestVersion();
+  @Nullable Long getInitialRowNumber() {
+    return initialRowNumber;
   }
 
-  /** Returns the change at {@code version}, and puts the resulting state into {@code newStates}. */
-  RowUpdate createUpdate(TableRows rows, Version version, Map<ByteString, RowState> newStates) {
-    RowState held = rows.decodeState(metadata, () -> row);
+  void setMetadata(ByteString storedMetadata) {
+    metadata = storedMetadata;
+  }
+
+  /** Returns the row's former versions with its new values, which is all that the merge keeps. */
+  RowState decodeHeldState(TableRows rows) {
+    return rows.decodeState(metadata, row);
+  }
+
+  /** Deletes the row's former metadata, unless {@link #saveChange} will overwrite it. */
+  void deleteMovedMetadata(RowWriter writer) {
+    if (metadata != null && !Objects.equals(initialRowNumber, rowNumber)) {
+      writer.deleteMetadata(key, initialRowNumber);
+    }
+  }
+
+  /** Stores the metadata of the change at {@code version}, and returns that change. */
+  RowUpdate saveChange(TableRows rows, Version version, RowWriter writer) {
+    RowState held = decodeHeldState(rows);
     Map<String, @Nullable Object> values = new LinkedHashMap<>();
     Map<String, Cell> cells = new LinkedHashMap<>();
     for (int index = 0; kind != Base.Kind.DELETE && index < row.size(); index++) {
@@ -95,7 +122,9 @@ final class PendingRow {
           default -> Base.NONE;
         };
     RowState change = new RowState(base, cells);
-    newStates.put(key, held.merge(change));
+    writer.writeMetadata(key, rowNumber, held.merge(change));
+    // Lets the values be collected while the payload grows.
+    row = Collections.emptyList();
     return new RowUpdate(
         table.getId(),
         key,

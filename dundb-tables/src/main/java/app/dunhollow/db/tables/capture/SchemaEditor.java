@@ -5,8 +5,6 @@ import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.error.UnsupportedSchemaException;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.merge.RowUpdate;
-import app.dunhollow.db.tables.row.Base;
-import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
@@ -17,12 +15,11 @@ import app.dunhollow.db.tables.schema.Relation;
 import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.schema.SchemaStatement;
 import app.dunhollow.db.tables.sql.Names;
-import app.dunhollow.db.tables.storage.TableRows;
 import app.dunhollow.db.tables.storage.TableStore;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /** Turns local DDL into schema changes, and applies them. The caller undoes a failed call. */
@@ -31,6 +28,11 @@ final class SchemaEditor {
   private final VersionSource versions;
   private final List<SchemaChange> changes = new ArrayList<>();
   private final List<RowUpdate> deletedRows = new ArrayList<>();
+  private final List<ByteString> continuations = new ArrayList<>();
+
+  /** The changes that only {@link #continuations} contain. */
+  private final List<SchemaChange> continuedChanges = new ArrayList<>();
+
   private Version lastVersion;
 
   SchemaEditor(TableStore store, VersionSource versions) {
@@ -45,6 +47,11 @@ final class SchemaEditor {
 
   List<RowUpdate> getDeletedRows() {
     return deletedRows;
+  }
+
+  /** Returns the payloads that must follow the transaction's. */
+  List<ByteString> getContinuations() {
+    return continuations;
   }
 
   void executeStatement(SchemaStatement statement) {
@@ -93,7 +100,7 @@ final class SchemaEditor {
         definition instanceof Definition.Table
             ? store.getCatalog().getNextGeneration(definition.name())
             : 0,
-        false);
+        SchemaChange.Action.DEFINE);
   }
 
   private void addMissingColumns(CatalogTable table, Definition.Table expected) {
@@ -134,7 +141,7 @@ final class SchemaEditor {
               + " cannot change; create a table with another name");
     }
     if (columns.size() > expected.keyIds().size()) {
-      addChange(addition, table.getGeneration(), false);
+      addChange(addition, table.getGeneration(), SchemaChange.Action.DEFINE);
     }
   }
 
@@ -149,22 +156,24 @@ final class SchemaEditor {
     }
     CatalogTable table = store.getCatalog().findTable(drop.name());
     if (table == null) {
-      addChange(definition, 0, true);
+      addChange(definition, 0, SchemaChange.Action.DROP);
       return;
     }
     refuseIfReferenced(table);
     Definition.Table present = table.getDefinition();
-    addChange(
-        new Definition.Table(present.name(), table.getKeyColumns(), present.keyIds(), List.of()),
-        table.getGeneration(),
-        true);
+    deleteSeenRows(
+        table,
+        createChange(
+            new Definition.Table(
+                present.name(), table.getKeyColumns(), present.keyIds(), List.of()),
+            table.getGeneration(),
+            SchemaChange.Action.DROP));
     for (Definition other : store.getCatalog().getIndexesAndViews()) {
       if (other instanceof Definition.Index index
           && index.table().equals(Names.normalize(table.getName()))) {
-        addChange(index, 0, true);
+        addChange(index, 0, SchemaChange.Action.DROP);
       }
     }
-    deleteSeenRows(table);
   }
 
   private void refuseIfReferenced(CatalogTable table) {
@@ -182,40 +191,37 @@ final class SchemaEditor {
     }
   }
 
-  /** Deletes each row at its own version, so that a later concurrent insert of it stays. */
-  private void deleteSeenRows(CatalogTable table) {
-    TableRows rows = store.getRows(table.getId());
-    rows.scanStates(
-        (key, state) -> {
-          if (state.isVisible()) {
-            Limits.checkLimit(
-                "Row count of a dropped table (delete rows in smaller transactions first)",
-                deletedRows.size() + 1L,
-                Limits.MAX_COMMIT_ROWS);
-            RowState tombstone = new RowState(Base.forDelete(state.getHighestVersion()), Map.of());
-            deletedRows.add(
-                new RowUpdate(
-                    table.getId(),
-                    key,
-                    tombstone,
-                    PendingRow.listOverwritten(state, state.listColumns())));
-          }
-        });
-    deletedRows.forEach(row -> rows.writeState(row.key(), row.change(), true));
+  private void deleteSeenRows(CatalogTable table, SchemaChange drop) {
+    DropTombstones tombstones = new DropTombstones(table.getId(), drop);
+    tombstones.deleteRows(store.getRows(table.getId()));
+    deletedRows.addAll(tombstones.getInlineRows());
+    continuations.addAll(tombstones.getContinuations());
+    if (tombstones.getContinuations().isEmpty()) {
+      changes.add(drop);
+    } else {
+      changes.add(drop.withAction(SchemaChange.Action.BEGIN_DROP));
+      continuedChanges.add(drop);
+    }
   }
 
-  private void addChange(Definition definition, int generation, boolean dropped) {
+  private void addChange(Definition definition, int generation, SchemaChange.Action action) {
+    changes.add(createChange(definition, generation, action));
+  }
+
+  private SchemaChange createChange(
+      Definition definition, int generation, SchemaChange.Action action) {
     lastVersion = versions.createVersion(lastVersion);
     // Parsing the normalized text gives exactly the definition that every peer will have.
     SchemaChange change =
         new SchemaChange(
-            lastVersion, SchemaStatement.parseDefinition(definition.toSql()), generation, dropped);
+            lastVersion, SchemaStatement.parseDefinition(definition.toSql()), generation, action);
     store.checkChange(change);
-    changes.add(change);
+    return change;
   }
 
   private void applyChanges() {
     store.mergeSchema(changes);
+    store.mergeSchema(continuedChanges);
     Catalog catalog = store.getCatalog();
     for (SchemaChange change : changes) {
       Definition definition = change.definition();

@@ -10,15 +10,9 @@ public record CommitPayload(
     @Nullable String groupName, List<SchemaChange> schemaChanges, Iterable<RowUpdate> rows) {
   static final int PLAIN_FORMAT = 1;
   static final int COMPRESSED_FORMAT = 2;
-  private static final int OVERFLOW_BITS_PER_VALUE = 256;
 
-  /**
-   * Returns how many values each use of {@code version} counts as. Every row stores its version in
-   * full, so a long overflow counter could otherwise fill a disk from a small payload.
-   */
-  static int countOverflowValues(Version version) {
-    return version.overflow().bitLength() / OVERFLOW_BITS_PER_VALUE;
-  }
+  /** Precedes the highest {@link Version#getRequiredCommitCount}, and then another format. */
+  static final int COUNTED_FORMAT = 3;
 
   /** Returns whether only an admin may commit {@code groupName} and {@code schemaChanges}. */
   public static boolean needsAdmin(@Nullable String groupName, List<SchemaChange> schemaChanges) {

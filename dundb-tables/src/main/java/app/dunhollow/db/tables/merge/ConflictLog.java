@@ -29,6 +29,7 @@ public final class ConflictLog {
 
   private final SqlConnection connection;
   private final Clock clock;
+  private boolean changed;
 
   public ConflictLog(SqlConnection connection, Clock clock) {
     this.connection = connection;
@@ -65,12 +66,21 @@ public final class ConflictLog {
     return conflicts;
   }
 
+  /** Returns whether a conflict was recorded or dismissed since the previous call. */
+  boolean takeChanged() {
+    boolean wasChanged = changed;
+    changed = false;
+    return wasChanged;
+  }
+
   public void dismissConflict(long id) {
+    changed = true;
     connection.execute("DELETE FROM _dundb_conflicts WHERE id = ?", id);
   }
 
   void recordConflict(
       TableConflict.Kind kind, String table, ByteString key, Map<String, @Nullable Object> values) {
+    changed = true;
     BinaryWriter writer = new BinaryWriter();
     writer.writeValues(values);
     connection.execute(

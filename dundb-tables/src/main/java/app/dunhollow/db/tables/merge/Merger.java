@@ -3,16 +3,12 @@ package app.dunhollow.db.tables.merge;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.error.InvalidSqlException;
-import app.dunhollow.db.tables.row.Base;
-import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.row.RowKeys;
-import app.dunhollow.db.tables.row.RowState;
-import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
-import app.dunhollow.db.tables.schema.Column;
+import app.dunhollow.db.tables.storage.StoredRow;
 import app.dunhollow.db.tables.storage.TableRows;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
@@ -22,10 +18,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,15 +29,18 @@ import org.slf4j.LoggerFactory;
 public final class Merger {
   private static final Logger LOG = LoggerFactory.getLogger(Merger.class);
 
+  private static final int MAX_BATCH_ROWS = 1024;
+
   private final TableStore store;
   private final MachineId self;
   private final ConflictLog conflicts;
   private final Set<ByteString> changedTableIds = new HashSet<>();
-  private boolean conflictsChanged;
+  private final LostWrites lostWrites;
 
   public Merger(TableStore store, MachineId self, Clock clock) {
     this.store = store;
     this.self = self;
+    this.lostWrites = new LostWrites(store.getConnection());
     this.conflicts = new ConflictLog(store.getConnection(), clock);
   }
 
@@ -60,7 +58,7 @@ public final class Merger {
       Map<String, @Nullable Object> details = new LinkedHashMap<>();
       details.put("author", author.toString());
       details.put("reason", e.getMessage());
-      recordConflict(TableConflict.Kind.INVALID_COMMIT, "", ByteString.EMPTY, details);
+      conflicts.recordConflict(TableConflict.Kind.INVALID_COMMIT, "", ByteString.EMPTY, details);
       return;
     }
     if (payload.groupName() != null) {
@@ -71,7 +69,7 @@ public final class Merger {
     ByteString tableId = ByteString.EMPTY;
     for (RowUpdate row : payload.rows()) {
       if (!row.tableId().equals(tableId)
-          || batch.size() == TableRows.BATCH_SIZE
+          || batch.size() == MAX_BATCH_ROWS
           || batch.containsKey(row.key())) {
         mergeBatch(tableId, batch);
         batch.clear();
@@ -87,27 +85,20 @@ public final class Merger {
     if (rowsByKey.isEmpty()) {
       return;
     }
-    TableRows rows = store.getRows(tableId);
-    Map<ByteString, ByteString> metadata = rows.readMetadata(new ArrayList<>(rowsByKey.keySet()));
-    List<KeyedRow> newRows = new ArrayList<>();
-    rowsByKey.forEach(
-        (key, row) -> {
-          if (metadata.containsKey(key)) {
-            mergeInto(
-                tableId,
-                key,
-                rows.readState(key, metadata.get(key)),
-                row.change(),
-                version -> row.overwritten().contains(version.computeFingerprint()));
-          } else {
-            RowState state = RowState.EMPTY.merge(row.change());
-            if (!state.equals(RowState.EMPTY)) {
-              newRows.add(new KeyedRow(RowKeys.decodeKey(key), key, state));
-            }
-          }
-        });
-    if (!newRows.isEmpty()) {
-      rows.insertStates(newRows);
+    List<RowUpdate> updates = new ArrayList<>(rowsByKey.values());
+    List<KeyedRow> rows = new ArrayList<>(updates.size());
+    updates.forEach(
+        update ->
+            rows.add(new KeyedRow(RowKeys.decodeKey(update.key()), update.key(), update.change())));
+    mergeRows(tableId, rows, updates::get);
+  }
+
+  private void mergeRows(
+      ByteString tableId, List<KeyedRow> rows, IntFunction<Causality> getCausality) {
+    RowBatchMerge merge = new RowBatchMerge(store.getRows(tableId), tableId, self, conflicts);
+    merge.mergeRows(rows, getCausality);
+    lostWrites.recordAll(merge.getLossTimestamps());
+    if (merge.hasChanged()) {
       markChanged(tableId);
     }
   }
@@ -123,63 +114,34 @@ public final class Merger {
             name);
   }
 
+  public SnapshotCausality createSnapshotCausality() {
+    return new SnapshotCausality(self, lostWrites);
+  }
+
   /**
-   * Merges {@code change} into one row. Call {@link TableStore#updateDroppedTables} after the last.
-   *
-   * @param wasSeen whether the author of {@code change} held a given version by this device
+   * Merges a snapshot's {@code rows}, which are distinct and in key order. Call {@link
+   * TableStore#updateDroppedTables} after the last.
    */
-  public void mergeRow(
-      ByteString tableId, ByteString key, RowState change, Predicate<Version> wasSeen) {
-    mergeInto(tableId, key, store.getRows(tableId).readState(key), change, wasSeen);
-  }
-
-  private void mergeInto(
-      ByteString tableId,
-      ByteString key,
-      RowState before,
-      RowState change,
-      Predicate<Version> wasSeen) {
-    TableRows rows = store.getRows(tableId);
-    RowState after = before.merge(change);
-    if (after.equals(before)) {
+  public void mergeSortedRows(
+      ByteString tableId, List<KeyedRow> rows, SnapshotCausality causality) {
+    TableRows table = store.getRows(tableId);
+    if (table.mayHaveStatesBetween(rows.get(0), rows.get(rows.size() - 1))) {
+      mergeRows(tableId, rows, index -> causality);
       return;
     }
-    rows.writeState(key, after, before.isVisible());
+    table.writeRows(
+        writer -> {
+          for (KeyedRow row : rows) {
+            if (!row.state().isEmpty()) {
+              writer.writeRow(row, StoredRow.ABSENT);
+            }
+          }
+        });
     markChanged(tableId);
-    CatalogTable table = rows.getTable();
-    if (table == null || !before.isVisible()) {
-      return;
-    }
-    Map<String, @Nullable Object> lostValues = new LinkedHashMap<>();
-    for (Column column : table.getValueColumns()) {
-      Cell own = before.findVisibleCell(column.id());
-      if (own != null && isOwnEdit(before, own) && !wasSeen.test(own.version())) {
-        Cell winner = after.findVisibleCell(column.id());
-        if (winner == null || !Objects.equals(winner.value(), own.value())) {
-          lostValues.put(column.name(), own.value());
-        }
-      }
-    }
-    if (!lostValues.isEmpty()) {
-      recordConflict(
-          after.isVisible() ? TableConflict.Kind.OVERWRITTEN : TableConflict.Kind.DELETED,
-          table.getName(),
-          key,
-          lostValues);
-    }
-  }
-
-  /** Like {@link #mergeRow} for each of {@code rows}, which are distinct and in key order. */
-  public void mergeSortedRows(ByteString tableId, List<KeyedRow> rows, Predicate<Version> wasSeen) {
-    if (store.getRows(tableId).tryInsertStates(rows)) {
-      markChanged(tableId);
-    } else {
-      rows.forEach(row -> mergeRow(tableId, row.key(), row.state(), wasSeen));
-    }
   }
 
   public void reportInvalidSnapshot(String reason) {
-    recordConflict(
+    conflicts.recordConflict(
         TableConflict.Kind.INVALID_COMMIT,
         "",
         ByteString.EMPTY,
@@ -188,7 +150,6 @@ public final class Merger {
 
   public void dismissConflict(long id) {
     conflicts.dismissConflict(id);
-    conflictsChanged = true;
   }
 
   public void markChanged(ByteString tableId) {
@@ -210,9 +171,9 @@ public final class Merger {
         names.add(table.getName());
       }
     }
-    TableChanges changes = new TableChanges(names, schemaChanged, conflictsChanged);
+    TableChanges changes = new TableChanges(names, schemaChanged, conflicts.takeChanged());
     changedTableIds.clear();
-    conflictsChanged = false;
+
     return changes;
   }
 
@@ -222,17 +183,5 @@ public final class Merger {
         names.add(table.getName());
       }
     }
-  }
-
-  private boolean isOwnEdit(RowState state, Cell cell) {
-    return cell.version().author().equals(self)
-        && !(state.base().kind() == Base.Kind.SEED
-            && cell.version().equals(state.base().version()));
-  }
-
-  private void recordConflict(
-      TableConflict.Kind kind, String table, ByteString key, Map<String, @Nullable Object> values) {
-    conflicts.recordConflict(kind, table, key, values);
-    conflictsChanged = true;
   }
 }

@@ -16,6 +16,7 @@ import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.SchemaChange;
 import com.google.protobuf.ByteString;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,16 +32,22 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
   /** A commit with more values is decoded twice, because its rows would strain the heap. */
   private static final int MAX_RETAINED_VALUES = 200_000;
 
+  /** No history has a longer commit count. */
+  private static final int MAX_COMMIT_COUNT_BYTES = 16;
+
   private final BinaryReader reader;
   private final boolean dropsTables;
   private final MachineId author;
+  private final BigInteger commitCount;
   private final List<ByteString> tableIds = new ArrayList<>();
   private final List<String> columns = new ArrayList<>();
   private final List<Version> versions = new ArrayList<>();
   private int rowCount;
   private int valueCount;
 
-  private PayloadDecoder(ByteString encodedRows, MachineId author, boolean dropsTables) {
+  private PayloadDecoder(
+      ByteString encodedRows, MachineId author, boolean dropsTables, BigInteger commitCount) {
+    this.commitCount = commitCount;
     this.reader = new BinaryReader(encodedRows);
     this.dropsTables = dropsTables;
     this.author = author;
@@ -51,27 +58,50 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
    */
   public static CommitPayload decodePayload(ByteString bytes, MachineId author) {
     checkData(!bytes.isEmpty(), "the commit cannot be decrypted");
-    int format = bytes.byteAt(0);
+    BinaryReader prefix = new BinaryReader(bytes);
+    BigInteger commitCount = readCommitCount(bytes, prefix);
+    long format = prefix.readFixed(1);
     checkData(
         format == CommitPayload.PLAIN_FORMAT || format == CommitPayload.COMPRESSED_FORMAT,
         "unknown payload format");
-    ByteString body = bytes.substring(1);
+    ByteString body = prefix.readRemainder();
     if (format == CommitPayload.COMPRESSED_FORMAT) {
       body = Bytes.wrap(Compression.decompressBytes(body, Limits.MAX_COMMIT_BYTES));
     }
-    return readPayload(new BinaryReader(body), author);
+    return readPayload(new BinaryReader(body), author, commitCount);
   }
 
-  private static CommitPayload readPayload(BinaryReader reader, MachineId author) {
+  /** Returns how many commits a history needs before {@code bytes} applies; 0 if it is invalid. */
+  public static BigInteger readRequiredCommitCount(ByteString bytes) {
+    try {
+      return readCommitCount(bytes, new BinaryReader(bytes));
+    } catch (MalformedDataException e) {
+      return BigInteger.ZERO;
+    }
+  }
+
+  private static BigInteger readCommitCount(ByteString bytes, BinaryReader prefix) {
+    if (bytes.isEmpty() || bytes.byteAt(0) != CommitPayload.COUNTED_FORMAT) {
+      return BigInteger.ZERO;
+    }
+    prefix.readFixed(1);
+    ByteString count = prefix.readBytes();
+    checkData(count.size() <= MAX_COMMIT_COUNT_BYTES, "the required commit count is too long");
+    return new BigInteger(1, count.toByteArray());
+  }
+
+  private static CommitPayload readPayload(
+      BinaryReader reader, MachineId author, BigInteger commitCount) {
     String groupName = reader.readValue() instanceof String name ? name : null;
     List<SchemaChange> schemaChanges = new ArrayList<>();
     for (int count = reader.readIndex(Limits.MAX_SCHEMA_OBJECTS + 1); count > 0; count--) {
       schemaChanges.add(SchemaChange.readFrom(reader, author));
     }
+    schemaChanges.forEach(change -> change.version().checkCommitCount(commitCount));
     boolean dropsTables = CommitPayload.needsAdmin(groupName, schemaChanges);
     ByteString encodedRows = reader.readRemainder();
     Supplier<PayloadDecoder> createDecoder =
-        () -> new PayloadDecoder(encodedRows, author, dropsTables);
+        () -> new PayloadDecoder(encodedRows, author, dropsTables, commitCount);
     PayloadDecoder decoder = createDecoder.get();
     List<RowUpdate> rows = new ArrayList<>();
     while (decoder.hasNext()) {
@@ -155,20 +185,16 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
   }
 
   private Version readVersion() {
-    Version version =
-        readReference(
-            versions,
-            () -> {
-              ByteString otherAuthor = reader.readBytes();
-              checkData(
-                  otherAuthor.isEmpty() || otherAuthor.size() == MachineId.LENGTH,
-                  "invalid author");
-              return reader.readVersion(
-                  otherAuthor.isEmpty() ? author : new MachineId(otherAuthor));
-            });
-    valueCount += CommitPayload.countOverflowValues(version);
-    checkData(valueCount <= Limits.MAX_COMMIT_VALUES, "too many values");
-    return version;
+    return readReference(
+        versions,
+        () -> {
+          ByteString otherAuthor = reader.readBytes();
+          checkData(
+              otherAuthor.isEmpty() || otherAuthor.size() == MachineId.LENGTH, "invalid author");
+          return reader
+              .readVersion(otherAuthor.isEmpty() ? author : new MachineId(otherAuthor))
+              .checkCommitCount(commitCount);
+        });
   }
 
   private <T> T readReference(List<T> items, Supplier<T> readItem) {

@@ -9,6 +9,7 @@ import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.SchemaChange;
 import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
+import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,9 +65,26 @@ public final class PayloadEncoder {
     byte[] body = header.takeBytes().concat(writer.takeBytes()).toByteArray();
     byte[] compressed =
         body.length < MIN_COMPRESSED_BYTES ? body : Zstd.compress(body, COMPRESSION_LEVEL);
-    return compressed.length < body.length
-        ? Bytes.wrap(new byte[] {CommitPayload.COMPRESSED_FORMAT}).concat(Bytes.wrap(compressed))
-        : Bytes.wrap(new byte[] {CommitPayload.PLAIN_FORMAT}).concat(Bytes.wrap(body));
+    boolean compresses = compressed.length < body.length;
+    BinaryWriter prefix = new BinaryWriter();
+    BigInteger commitCount = findRequiredCommitCount(schemaChanges);
+    if (commitCount.signum() > 0) {
+      prefix.writeNumber(CommitPayload.COUNTED_FORMAT);
+      prefix.writeBytes(Bytes.wrap(commitCount.toByteArray()));
+    }
+    prefix.writeNumber(compresses ? CommitPayload.COMPRESSED_FORMAT : CommitPayload.PLAIN_FORMAT);
+    return prefix.takeBytes().concat(Bytes.wrap(compresses ? compressed : body));
+  }
+
+  private BigInteger findRequiredCommitCount(List<SchemaChange> schemaChanges) {
+    Version highest = Version.ZERO;
+    for (Version version : versions.keySet()) {
+      highest = Version.max(highest, version);
+    }
+    for (SchemaChange change : schemaChanges) {
+      highest = Version.max(highest, change.version());
+    }
+    return highest.getRequiredCommitCount();
   }
 
   private void checkLimits(long byteCount) {
@@ -118,7 +136,7 @@ public final class PayloadEncoder {
   }
 
   private void writeVersion(Version version) {
-    valueCount += CommitPayload.countOverflowValues(version);
+
     if (writeReference(versions, version)) {
       writer.writeBytes(
           version.author().equals(author) ? ByteString.EMPTY : version.author().bytes());

@@ -1,8 +1,10 @@
 package app.dunhollow.db.tables.merge;
 
 import app.dunhollow.db.tables.row.RowState;
+import app.dunhollow.db.tables.row.Version;
 import com.google.protobuf.ByteString;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /**
  * The change of one row in a commit.
@@ -10,4 +12,16 @@ import java.util.Set;
  * @param overwritten fingerprints of the versions that the author saw and replaced
  */
 public record RowUpdate(
-    ByteString tableId, ByteString key, RowState change, Set<Integer> overwritten) {}
+    ByteString tableId, ByteString key, RowState change, Set<Integer> overwritten)
+    implements Causality {
+  @Override
+  public boolean isStoredValueConcurrent(Version version, LongSupplier lossId) {
+    return !overwritten.contains(version.computeFingerprint());
+  }
+
+  /** Commits arrive in causal order, so no stored change can have seen this one. */
+  @Override
+  public boolean isIncomingValueConcurrent(Version version) {
+    return true;
+  }
+}

@@ -4,4 +4,8 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 
 /** A row's state with its primary key, both as values and as {@link RowKeys} encodes them. */
-public record KeyedRow(List<Object> keyValues, ByteString key, RowState state) {}
+public record KeyedRow(List<Object> keyValues, ByteString key, RowState state) {
+  public KeyedRow withState(RowState newState) {
+    return new KeyedRow(keyValues, key, newState);
+  }
+}

@@ -19,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 public record RowState(Base base, Map<String, Cell> cells) {
   public static final RowState EMPTY = new RowState(Base.NONE, Map.of());
 
+  /** Returns whether no change of the row is known. */
+  public boolean isEmpty() {
+    return base.kind() == Base.Kind.NONE && cells.isEmpty();
+  }
+
   public boolean isVisible() {
     return base.hasRow();
   }

@@ -17,6 +17,9 @@ public record Version(long timestamp, BigInteger overflow, MachineId author, lon
   public static final Version ZERO =
       new Version(0, BigInteger.ZERO, new MachineId(Bytes.wrap(new byte[MachineId.LENGTH])), 0);
 
+  /** No commit creates this many versions, so no device that follows the format exceeds it. */
+  private static final int OVERFLOW_BITS_PER_COMMIT = 20;
+
   public static Version max(Version first, Version second) {
     return first.isAfter(second) ? first : second;
   }
@@ -28,6 +31,25 @@ public record Version(long timestamp, BigInteger overflow, MachineId author, lon
     return timestamp == Long.MAX_VALUE
         ? new Version(timestamp, overflow.add(BigInteger.ONE), newAuthor, newSalt)
         : new Version(Math.max(wallMillis, timestamp + 1), BigInteger.ZERO, newAuthor, newSalt);
+  }
+
+  /**
+   * Returns how many commits a history must have before it can contain this version. So the bound
+   * on {@code overflow} rises with each commit, and a modified peer cannot send a version that the
+   * next edit is unable to exceed.
+   */
+  public BigInteger getRequiredCommitCount() {
+    return overflow.shiftRight(OVERFLOW_BITS_PER_COMMIT);
+  }
+
+  /**
+   * Throws {@link MalformedDataException} unless {@code commitCount} commits allow this version.
+   */
+  public Version checkCommitCount(BigInteger commitCount) {
+    MalformedDataException.checkData(
+        getRequiredCommitCount().compareTo(commitCount) <= 0,
+        "a version's overflow counter is too high for the history's commit count");
+    return this;
   }
 
   public boolean isAfter(Version other) {

@@ -32,7 +32,7 @@ public final class Catalog {
       Comparator.comparing(SchemaChange::version)
           .thenComparing(change -> change.definition().toSql())
           .thenComparingInt(SchemaChange::generation)
-          .thenComparing(SchemaChange::dropped);
+          .thenComparing(SchemaChange::action);
 
   private final List<SchemaChange> changes;
   private final Map<ByteString, CatalogTable> tablesById = new LinkedHashMap<>();
@@ -40,6 +40,9 @@ public final class Catalog {
   private final Map<String, Definition> indexesAndViews = new LinkedHashMap<>();
   private final List<CatalogTable> droppedTables = new ArrayList<>();
   private final Set<String> droppedNames = new HashSet<>();
+
+  /** The dropped tables whose tombstones are still arriving. */
+  private final Set<ByteString> incompleteDropIds = new HashSet<>();
 
   /** {@code hasRows} tells whether the dropped table with an id has rows, and so stays visible. */
   public Catalog(
@@ -57,6 +60,10 @@ public final class Catalog {
             id,
             new CatalogTable(id, table.name(), table, change.generation(), change.dropped()),
             Catalog::mergeTables);
+        if (change.action() == SchemaChange.Action.BEGIN_DROP
+            && !changes.contains(change.withAction(SchemaChange.Action.DROP))) {
+          incompleteDropIds.add(id);
+        }
       } else {
         indexesAndViews.compute(
             name, (unused, previous) -> change.dropped() ? null : change.definition());
@@ -94,6 +101,11 @@ public final class Catalog {
 
   public Collection<CatalogTable> getDroppedTables() {
     return droppedTables;
+  }
+
+  /** Returns whether the dropped {@code table} has rows that its drop did not cover. */
+  public boolean showsDroppedTable(CatalogTable table, Predicate<ByteString> hasRows) {
+    return !incompleteDropIds.contains(table.getId()) && hasRows.test(table.getId());
   }
 
   public Collection<CatalogTable> getVisibleTables() {
@@ -170,7 +182,7 @@ public final class Catalog {
     tables.sort(Comparator.comparing(CatalogTable::isDropped));
     for (CatalogTable table : tables) {
       String name = table.getName();
-      if (table.isDropped() && !hasRows.test(table.getId())) {
+      if (table.isDropped() && !showsDroppedTable(table, hasRows)) {
         tablesById.put(table.getId(), table.withName(getHiddenName(table.getId())));
         continue;
       }

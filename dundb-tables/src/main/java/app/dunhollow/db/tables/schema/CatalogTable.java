@@ -92,6 +92,19 @@ public final class CatalogTable {
     return accepted;
   }
 
+  /**
+   * Returns whether SQLite stores the rows in arrival order, beside an index of their keys. A
+   * single integer key orders the table itself; as a rowid, SQLite would assign it in sequence.
+   */
+  public boolean hasRowid() {
+    return keyColumns.size() > 1 || keyColumns.get(0).affinity() != Affinity.INTEGER;
+  }
+
+  /** Returns the quoted name of the integer column that identifies a row on this device. */
+  public String getRowNumberColumn() {
+    return hasRowid() ? "_rowid_" : Names.quote(keyColumns.get(0).id());
+  }
+
   public CatalogTable withName(String newName) {
     return new CatalogTable(id, newName, definition, generation, dropped);
   }
@@ -103,6 +116,6 @@ public final class CatalogTable {
         + Names.joinSql(definition.columns(), ", ", Column::toStorageSql)
         + ", PRIMARY KEY ("
         + Names.quoteAll(definition.keyIds())
-        + ")) WITHOUT ROWID";
+        + (hasRowid() ? "))" : ")) WITHOUT ROWID");
   }
 }

@@ -7,6 +7,7 @@ import app.dunhollow.db.tables.row.BinaryReader;
 import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.row.Version;
+import java.util.List;
 
 /**
  * One replicated fact about the schema. The catalog is a pure function of the set of them.
@@ -14,12 +15,24 @@ import app.dunhollow.db.tables.row.Version;
  * @param definition for a table, its primary key and any of its columns, which merge by union
  * @param generation how many times a table of this name had been dropped
  */
-public record SchemaChange(
-    Version version, Definition definition, int generation, boolean dropped) {
+public record SchemaChange(Version version, Definition definition, int generation, Action action) {
+  /** Ordinals are part of the formats. */
+  public enum Action {
+    DEFINE,
+    DROP,
+    /**
+     * Drops a table whose tombstones follow in later commits. All its rows are hidden until the
+     * last of those repeats this change as {@link #DROP}.
+     */
+    BEGIN_DROP
+  }
+
+  private static final List<Action> ACTIONS = List.of(Action.values());
+
   public static SchemaChange readFrom(BinaryReader reader, MachineId author) {
     Version version = reader.readVersion(author);
     int generation = reader.readIndex(Integer.MAX_VALUE);
-    boolean dropped = reader.readIndex(2) == 1;
+    Action action = ACTIONS.get(reader.readIndex(ACTIONS.size()));
     try {
       String sql = reader.readText();
       Definition definition = SchemaStatement.parseDefinition(sql);
@@ -29,10 +42,18 @@ public record SchemaChange(
           version,
           normalizedSql.equals(sql) ? definition : SchemaStatement.parseDefinition(normalizedSql),
           generation,
-          dropped);
+          action);
     } catch (DunDbException e) {
       throw new MalformedDataException("invalid definition (" + e.getCode() + ")");
     }
+  }
+
+  public boolean dropped() {
+    return action != Action.DEFINE;
+  }
+
+  public SchemaChange withAction(Action newAction) {
+    return new SchemaChange(version, definition, generation, newAction);
   }
 
   /** Writes this change without its author. */
@@ -44,7 +65,7 @@ public record SchemaChange(
         Limits.MAX_DEFINITION_CHARACTERS);
     writer.writeVersion(version);
     writer.writeNumber(generation);
-    writer.writeNumber(dropped ? 1 : 0);
+    writer.writeNumber(ACTIONS.indexOf(action));
     writer.writeText(sql);
   }
 }

@@ -15,9 +15,6 @@ final class ChunkLimits {
   /** A row has at most three base versions, and one version per column other than its key. */
   static final int MAX_VERSION_COUNT = 3 * MAX_FIELD_COUNT;
 
-  /** Every row stores its versions, so a long one would multiply a chunk's size on disk. */
-  static final int MAX_OVERFLOW_BYTES = 64;
-
   private static final int COLUMN_ID_CHARACTERS_PER_FIELD = 256;
 
   private ChunkLimits() {}

@@ -1,7 +1,6 @@
 package app.dunhollow.db.tables.snapshot;
 
 import app.dunhollow.db.core.id.MachineId;
-import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.snapshot.format.Author;
 import app.dunhollow.db.tables.snapshot.format.HeaderBody;
 import java.util.HashMap;
@@ -28,13 +27,5 @@ final class HeaderIndexes {
   int assignColumnIndex(String columnId) {
     return columnIndexes.computeIfAbsent(
         columnId, key -> header.addColumnIds(columnId).getColumnIdsCount() - 1);
-  }
-
-  void raiseHighestTimestamp(Version version) {
-    int index = assignAuthorIndex(version.author());
-    Author author = header.getAuthors(index);
-    if (version.timestamp() > author.getHighestTimestamp()) {
-      header.setAuthors(index, author.toBuilder().setHighestTimestamp(version.timestamp()));
-    }
   }
 }

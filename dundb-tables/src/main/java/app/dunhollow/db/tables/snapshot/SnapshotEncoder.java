@@ -3,6 +3,7 @@ package app.dunhollow.db.tables.snapshot;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.state.SnapshotSource;
+import app.dunhollow.db.tables.merge.LostWrites;
 import app.dunhollow.db.tables.query.ReaderPool;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.RowKeys;
@@ -56,6 +57,9 @@ public final class SnapshotEncoder implements SnapshotSource {
     }
     chunks.flushChunk();
     header.setCatalog(SnapshotHeader.encodeCatalog(store.getCatalog().getChanges(), indexes));
+    new LostWrites(reader.connection())
+        .readAll()
+        .forEach((id, timestamp) -> header.addLossIds(id).addLossTimestamps(timestamp));
     Optional.ofNullable(store.readGroupName()).ifPresent(header::setGroupName);
     return SnapshotHeader.encodeHeader(header.build());
   }

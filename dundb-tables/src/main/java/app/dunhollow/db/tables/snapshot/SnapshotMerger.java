@@ -9,9 +9,9 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.state.SnapshotInstaller;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.merge.Merger;
+import app.dunhollow.db.tables.merge.SnapshotCausality;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.MalformedDataException;
-import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.snapshot.column.ColumnReader;
@@ -23,11 +23,10 @@ import app.dunhollow.db.tables.snapshot.format.TableManifest;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -45,7 +44,8 @@ public final class SnapshotMerger implements SnapshotInstaller {
   private final String progressProperty;
   private final RowHasher hasher = new RowHasher();
   private final List<MachineId> authors = new ArrayList<>();
-  private final Map<MachineId, Long> highestTimestamps = new HashMap<>();
+  private final SnapshotCausality causality;
+  private final BigInteger commitCount;
   private final InstallProgress.Builder progress = InstallProgress.newBuilder();
   private HeaderBody header = HeaderBody.getDefaultInstance();
   private Vocabulary vocabulary = Vocabulary.parse(new byte[0]);
@@ -53,11 +53,17 @@ public final class SnapshotMerger implements SnapshotInstaller {
 
   /** Merges the catalog of {@code headerChunk}, and loads the progress of an earlier installer. */
   public SnapshotMerger(
-      TableStore store, Merger merger, ByteString headerChunk, Runnable markUncommitted) {
+      TableStore store,
+      Merger merger,
+      ByteString headerChunk,
+      BigInteger commitCount,
+      Runnable markUncommitted) {
     markUncommitted.run();
     this.markUncommitted = markUncommitted;
     this.store = store;
     this.merger = merger;
+    this.commitCount = commitCount;
+    causality = merger.createSnapshotCausality();
     progressProperty =
         "snapshot:" + Bytes.encodeText(Hashes.computeHash("dundb/snapshot-header/1", headerChunk));
     try {
@@ -69,6 +75,11 @@ public final class SnapshotMerger implements SnapshotInstaller {
     } catch (MalformedDataException | InvalidSqlException | InvalidProtocolBufferException e) {
       reportInvalid(0, e);
     }
+  }
+
+  @Override
+  public void addConcurrentCommit(MachineId author, ByteString payload) {
+    causality.addConcurrentCommit(author, payload);
   }
 
   @Override
@@ -118,16 +129,16 @@ public final class SnapshotMerger implements SnapshotInstaller {
     vocabulary = Vocabulary.parse(header.getVocabulary().toByteArray());
     for (Author author : header.getAuthorsList()) {
       checkData(author.getMachineId().size() == MachineId.LENGTH, "Author id has a wrong length");
-      MachineId machineId = new MachineId(author.getMachineId());
-      authors.add(machineId);
-      highestTimestamps.put(machineId, author.getHighestTimestamp());
+      authors.add(new MachineId(author.getMachineId()));
     }
     for (TableManifest manifest : header.getTablesList()) {
       checkData(
           manifest.getGenesis().size() == CatalogTable.ID_LENGTH, "Genesis has a wrong length");
     }
     List<SchemaChange> changes = SnapshotHeader.decodeCatalog(header.getCatalog(), authors);
+    changes.forEach(change -> change.version().checkCommitCount(commitCount));
     changes.forEach(store::checkChange);
+    causality.addLosses(header.getLossIdsList(), header.getLossTimestampsList());
     store.mergeSchema(changes);
     if (header.hasGroupName()) {
       merger.mergeGroupName(header.getGroupName());
@@ -135,7 +146,7 @@ public final class SnapshotMerger implements SnapshotInstaller {
   }
 
   private void mergeChunk(ColumnReader reader) {
-    VersionDictionary dictionary = VersionDictionary.readFrom(reader, authors);
+    VersionDictionary dictionary = VersionDictionary.readFrom(reader, authors, commitCount);
     int remainingFieldCount = ChunkLimits.MAX_FIELD_COUNT;
     int segmentCount = reader.readCount(ChunkLimits.MAX_FIELD_COUNT);
     for (int index = 0; index < segmentCount; index++) {
@@ -151,16 +162,8 @@ public final class SnapshotMerger implements SnapshotInstaller {
       ByteString tableId = header.getTables(progress.getCompleteTableCount()).getGenesis();
       progress.setRowCount(progress.getRowCount() + rows.size()).setDigest(digest);
       verifyCompleteTables();
-      merger.mergeSortedRows(tableId, rows, this::wasSeen);
+      merger.mergeSortedRows(tableId, rows, causality);
     }
-  }
-
-  /**
-   * A snapshot does not say which versions a change overwrote. So a local value that loses is a
-   * conflict if it is later than every version of its author in the snapshot.
-   */
-  private boolean wasSeen(Version version) {
-    return version.timestamp() <= highestTimestamps.getOrDefault(version.author(), -1L);
   }
 
   /** Checks the tables whose rows have all been read, and moves on to the next incomplete one. */

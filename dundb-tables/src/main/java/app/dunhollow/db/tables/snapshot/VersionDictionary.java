@@ -4,7 +4,6 @@ import static app.dunhollow.db.tables.row.MalformedDataException.checkRange;
 
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
-import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.row.RowState;
@@ -48,7 +47,8 @@ final class VersionDictionary {
   }
 
   /** Reverses {@link #writeTo}; throws {@link MalformedDataException} on other input. */
-  static VersionDictionary readFrom(ColumnReader reader, List<MachineId> authors) {
+  static VersionDictionary readFrom(
+      ColumnReader reader, List<MachineId> authors, BigInteger commitCount) {
     Version[] versions = new Version[reader.readCount(ChunkLimits.MAX_VERSION_COUNT)];
     int originCount = reader.readCount(versions.length);
     long[] authorIndexes = reader.readIntegers(originCount);
@@ -62,7 +62,8 @@ final class VersionDictionary {
       BigInteger overflow =
           timestamps[index] == Long.MAX_VALUE ? readOverflow(reader) : BigInteger.ZERO;
       versions[index] =
-          new Version(timestamps[index], overflow, authors.get(authorIndex), salts[originIndex]);
+          new Version(timestamps[index], overflow, authors.get(authorIndex), salts[originIndex])
+              .checkCommitCount(commitCount);
     }
     return new VersionDictionary(versions);
   }
@@ -75,7 +76,6 @@ final class VersionDictionary {
       originIndexes[index] =
           origins.computeIfAbsent(
               new Origin(version.author(), version.salt()), key -> origins.size());
-      headerIndexes.raiseHighestTimestamp(version);
     }
     writer.writeCount(versions.length);
     writer.writeCount(origins.size());
@@ -89,10 +89,7 @@ final class VersionDictionary {
     writer.writeIntegers(originIndexes);
     for (Version version : versions) {
       if (version.timestamp() == Long.MAX_VALUE) {
-        ByteString overflow = Bytes.wrap(version.overflow().toByteArray());
-        Limits.checkLimit(
-            "Version overflow size in bytes", overflow.size(), ChunkLimits.MAX_OVERFLOW_BYTES);
-        writer.writeValues(List.of(overflow));
+        writer.writeValues(List.of(Bytes.wrap(version.overflow().toByteArray())));
       }
     }
   }
@@ -107,7 +104,7 @@ final class VersionDictionary {
 
   private static BigInteger readOverflow(ColumnReader reader) {
     if (reader.readValues(1)[0] instanceof ByteString overflow) {
-      checkRange("Version overflow size", overflow.size(), ChunkLimits.MAX_OVERFLOW_BYTES);
+
       return new BigInteger(1, overflow.toByteArray());
     }
     throw new MalformedDataException("Overflow of a version is not a blob");

@@ -11,6 +11,7 @@ import java.util.Set;
  * @param sql the text to prepare, in which REPLACE has become an upsert
  * @param table the lower-case target of an INSERT, UPDATE or DELETE
  * @param assignedColumns the lower-case columns that an update or an upsert names
+ * @param insertedColumns the lower-case column list of an INSERT
  * @param returnsRows a write has a RETURNING clause
  * @param insertsIfAbsent an inserted row must not replace a concurrent one
  * @param overridesConflicts {@code sql} has OR IGNORE or OR REPLACE
@@ -20,6 +21,7 @@ public record ParsedStatement(
     String sql,
     String table,
     Set<String> assignedColumns,
+    List<String> insertedColumns,
     boolean returnsRows,
     boolean insertsIfAbsent,
     boolean overridesConflicts) {
@@ -36,7 +38,8 @@ public record ParsedStatement(
   public static ParsedStatement parse(String sql) {
     TokenStream tokens = new TokenStream(sql);
     if (tokens.peek().matchesAny("CREATE", "ALTER", "DROP")) {
-      return new ParsedStatement(Kind.SCHEMA_CHANGE, sql, "", Set.of(), false, false, false);
+      return new ParsedStatement(
+          Kind.SCHEMA_CHANGE, sql, "", Set.of(), List.of(), false, false, false);
     }
     boolean explainsPlan = tokens.accept("EXPLAIN", "QUERY", "PLAN");
     if (tokens.accept("WITH")) {
@@ -47,7 +50,7 @@ public record ParsedStatement(
       } while (tokens.accept(","));
     }
     if (tokens.peek().matchesAny("SELECT", "VALUES")) {
-      return new ParsedStatement(Kind.QUERY, sql, "", Set.of(), false, false, false);
+      return new ParsedStatement(Kind.QUERY, sql, "", Set.of(), List.of(), false, false, false);
     }
     if (explainsPlan) {
       throw tokens.createSyntaxError("SELECT");
@@ -59,6 +62,7 @@ public record ParsedStatement(
           sql,
           Names.normalize(tokens.readObjectName()),
           Set.of(),
+          List.of(),
           returnsRows,
           false,
           false);
@@ -71,6 +75,7 @@ public record ParsedStatement(
           sql,
           table,
           readAssignedColumns(tokens),
+          List.of(),
           returnsRows,
           false,
           overridesConflicts);
@@ -107,6 +112,7 @@ public record ParsedStatement(
             sql,
             table,
             readAssignedColumns(tokens),
+            columns,
             returnsRows,
             true,
             !policy.equals("abort"));
@@ -119,6 +125,7 @@ public record ParsedStatement(
           sql,
           table,
           Set.of(),
+          columns,
           returnsRows,
           policy.equals("ignore"),
           !policy.equals("abort"));
@@ -136,7 +143,7 @@ public record ParsedStatement(
             + " "
             + tokens.readRemainingText();
     return new ParsedStatement(
-        Kind.INSERT, upsert, table, new HashSet<>(columns), returnsRows, false, false);
+        Kind.INSERT, upsert, table, new HashSet<>(columns), columns, returnsRows, false, false);
   }
 
   private static String readConflictPolicy(TokenStream tokens) {
@@ -150,13 +157,15 @@ public record ParsedStatement(
 
   private static Set<String> readAssignedColumns(TokenStream tokens) {
     Set<String> columns = new HashSet<>();
-    tokens.skipUntil("SET");
-    for (boolean more = tokens.accept("SET"); more; more = tokens.accept(",")) {
-      columns.addAll(
-          tokens.peek().matches("(")
-              ? tokens.readNameList()
-              : List.of(Names.normalize(tokens.readName())));
-      tokens.skipUntil(",", "FROM", "WHERE", "RETURNING", "ON", "ORDER", "LIMIT");
+    // An INSERT can have several ON CONFLICT clauses.
+    for (tokens.skipUntil("SET"); tokens.accept("SET"); tokens.skipUntil("SET")) {
+      do {
+        columns.addAll(
+            tokens.peek().matches("(")
+                ? tokens.readNameList()
+                : List.of(Names.normalize(tokens.readName())));
+        tokens.skipUntil(",", "FROM", "WHERE", "RETURNING", "ON", "ORDER", "LIMIT");
+      } while (tokens.accept(","));
     }
     return columns;
   }

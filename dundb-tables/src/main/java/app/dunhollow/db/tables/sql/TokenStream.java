@@ -16,6 +16,7 @@ public final class TokenStream {
       List.of(Names.INTERNAL_PREFIX, "sqlite_", "pragma_");
   private static final Set<String> RESERVED_NAMES =
       Set.of("dbstat", "load_extension", "fts3_tokenizer", "rtreecheck");
+  private static final Set<String> ROWID_NAMES = Set.of("rowid", "_rowid_");
   private static final Set<String> CONNECTION_FUNCTIONS =
       Set.of("changes", "total_changes", "last_insert_rowid");
   private static final Set<String> ALLOWED_NAMES =
@@ -216,6 +217,12 @@ public final class TokenStream {
           "The word at character "
               + (token.start() + 1)
               + " contains a no-break space (U+00A0); use a plain space, or quote the name");
+    }
+    if (token.isIdentifier()
+        && ROWID_NAMES.contains(Names.normalize(token.value()))
+        && (tokens.isEmpty() || !tokens.get(tokens.size() - 1).matches("WITHOUT"))) {
+      throw new InvalidSqlException(
+          "A rowid differs between devices; use the primary key, such as id TEXT PRIMARY KEY DEFAULT (uuid())");
     }
     hasFromClause |= token.matches("FROM");
     // SQLite accepts a string where it expects a name.

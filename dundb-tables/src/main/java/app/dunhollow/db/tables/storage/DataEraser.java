@@ -26,7 +26,7 @@ public final class DataEraser {
         .getCatalog()
         .getAllTables()
         .forEach(table -> connection.execute("DROP TABLE " + Names.quote(table.getName())));
-    List.of("rows", "schema", "ids", "conflicts", "properties")
+    List.of("visible", "hidden", "losses", "schema", "ids", "conflicts", "properties")
         .forEach(table -> connection.execute("DELETE FROM " + Names.INTERNAL_PREFIX + table));
     store.reload();
     store.writeProperty(ERASURE_PROPERTY, 1L);

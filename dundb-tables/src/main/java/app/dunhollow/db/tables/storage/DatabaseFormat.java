@@ -7,13 +7,16 @@ import java.util.List;
 
 /** Creates the internal tables of a group's file, and checks the version of an existing file. */
 public final class DatabaseFormat {
-  private static final long VERSION = 1;
+  private static final long VERSION = 2;
   private static final List<String> TABLES =
       List.of(
           "_dundb_store (key BLOB NOT NULL UNIQUE, value BLOB NOT NULL)",
           "_dundb_ids (number INTEGER PRIMARY KEY, id BLOB NOT NULL)",
           "_dundb_schema (author BLOB, change BLOB, PRIMARY KEY (author, change)) WITHOUT ROWID",
-          "_dundb_rows (table_number INTEGER, key BLOB, state BLOB, PRIMARY KEY (table_number, key)) WITHOUT ROWID",
+          "_dundb_recent (key BLOB PRIMARY KEY, value BLOB) WITHOUT ROWID",
+          "_dundb_losses (id INTEGER PRIMARY KEY, timestamp INTEGER)",
+          "_dundb_visible (table_number INTEGER, row_number INTEGER, state BLOB, PRIMARY KEY (table_number, row_number)) WITHOUT ROWID",
+          "_dundb_hidden (table_number INTEGER, key BLOB, state BLOB, PRIMARY KEY (table_number, key)) WITHOUT ROWID",
           "_dundb_conflicts (id INTEGER PRIMARY KEY AUTOINCREMENT, kind, table_name, key, lost_values, detected_at)",
           "_dundb_properties (name TEXT PRIMARY KEY, value) WITHOUT ROWID");
 

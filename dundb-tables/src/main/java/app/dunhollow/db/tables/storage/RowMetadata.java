@@ -9,11 +9,9 @@ import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.Column;
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,9 +66,8 @@ final class RowMetadata {
     return writer.toByteString();
   }
 
-  /** {@code readRow} gives the SQLite row's value columns, and is called only if there is a row. */
-  RowState decodeState(
-      ByteString metadata, List<Column> columns, Supplier<List<@Nullable Object>> readRow) {
+  /** {@code row} starts with the value columns of the SQLite row, if there is one. */
+  RowState decodeState(ByteString metadata, List<Column> columns, List<@Nullable Object> row) {
     BinaryReader reader = new BinaryReader(metadata);
     Base.Kind kind = Base.Kind.fromCode(reader.readIndex(Byte.MAX_VALUE));
     Version version = readVersion(reader);
@@ -81,8 +78,7 @@ final class RowMetadata {
     }
     Map<String, Cell> cells = new HashMap<>();
     int columnCount = reader.readIndex(columns.size() + 1);
-    List<@Nullable Object> row =
-        columnCount == 0 ? new ArrayList<@Nullable Object>() : readRow.get();
+
     for (int index = 0; index < columnCount; index++) {
       int source = reader.readIndex(FROM_CELL + 1);
       if (source == FROM_BASE) {

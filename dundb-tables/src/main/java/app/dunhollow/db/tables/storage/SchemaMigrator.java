@@ -42,8 +42,8 @@ final class SchemaMigrator {
       if (!tryAddColumns(oldTable, requireNonNull(newCatalog.findTableById(oldTable.getId())))) {
         CatalogTable renamed =
             oldTable.withName(Names.INTERNAL_PREFIX + "old_" + replacedTables.size());
-        connection.execute(
-            "ALTER TABLE " + Names.quote(oldTable.getName()) + " RENAME TO " + renamed.getName());
+        dropIndexes(oldTable);
+        renameTable(oldTable, renamed);
         replacedTables.put(oldTable.getId(), renamed);
       }
     }
@@ -69,7 +69,7 @@ final class SchemaMigrator {
     for (Column column : addedColumns) {
       // SQLite would show a number's source text in old rows, and its canonical text in new ones.
       TableRows rows = new TableRows(connection, ids, table.getId(), oldTable);
-      Object defaultValue = rows.getDefault(column);
+      Object defaultValue = ApplicationTable.evaluateDefault(connection, column);
       if (!column.constantDefault()
           || rows.hasValueWithoutColumn(column.id())
           || (defaultValue instanceof Number
@@ -90,15 +90,35 @@ final class SchemaMigrator {
 
   /** Creates {@code table} from the authored values, so its rows do not depend on arrival order. */
   private void buildTable(CatalogTable table, @Nullable CatalogTable oldTable) {
-    connection.execute(table.toStorageSql());
-    if (ids.findNumber(table.getId()) >= 0) {
-      TableRows rows = new TableRows(connection, ids, table.getId(), table);
-      new TableRows(connection, ids, table.getId(), oldTable)
-          .scanStates((key, state) -> rows.writeState(key, state, false));
+    if (oldTable != null
+        && oldTable.withName(table.getName()).toStorageSql().equals(table.toStorageSql())) {
+      renameTable(oldTable, table);
+      return;
     }
+    connection.execute(table.toStorageSql());
+    new TableRows(connection, ids, table.getId(), table)
+        .copyRowsFrom(new TableRows(connection, ids, table.getId(), oldTable));
     if (oldTable != null) {
       connection.execute("DROP TABLE " + oldTable.getName());
     }
+  }
+
+  /** An index belongs to a table name, which another history may take. */
+  private void dropIndexes(CatalogTable table) {
+    for (List<Object> index :
+        connection.queryRows(
+            "SELECT name FROM sqlite_master WHERE type = 'index' AND sql NOT NULL AND tbl_name = ?",
+            table.getName())) {
+      connection.execute("DROP INDEX " + Names.quote((String) index.get(0)));
+    }
+  }
+
+  private void renameTable(CatalogTable table, CatalogTable renamed) {
+    connection.execute(
+        "ALTER TABLE "
+            + Names.quote(table.getName())
+            + " RENAME TO "
+            + Names.quote(renamed.getName()));
   }
 
   private void createIfValid(String sql) {

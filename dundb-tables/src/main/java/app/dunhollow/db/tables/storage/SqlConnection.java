@@ -15,7 +15,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,9 +39,6 @@ public final class SqlConnection implements AutoCloseable {
   private static final int MAX_CACHED_SQL_LENGTH = 16 * 1024;
   private static final int INSTRUCTIONS_PER_TIME_CHECK = 2_000;
   private static final int BUSY_TIMEOUT_MILLIS = 30_000;
-
-  /** Halves the time per row; a larger statement costs more to compile than it saves. */
-  private static final int ROWS_PER_INSERT = 16;
 
   private final SQLiteConnection connection;
   private final Environment environment;
@@ -104,27 +100,6 @@ public final class SqlConnection implements AutoCloseable {
   /** Returns whether {@link #execute} has run in the open transaction. */
   boolean hasWritten() {
     return written;
-  }
-
-  /** Runs {@code insertSql}, which ends before VALUES, for {@code rows} of equal length. */
-  void insertRows(String insertSql, List<List<@Nullable Object>> rows) {
-    int start = 0;
-    for (int batchSize : new int[] {ROWS_PER_INSERT, 1}) {
-      if (start + batchSize > rows.size()) {
-        continue;
-      }
-      int width = rows.get(0).size();
-      String rowSql = "(" + String.join(",", Collections.nCopies(width, "?")) + ")";
-      String sql =
-          insertSql + " VALUES " + String.join(",", Collections.nCopies(batchSize, rowSql));
-      @Nullable Object[] parameters = new Object[batchSize * width];
-      for (; start + batchSize <= rows.size(); start += batchSize) {
-        for (int index = 0; index < batchSize; index++) {
-          System.arraycopy(rows.get(start + index).toArray(), 0, parameters, index * width, width);
-        }
-        execute(sql, parameters);
-      }
-    }
   }
 
   /** Opens a cursor on an internal query. */

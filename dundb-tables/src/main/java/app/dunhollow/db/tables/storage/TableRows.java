@@ -2,38 +2,35 @@ package app.dunhollow.db.tables.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.tables.row.BinaryWriter;
-import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
-import app.dunhollow.db.tables.sql.Names;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads and writes the row states of one table history. A visible row is a plain row of the
- * application's table; the rest of its state is one record in {@code _dundb_rows}.
+ * Reads the row states of one table history.
+ *
+ * <p>A visible row is a plain row of the application's table, and the rest of its state is a record
+ * of {@code _dundb_visible} under its row number. So new rows append to both tables, whatever their
+ * keys. Any other state, such as a tombstone, is a record of {@code _dundb_hidden} under its key.
  */
 public final class TableRows {
-  /** The number of keys that one statement of {@link #readMetadata} looks up. */
-  public static final int BATCH_SIZE = 64;
-
-  private static final String REPLACE_METADATA = "REPLACE INTO _dundb_rows";
-  private static final String SELECT_METADATA =
-      "SELECT key, state FROM _dundb_rows WHERE table_number = ? AND key ";
-  private static final String SELECT_METADATA_BATCH =
-      SELECT_METADATA + "IN (" + String.join(",", Collections.nCopies(BATCH_SIZE, "?")) + ")";
+  private static final String SELECT_HIDDEN =
+      "SELECT key, state FROM _dundb_hidden WHERE table_number = ? ORDER BY key";
 
   private final SqlConnection connection;
   private final IdDictionary ids;
@@ -44,12 +41,8 @@ public final class TableRows {
   private final @Nullable CatalogTable table;
 
   private final List<Column> columns;
-  private final Map<String, @Nullable Object> defaults = new HashMap<>();
-  private final String selectSql;
-  private final String scanSql;
-  private final String replaceTargetSql;
-  private final String replaceSql;
-  private final String deleteSql;
+  private @Nullable RowQueries queries;
+  private @Nullable RowWriter writer;
 
   TableRows(
       SqlConnection connection,
@@ -62,37 +55,137 @@ public final class TableRows {
     this.tableId = tableId;
     this.table = table;
     columns = table == null ? List.of() : table.getValueColumns();
-    String name = table == null ? "" : "main." + Names.quote(table.getName());
-    List<String> keyIds = table == null ? List.of() : table.getDefinition().keyIds();
-    List<String> columnIds = new ArrayList<>();
-    columns.forEach(column -> columnIds.add(column.id()));
-    columnIds.addAll(keyIds);
-    String condition = " WHERE " + Names.joinSql(keyIds, " AND ", id -> Names.quote(id) + " = ?");
-    String select = "SELECT " + Names.quoteAll(columnIds) + " FROM " + name;
-    selectSql = select + condition;
-    scanSql = select + " ORDER BY " + Names.quoteAll(keyIds);
-    replaceTargetSql = "REPLACE INTO " + name + " (" + Names.quoteAll(columnIds) + ")";
-    replaceSql = replaceTargetSql + " VALUES (" + Names.joinSql(columnIds, ", ", id -> "?") + ")";
-    deleteSql = "DELETE FROM " + name + condition;
   }
 
   public @Nullable CatalogTable getTable() {
     return table;
   }
 
-  /** Returns whether a row has a value for {@code columnId}, which the table does not have yet. */
+  /** Calls {@code action}, and then stores the writes that it has buffered. */
+  public void writeRows(Consumer<RowWriter> action) {
+    if (writer == null) {
+      writer = new RowWriter(connection, metadata, ids.assignNumber(tableId), table);
+    }
+    writer.runBuffered(action);
+  }
+
+  /** Returns the state of the row with {@code key}, from {@link RowKeys#encodeKey}. */
+  public RowState readState(ByteString key) {
+    AtomicReference<RowState> state = new AtomicReference<>(RowState.EMPTY);
+    findRows(
+        List.of(new KeyedRow(RowKeys.decodeKey(key), key, RowState.EMPTY)),
+        (stored, index) -> state.set(stored.state()));
+    return requireNonNull(state.get());
+  }
+
+  /**
+   * Passes what is stored for each of the distinct keys of {@code rows}, with the index of its row,
+   * to {@code visitor}, which may write that row. Skips the keys without a state.
+   */
+  public void findRows(List<KeyedRow> rows, ObjIntConsumer<StoredRow> visitor) {
+    boolean[] found = new boolean[rows.size()];
+    CatalogTable visibleTable = table;
+    if (visibleTable != null && hasStates()) {
+      getQueries()
+          .getRowLookup(visibleTable)
+          .findRows(
+              rows.size(),
+              index -> {
+                List<Object> key = rows.get(index).keyValues();
+                return visibleTable.acceptsKey(key) ? key : List.of();
+              },
+              (values, index) -> {
+                found[index] = true;
+                visitor.accept(decodeVisibleRow(values), index);
+              });
+    }
+    findHiddenMetadata(
+        rows.size(),
+        index -> found[index] ? List.of() : List.of(rows.get(index).key()),
+        (stored, index) -> visitor.accept(new StoredRow(decodeHiddenState(stored), null), index));
+  }
+
+  /** Looks up the metadata of visible rows by row number; see {@link BatchedLookup#findRows}. */
+  public void findVisibleMetadata(
+      int rowCount, IntFunction<List<?>> getRowNumber, ObjIntConsumer<ByteString> visitor) {
+    if (hasStates()) {
+      findMetadata(getQueries().getVisibleLookup(), rowCount, getRowNumber, visitor);
+    }
+  }
+
+  /** Looks up the metadata of other rows by encoded key; see {@link BatchedLookup#findRows}. */
+  public void findHiddenMetadata(
+      int rowCount, IntFunction<List<?>> getKey, ObjIntConsumer<ByteString> visitor) {
+    if (hasStates()
+        && (rowCount == 1
+            || connection.queryValue(
+                    "SELECT 1 FROM _dundb_hidden WHERE table_number = ?", ids.findNumber(tableId))
+                != null)) {
+      findMetadata(getQueries().getHiddenLookup(), rowCount, getKey, visitor);
+    }
+  }
+
+  /** Completes the metadata {@code stored} with the value columns of its {@code row}. */
+  public RowState decodeState(@Nullable ByteString stored, List<@Nullable Object> row) {
+    return stored == null ? RowState.EMPTY : metadata.decodeState(stored, columns, row);
+  }
+
+  /**
+   * Returns false only if no key from that of {@code first} to that of {@code last} has a state.
+   */
+  public boolean mayHaveStatesBetween(KeyedRow first, KeyedRow last) {
+    if (!hasStates()) {
+      return false;
+    }
+    if (table != null) {
+      List<Object> bounds = new ArrayList<>(first.keyValues());
+      bounds.addAll(last.keyValues());
+      if (!table.acceptsKey(first.keyValues())
+          || !table.acceptsKey(last.keyValues())
+          || connection.queryValue(RowQueries.toRangeSql(table), bounds.toArray()) != null) {
+        return true;
+      }
+    }
+    return connection.queryValue(
+            "SELECT 1 FROM _dundb_hidden WHERE table_number = ? AND key BETWEEN ? AND ?",
+            ids.findNumber(tableId),
+            first.key(),
+            last.key())
+        != null;
+  }
+
+  /** Visits every state, tombstones too, in key order. {@code visitor} must not write. */
+  public void scanStates(BiConsumer<ByteString, RowState> visitor) {
+    try (RowCursor cursor = connection.query(SELECT_HIDDEN, ids.findNumber(tableId))) {
+      HiddenScan hidden = new HiddenScan(cursor, visitor);
+      scanVisibleRows(
+          (row, rowNumber) -> {
+            hidden.visitStatesBefore(row.key());
+            visitor.accept(row.key(), row.state());
+          });
+      hidden.visitStatesBefore(null);
+    }
+  }
+
+  /** Visits the rows of the application's table with their row numbers, in key order. */
+  public void scanVisibleRows(BiConsumer<KeyedRow, Long> visitor) {
+    if (table != null && hasStates()) {
+      scanRows(table, getQueries().toScanSql(table), visitor);
+    }
+  }
+
+  /** Returns whether a row may have a value for {@code columnId}, which the table lacks. */
   boolean hasValueWithoutColumn(String columnId) {
     BinaryWriter encodedId = new BinaryWriter();
     encodedId.writeText(columnId);
-    try (RowCursor candidates =
+    List<@Nullable Object> emptyRow = Arrays.asList(new Object[columns.size()]);
+    try (RowCursor cursor =
         connection.query(
-            "SELECT key FROM _dundb_rows WHERE table_number = ? AND instr(state, ?)",
+            "SELECT state FROM _dundb_visible WHERE table_number = ? AND instr(state, ?)",
             ids.findNumber(tableId),
             encodedId.toByteString())) {
-      for (@Nullable Object[] row = candidates.readValues();
-          row != null;
-          row = candidates.readValues()) {
-        if (readState((ByteString) requireNonNull(row[0])).findVisibleCell(columnId) != null) {
+      for (@Nullable Object[] row = cursor.readValues(); row != null; row = cursor.readValues()) {
+        if (decodeState((ByteString) row[0], emptyRow).findVisibleCell(columnId) != null) {
           return true;
         }
       }
@@ -100,142 +193,98 @@ public final class TableRows {
     return false;
   }
 
-  /** Returns the state of the row with {@code key}, from {@link RowKeys#encodeKey}. */
-  public RowState readState(ByteString key) {
-    return readState(key, readMetadata(List.of(key)).get(key));
-  }
-
-  /** Completes {@code stored}, a record from {@link #readMetadata}, with its SQLite row. */
-  public RowState readState(ByteString key, @Nullable ByteString stored) {
-    return decodeState(
-        stored,
-        () ->
-            Arrays.asList(
-                requireNonNull(connection.queryRow(selectSql, RowKeys.decodeKey(key).toArray()))));
-  }
-
-  /** Completes {@code stored} with the value columns from {@code readRow}. */
-  public RowState decodeState(
-      @Nullable ByteString stored, Supplier<List<@Nullable Object>> readRow) {
-    return stored == null ? RowState.EMPTY : metadata.decodeState(stored, columns, readRow);
-  }
-
-  /** Returns the encoded metadata of those {@code keys} that have any. */
-  public Map<ByteString, ByteString> readMetadata(List<ByteString> keys) {
-    Map<ByteString, ByteString> records = new HashMap<>();
-    for (int start = 0, count; start < keys.size(); start += count) {
-      count = keys.size() - start < BATCH_SIZE ? 1 : BATCH_SIZE;
-      List<Object> parameters = new ArrayList<>(count + 1);
-      parameters.add(ids.findNumber(tableId));
-      parameters.addAll(keys.subList(start, start + count));
-      connection
-          .queryRows(
-              count == 1 ? SELECT_METADATA + "= ?" : SELECT_METADATA_BATCH, parameters.toArray())
-          .forEach(row -> records.put((ByteString) row.get(0), (ByteString) row.get(1)));
+  /** Fills the new, empty SQLite table from {@code source}, the same history before a migration. */
+  void copyRowsFrom(TableRows source) {
+    if (!hasStates()) {
+      return;
     }
-    return records;
+    writeRows(
+        target -> {
+          if (source.table != null) {
+            source.scanVisibleRows(target::insertRow);
+            return;
+          }
+          // SQLite allows the deletion of the record on which a cursor stands.
+          source.scanStates(
+              (key, state) -> {
+                KeyedRow row = new KeyedRow(RowKeys.decodeKey(key), key, state);
+                if (target.isShown(row)) {
+                  target.writeRow(row, new StoredRow(state, null));
+                }
+              });
+        });
   }
 
-  /** Visits every state, tombstones too, in key order. */
-  public void scanStates(BiConsumer<ByteString, RowState> visitor) {
-    // In pages, because an open cursor would visit a state again after the visitor rewrote it.
-    String pageSql =
-        "SELECT key, state FROM _dundb_rows WHERE table_number = ? AND key > ? ORDER BY key LIMIT 256";
-    try (RowCursor rows = connection.query(table == null ? "SELECT 1" : scanSql)) {
-      ByteString key = ByteString.EMPTY;
-      List<List<Object>> page;
-      do {
-        page = connection.queryRows(pageSql, ids.findNumber(tableId), key);
-        for (List<Object> stored : page) {
-          key = (ByteString) stored.get(0);
-          visitor.accept(
-              key,
-              metadata.decodeState(
-                  (ByteString) stored.get(1),
-                  columns,
-                  () -> Arrays.asList(requireNonNull(rows.readValues()))));
-        }
-      } while (!page.isEmpty());
-    }
-  }
-
-  /** Stores {@code state} and its visible row; {@code wasVisible} describes the previous state. */
-  public void writeState(ByteString key, RowState state, boolean wasVisible) {
-    List<Object> keyValues = RowKeys.decodeKey(key);
-    boolean storable = table != null && table.acceptsKey(keyValues);
-    if (storable && state.isVisible()) {
-      connection.execute(replaceSql, listVisibleValues(keyValues, state).toArray());
-    } else if (storable && wasVisible) {
-      connection.execute(deleteSql, keyValues.toArray());
-    }
-    connection.execute(
-        REPLACE_METADATA + " VALUES (?, ?, ?)",
-        toMetadataRow(key, state, storable && state.isVisible()).toArray());
-  }
-
-  /** Stores the metadata of local changes, whose SQLite rows are already up to date. */
-  public void writeMetadata(Map<ByteString, RowState> statesByKey) {
-    List<List<@Nullable Object>> metadataRows = new ArrayList<>(statesByKey.size());
-    statesByKey.forEach(
-        (key, state) -> metadataRows.add(toMetadataRow(key, state, state.isVisible())));
-    connection.insertRows(REPLACE_METADATA, metadataRows);
-  }
-
-  private List<@Nullable Object> toMetadataRow(ByteString key, RowState state, boolean hasRow) {
-    return Arrays.asList(
-        ids.assignNumber(tableId), key, metadata.encodeState(state, hasRow ? columns : List.of()));
-  }
-
-  /** Stores {@code rows}, which are in key order, unless a state exists in their key range. */
-  public boolean tryInsertStates(List<KeyedRow> rows) {
-    long tableNumber = ids.assignNumber(tableId);
-    if (connection.queryValue(
-            "SELECT 1 FROM _dundb_rows WHERE table_number = ? AND key BETWEEN ? AND ? LIMIT 1",
-            tableNumber,
-            rows.get(0).key(),
-            rows.get(rows.size() - 1).key())
-        != null) {
-      return false;
-    }
-    insertStates(rows);
-    return true;
-  }
-
-  /** Stores {@code rows}, none of which has a state yet. */
-  public void insertStates(List<KeyedRow> rows) {
-    List<List<@Nullable Object>> visibleRows = new ArrayList<>(rows.size());
-    List<List<@Nullable Object>> metadataRows = new ArrayList<>(rows.size());
-    for (KeyedRow row : rows) {
-      boolean hasRow =
-          table != null && row.state().isVisible() && table.acceptsKey(row.keyValues());
-      if (hasRow) {
-        visibleRows.add(listVisibleValues(row.keyValues(), row.state()));
+  private void scanRows(CatalogTable source, String sql, BiConsumer<KeyedRow, Long> visitor) {
+    int keyStart = RowQueries.FIRST_VALUE_INDEX + columns.size();
+    try (RowCursor cursor = connection.query(sql)) {
+      for (@Nullable Object[] row = cursor.readValues(); row != null; row = cursor.readValues()) {
+        List<Object> key =
+            List.of(Arrays.copyOfRange(row, keyStart, keyStart + source.getKeyColumns().size()));
+        StoredRow stored = decodeVisibleRow(row);
+        visitor.accept(
+            new KeyedRow(key, RowKeys.encodeKey(key), stored.state()),
+            requireNonNull(stored.rowNumber()));
       }
-      metadataRows.add(toMetadataRow(row.key(), row.state(), hasRow));
     }
-    connection.insertRows(replaceTargetSql, visibleRows);
-    connection.insertRows(REPLACE_METADATA, metadataRows);
   }
 
-  private List<@Nullable Object> listVisibleValues(List<Object> keyValues, RowState state) {
-    List<@Nullable Object> row = new ArrayList<>(columns.size() + keyValues.size());
-    for (Column column : columns) {
-      Cell cell = state.findVisibleCell(column.id());
-      row.add(cell == null ? getDefault(column) : cell.value());
-    }
-    row.addAll(keyValues);
-    return row;
+  private static void findMetadata(
+      BatchedLookup lookup,
+      int keyCount,
+      IntFunction<List<?>> getKey,
+      ObjIntConsumer<ByteString> visitor) {
+    lookup.findRows(
+        keyCount,
+        getKey,
+        (row, index) -> visitor.accept((ByteString) requireNonNull(row[0]), index));
   }
 
-  /** Returns what {@code column} shows in a row whose author did not know it. */
-  @Nullable Object getDefault(Column column) {
-    if (column.defaultSql().isEmpty() || !column.constantDefault()) {
-      return null;
-    }
-    if (!defaults.containsKey(column.id())) {
+  private StoredRow decodeVisibleRow(@Nullable Object[] values) {
+    return new StoredRow(
+        decodeState(
+            (ByteString) requireNonNull(values[RowQueries.METADATA_INDEX]),
+            Arrays.asList(values).subList(RowQueries.FIRST_VALUE_INDEX, values.length)),
+        (Long) values[RowQueries.ROW_NUMBER_INDEX]);
+  }
 
-      defaults.put(column.id(), connection.queryValue("SELECT " + column.defaultSql()));
+  private RowState decodeHiddenState(ByteString stored) {
+    return metadata.decodeState(stored, List.of(), Collections.emptyList());
+  }
+
+  /** A history gets its number with its first state. */
+  private boolean hasStates() {
+    return queries != null || ids.findNumber(tableId) >= 0;
+  }
+
+  private RowQueries getQueries() {
+    if (queries == null) {
+      queries = new RowQueries(connection, ids.findNumber(tableId));
     }
-    return defaults.get(column.id());
+    return queries;
+  }
+
+  /** The hidden states of a scan, which alternate with the visible rows in key order. */
+  private final class HiddenScan {
+    private final RowCursor cursor;
+    private final BiConsumer<ByteString, RowState> visitor;
+    private @Nullable Object @Nullable [] nextRecord;
+
+    HiddenScan(RowCursor cursor, BiConsumer<ByteString, RowState> visitor) {
+      this.cursor = cursor;
+      this.visitor = visitor;
+      nextRecord = cursor.readValues();
+    }
+
+    /** A null {@code endKey} visits all remaining states. */
+    void visitStatesBefore(@Nullable ByteString endKey) {
+      for (; nextRecord != null; nextRecord = cursor.readValues()) {
+        ByteString key = (ByteString) requireNonNull(nextRecord[0]);
+        if (endKey != null && Bytes.ORDER.compare(key, endKey) > 0) {
+          return;
+        }
+        visitor.accept(key, decodeHiddenState((ByteString) requireNonNull(nextRecord[1])));
+      }
+    }
   }
 }

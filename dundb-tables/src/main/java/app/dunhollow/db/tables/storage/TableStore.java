@@ -134,7 +134,7 @@ public final class TableStore {
   /** Shows each dropped table that has rows, and hides each that has none. */
   public void updateDroppedTables() {
     if (catalog.getDroppedTables().stream()
-        .anyMatch(table -> table.isHidden() == hasRows(table.getId()))) {
+        .anyMatch(table -> table.isHidden() == catalog.showsDroppedTable(table, this::hasRows))) {
       replaceCatalog(catalog.getChanges());
     }
   }

@@ -10,7 +10,6 @@ import app.dunhollow.db.core.state.SnapshotInstaller;
 import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.tables.GroupDatabase;
 import app.dunhollow.db.tables.TestDevice;
-import app.dunhollow.db.tables.merge.TableConflict;
 import app.dunhollow.db.tables.row.Compression;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
@@ -18,11 +17,11 @@ import app.dunhollow.db.tables.snapshot.format.HeaderBody;
 import app.dunhollow.db.tables.snapshot.format.HeaderChunk;
 import app.dunhollow.db.tables.sql.Names;
 import com.google.protobuf.ByteString;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -108,13 +107,13 @@ class SnapshotTest {
     assertThat(chunks).hasSizeGreaterThan(4);
     for (int committedCount = 1; committedCount <= chunks.size(); committedCount++) {
       TestDevice joiner = createDevice();
-      SnapshotInstaller interrupted = joiner.database.beginSnapshot(chunks.get(0));
+      SnapshotInstaller interrupted = joiner.database.beginSnapshot(chunks.get(0), BigInteger.ZERO);
       installChunks(interrupted, chunks, 1, committedCount);
       joiner.database.commit(new TreeMap<>(Bytes.ORDER));
       installChunks(interrupted, chunks, committedCount, chunks.size());
       joiner.database.rollback();
 
-      SnapshotInstaller resumed = joiner.database.beginSnapshot(chunks.get(0));
+      SnapshotInstaller resumed = joiner.database.beginSnapshot(chunks.get(0), BigInteger.ZERO);
       installChunks(resumed, chunks, committedCount, chunks.size());
 
       assertThat(resumed.finish()).isTrue();
@@ -128,9 +127,10 @@ class SnapshotTest {
     List<ByteString> chunks = TestSnapshot.build(createDonor(30), 300).chunks();
     for (int missingIndex = 1; missingIndex < chunks.size(); missingIndex++) {
       GroupDatabase database = createDevice().database;
-      installChunks(database.beginSnapshot(chunks.get(0)), chunks, 1, missingIndex);
+      installChunks(
+          database.beginSnapshot(chunks.get(0), BigInteger.ZERO), chunks, 1, missingIndex);
 
-      SnapshotInstaller resumed = database.beginSnapshot(chunks.get(0));
+      SnapshotInstaller resumed = database.beginSnapshot(chunks.get(0), BigInteger.ZERO);
       installChunks(resumed, chunks, missingIndex + 1, chunks.size());
 
       assertThat(resumed.finish()).isFalse();
@@ -149,24 +149,6 @@ class SnapshotTest {
     assertThat(joiner.query("SELECT count(*) FROM notes")).isEqualTo("[[5]]");
     assertThat(joiner.database.getCatalog().findTable("links")).isNull();
     assertThat(joiner.database.readGroupName()).isEqualTo("Family");
-  }
-
-  @Test
-  void lostLocalWriteIsAConflictUnlessTheSnapshotCoversIt() {
-    TestDevice member = createDonor(2);
-    TestDevice donor = createDevice();
-    donor.receiveFrom(member);
-    scheduler.advanceTime(10);
-    member.execute("UPDATE notes SET a = 'concurrent' WHERE id = 'k1'");
-    scheduler.advanceTime(10);
-    donor.execute("UPDATE notes SET a = 'later'");
-
-    assertThat(TestSnapshot.build(donor, 300).installInto(member)).isTrue();
-
-    assertThat(member.query("SELECT a FROM notes")).isEqualTo("[[later], [later]]");
-    assertThat(member.database.listConflicts())
-        .extracting(TableConflict::lostValues)
-        .containsExactly(Map.of("a", "concurrent"));
   }
 
   @Test
@@ -218,7 +200,7 @@ class SnapshotTest {
   void tableIsReportedOnceItsLastChunkIsCommitted() {
     List<ByteString> chunks = TestSnapshot.build(createDonor(30), 300).chunks();
     GroupDatabase joiner = createDevice().database;
-    SnapshotInstaller installer = joiner.beginSnapshot(chunks.get(0));
+    SnapshotInstaller installer = joiner.beginSnapshot(chunks.get(0), BigInteger.ZERO);
     for (int index = 1; index < chunks.size(); index++) {
       installer.installChunk(index, chunks.get(index));
       assertThat(joiner.getInstalledTableNames()).isEmpty();
@@ -354,8 +336,8 @@ class SnapshotTest {
         .isEqualTo(expected.database.getCatalog().toSql());
     assertThat(readTables(actual)).isEqualTo(readTables(expected));
     // The encoding is deterministic, so this also compares versions, tombstones and hidden cells.
-    assertThat(TestSnapshot.build(actual, 100_000))
-        .isEqualTo(TestSnapshot.build(expected, 100_000));
+    assertThat(TestSnapshot.build(actual, 100_000).withoutLosses())
+        .isEqualTo(TestSnapshot.build(expected, 100_000).withoutLosses());
   }
 
   private static List<String> readTables(TestDevice device) {

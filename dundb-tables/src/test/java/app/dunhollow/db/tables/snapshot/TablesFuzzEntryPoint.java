@@ -13,6 +13,7 @@ import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -98,7 +99,7 @@ public final class TablesFuzzEntryPoint {
   }
 
   private static void installSnapshot(ByteString header, ByteString chunk) {
-    SnapshotInstaller installer = receiver.database.beginSnapshot(header);
+    SnapshotInstaller installer = receiver.database.beginSnapshot(header, BigInteger.ZERO);
     installer.installChunk(1, chunk);
     installer.finish();
   }

@@ -6,9 +6,11 @@ import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.tables.TestDevice;
 import app.dunhollow.db.tables.snapshot.format.HeaderBody;
 import com.google.protobuf.ByteString;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** The chunks of a snapshot, header first. */
 record TestSnapshot(List<ByteString> chunks) {
@@ -26,7 +28,13 @@ record TestSnapshot(List<ByteString> chunks) {
 
   /** Installs and commits all chunks; returns whether the snapshot was complete. */
   boolean installInto(TestDevice device) {
-    SnapshotInstaller installer = device.database.beginSnapshot(chunks.get(0));
+    return installInto(device, installer -> {});
+  }
+
+  /** {@code prepare} names the commits of {@code device} that the snapshot lacks. */
+  boolean installInto(TestDevice device, Consumer<SnapshotInstaller> prepare) {
+    SnapshotInstaller installer = device.database.beginSnapshot(chunks.get(0), BigInteger.ZERO);
+    prepare.accept(installer);
     for (int index = 1; index < chunks.size(); index++) {
       installer.installChunk(index, chunks.get(index));
     }
@@ -37,6 +45,14 @@ record TestSnapshot(List<ByteString> chunks) {
 
   HeaderBody decodeHeader() {
     return SnapshotHeader.decodeHeader(chunks.get(0));
+  }
+
+  /** Removes the only part that depends on the order in which commits arrived. */
+  TestSnapshot withoutLosses() {
+    return withChunk(
+        0,
+        SnapshotHeader.encodeHeader(
+            decodeHeader().toBuilder().clearLossIds().clearLossTimestamps().build()));
   }
 
   TestSnapshot withChunk(int index, ByteString chunk) {

@@ -1,0 +1,51 @@
+package app.dunhollow.db.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.replication.invitation.Invitation;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What replication tells the tables beyond the payloads. */
+class LogApplierTest {
+  private final TestGroup group = new TestGroup(3, 50);
+
+  @Test
+  void commitAheadOfItsHistoryWaitsForEnoughCommits() {
+    TestMachine member = group.addMember();
+    String earlyRow = TestDisk.COUNT_PREFIX + 4;
+    group.founder.writeRow(earlyRow);
+    group.founder.writeRow(TestDisk.COUNT_PREFIX + 3);
+    group.waitUntilQuiet();
+    member.restartWith(member.disk);
+    assertThat(member.disk.getRows()).containsOnly("catalog", TestDisk.COUNT_PREFIX + 3);
+
+    member.writeRow("fourth commit");
+
+    assertThat(member.disk.getRows()).contains(earlyRow);
+  }
+
+  @Test
+  void snapshotMergeGetsExactlyTheCommitsOutsideItsFrontier() {
+    TestMachine member = group.addMember();
+    member.writeRow("covered");
+    group.waitUntilQuiet();
+    TestMachine firstHost = group.hosts.get(0);
+    List<TestMachine> others = List.of(member, group.hosts.get(1), group.hosts.get(2));
+    group.partition(List.of(group.founder, firstHost), others);
+    member.writeRow("concurrent");
+    group.founder.writeRows("last write", 30, 1_000);
+    Invitation invitation = group.founder.createInvitation();
+    group.waitUntilQuiet();
+    TestMachine joiner = group.startJoin(invitation);
+    group.partition(List.of(joiner), others);
+    group.assertWithin(1_000, joiner::isWritable);
+    group.founder.powerOff();
+    firstHost.restartWith(new TestDisk());
+
+    group.network.healAllLinks();
+
+    group.assertConvergence(30_000, List.of(joiner, member));
+    assertThat(member.disk.concurrentRows).containsExactly("concurrent");
+  }
+}

@@ -1,0 +1,41 @@
+package app.dunhollow.db.tables.capture;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.row.RowKeys;
+import app.dunhollow.db.tables.schema.CatalogTable;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A trigger's report of one inserted, updated or deleted row.
+ *
+ * @param values the value columns, then for an update a flag per {@link
+ *     CaptureTriggers#listReferenceColumns}; empty for a delete
+ */
+record RowEvent(
+    int operation,
+    CatalogTable table,
+    Long rowNumber,
+    ByteString key,
+    List<@Nullable Object> values) {
+  static RowEvent parse(CatalogTable table, ChangeRecorder.Event event) {
+    List<@Nullable Object> arguments = event.values();
+    int keyEnd = 1 + table.getKeyColumns().size();
+    List<Object> keyValues = new ArrayList<>(keyEnd);
+    for (int index = 1; index < keyEnd; index++) {
+      keyValues.add(requireNonNull(arguments.get(index)));
+    }
+    ByteString key = RowKeys.encodeKey(keyValues);
+    Limits.checkLimit("Primary key size in bytes", key.size(), Limits.MAX_KEY_BYTES);
+    return new RowEvent(
+        event.operation(),
+        table,
+        (Long) requireNonNull(arguments.get(0)),
+        key,
+        arguments.subList(keyEnd, arguments.size()));
+  }
+}

@@ -1,0 +1,76 @@
+package app.dunhollow.db.tables.merge;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.tables.row.MalformedDataException;
+import app.dunhollow.db.tables.row.Version;
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+
+/**
+ * Detects the conflicts of a snapshot merge. A snapshot does not name what each change overwrote.
+ * But a replaced value either is in a commit that the snapshot lacks, and so is concurrent, or had
+ * reached the snapshot's author, which then recorded whether it lost.
+ */
+public final class SnapshotCausality implements Causality {
+  private final MachineId self;
+  private final LostWrites lostWrites;
+  private final Map<Long, Long> lossTimestamps = new HashMap<>();
+
+  /** Fingerprints of the versions that the concurrent commits created, and that they overwrote. */
+  private final Set<Integer> concurrentVersions = new HashSet<>();
+
+  private final Set<Integer> overwrittenVersions = new HashSet<>();
+  private boolean hasUnreadableCommits;
+
+  SnapshotCausality(MachineId self, LostWrites lostWrites) {
+    this.self = self;
+    this.lostWrites = lostWrites;
+  }
+
+  /** Adds the losses of the snapshot's header, and stores them for this device's own snapshots. */
+  public void addLosses(List<Long> ids, List<Long> timestamps) {
+    MalformedDataException.checkData(
+        ids.size() == timestamps.size() && ids.size() <= LostWrites.MAX_COUNT,
+        "The list of losses has a wrong length");
+    for (int index = 0; index < ids.size(); index++) {
+      lossTimestamps.merge(ids.get(index), timestamps.get(index), Math::max);
+    }
+    lostWrites.recordAll(lossTimestamps);
+  }
+
+  /** Adds a commit that this device holds and the snapshot lacks. */
+  public void addConcurrentCommit(MachineId author, ByteString payload) {
+    Iterable<RowUpdate> rows;
+    try {
+      rows = PayloadDecoder.decodePayload(payload, author).rows();
+    } catch (MalformedDataException e) {
+      // Any other invalid commit has changed no row.
+      hasUnreadableCommits |= payload.isEmpty();
+      return;
+    }
+    for (RowUpdate row : rows) {
+      concurrentVersions.add(row.change().getHighestVersion().computeFingerprint());
+      overwrittenVersions.addAll(row.overwritten());
+    }
+  }
+
+  @Override
+  public boolean isStoredValueConcurrent(Version version, LongSupplier lossId) {
+    if (concurrentVersions.contains(version.computeFingerprint())
+        || (hasUnreadableCommits && !version.author().equals(self))) {
+      return true;
+    }
+    return !lossTimestamps.isEmpty()
+        && LostWrites.containsLoss(lossTimestamps, lossId.getAsLong(), version.timestamp());
+  }
+
+  @Override
+  public boolean isIncomingValueConcurrent(Version version) {
+    return !overwrittenVersions.contains(version.computeFingerprint());
+  }
+}

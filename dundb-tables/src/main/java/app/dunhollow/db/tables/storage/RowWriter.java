@@ -1,0 +1,121 @@
+package app.dunhollow.db.tables.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.tables.row.KeyedRow;
+import app.dunhollow.db.tables.row.RowState;
+import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.schema.Column;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the row states of one table history, in the layout that {@link TableRows} describes.
+ * Inserts are buffered, so one call of {@link TableRows#writeRows} may write each key only once.
+ */
+public final class RowWriter {
+  private static final String OR_UPDATE = " ON CONFLICT DO UPDATE SET state = excluded.state";
+
+  private final SqlConnection connection;
+  private final RowMetadata metadata;
+  private final Long tableNumber;
+  private final @Nullable ApplicationTable applicationTable;
+  private final List<Column> columns;
+  private final BatchedInsert visibleRecords;
+  private final BatchedInsert hiddenRecords;
+
+  RowWriter(
+      SqlConnection connection,
+      RowMetadata metadata,
+      long tableNumber,
+      @Nullable CatalogTable table) {
+    this.connection = connection;
+    this.metadata = metadata;
+    this.tableNumber = tableNumber;
+    applicationTable = table == null ? null : new ApplicationTable(connection, table);
+    columns = table == null ? List.of() : table.getValueColumns();
+    visibleRecords = new BatchedInsert(connection, "_dundb_visible", 3, OR_UPDATE);
+    hiddenRecords = new BatchedInsert(connection, "_dundb_hidden", 3, OR_UPDATE);
+  }
+
+  /** Replaces {@code previous} by the state of {@code row}, in the application's table too. */
+  public void writeRow(KeyedRow row, StoredRow previous) {
+    Long rowNumber = previous.rowNumber();
+    if (!isShown(row)) {
+      if (rowNumber != null) {
+        getApplicationTable().deleteRow(rowNumber);
+        deleteMetadata(row.key(), rowNumber);
+      }
+      writeMetadata(row.key(), null, row.state());
+    } else if (rowNumber != null) {
+      getApplicationTable().updateRow(rowNumber, previous.state(), row.state());
+      writeMetadata(row.key(), rowNumber, row.state());
+    } else {
+      if (!previous.state().isEmpty()) {
+        deleteMetadata(row.key(), null);
+      }
+      insertRow(row, getApplicationTable().assignRowNumber(row));
+    }
+  }
+
+  /** Stores only the metadata of {@code state}; {@code rowNumber} is null for a hidden state. */
+  public void writeMetadata(ByteString key, @Nullable Long rowNumber, RowState state) {
+    if (rowNumber == null) {
+      hiddenRecords.addRow(tableNumber, key, metadata.encodeState(state, List.of()));
+    } else {
+      visibleRecords.addRow(tableNumber, rowNumber, metadata.encodeState(state, columns));
+    }
+  }
+
+  /** Deletes, at once, what {@link #writeMetadata} has stored for the same arguments. */
+  public void deleteMetadata(ByteString key, @Nullable Long rowNumber) {
+    if (rowNumber == null) {
+      connection.execute(
+          "DELETE FROM _dundb_hidden WHERE table_number = ? AND key = ?", tableNumber, key);
+    } else {
+      connection.execute(
+          "DELETE FROM _dundb_visible WHERE table_number = ? AND row_number = ?",
+          tableNumber,
+          rowNumber);
+    }
+  }
+
+  /** Empties the application's table, after the caller has written a tombstone for each row. */
+  public void deleteVisibleRows() {
+    getApplicationTable().deleteAllRows();
+    connection.execute("DELETE FROM _dundb_visible WHERE table_number = ?", tableNumber);
+  }
+
+  /** Returns whether {@code row} belongs in the application's table. */
+  boolean isShown(KeyedRow row) {
+    return applicationTable != null
+        && row.state().isVisible()
+        && applicationTable.acceptsKey(row.keyValues());
+  }
+
+  void insertRow(KeyedRow row, Long rowNumber) {
+    getApplicationTable().insertRow(row, rowNumber);
+    writeMetadata(row.key(), rowNumber, row.state());
+  }
+
+  void runBuffered(Consumer<RowWriter> action) {
+    // An earlier call may have failed, and been rolled back, with rows in the buffers.
+    visibleRecords.discardRows();
+    hiddenRecords.discardRows();
+    if (applicationTable != null) {
+      applicationTable.resetBuffer();
+    }
+    action.accept(this);
+    if (applicationTable != null) {
+      applicationTable.flushRows();
+    }
+    visibleRecords.flushRows();
+    hiddenRecords.flushRows();
+  }
+
+  private ApplicationTable getApplicationTable() {
+    return requireNonNull(applicationTable);
+  }
+}
