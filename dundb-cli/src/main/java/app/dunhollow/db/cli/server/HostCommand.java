@@ -2,6 +2,7 @@ package app.dunhollow.db.cli.server;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.crypto.SignatureCache;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.server.command.ServerCommand;
 import app.dunhollow.db.server.fleet.FleetFiles;
@@ -18,6 +19,8 @@ import picocli.CommandLine.Option;
 /** {@code dundb host}. */
 @Command(name = "host", description = "Runs a host, which stores groups and admits their joiners.")
 public final class HostCommand extends ServerCommand {
+  private static final int SIGNATURE_CACHE_SLOT_COUNT = 4_096;
+
   @Option(
       names = "--fleet",
       required = true,
@@ -63,6 +66,7 @@ public final class HostCommand extends ServerCommand {
             requireNonNull(dataDirectory),
             listenAddress == null ? null : Address.parse(listenAddress),
             proxyUri);
+    SignatureCache.setSlotCount(SIGNATURE_CACHE_SLOT_COUNT);
     Host host = closeOnStop(new Host(options));
     String addresses = "listen=" + host.getListenAddress().getServerUri().getAuthority();
     if (metrics == null) {

@@ -30,14 +30,19 @@ public final class Identity {
   /** Returns whether {@code signer} made {@code signature} over {@code hash}. */
   public static boolean verifySignature(MachineId signer, ByteString hash, ByteString signature) {
     return signature.size() == SIGNATURE_LENGTH
-        && Ed25519.verify(
-            signature.toByteArray(),
-            0,
-            signer.bytes().toByteArray(),
-            0,
-            hash.toByteArray(),
-            0,
-            hash.size());
+        && SignatureCache.verifyOnce(
+            signer,
+            hash,
+            signature,
+            () ->
+                Ed25519.verify(
+                    signature.toByteArray(),
+                    0,
+                    signer.bytes().toByteArray(),
+                    0,
+                    hash.toByteArray(),
+                    0,
+                    hash.size()));
   }
 
   public MachineId getId() {

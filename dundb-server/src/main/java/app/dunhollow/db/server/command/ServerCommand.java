@@ -29,6 +29,7 @@ public abstract class ServerCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws Exception {
+    NativeX25519.installInBackground();
     try {
       String addresses = start();
       // A shutdown hook could not choose the exit code without skipping the other hooks.

@@ -5,8 +5,10 @@ import java.util.Arrays;
 import java.util.Random;
 import org.bouncycastle.math.ec.rfc7748.X25519;
 
-/** Adapts BouncyCastle's X25519 to noise-java. */
+/** Adapts X25519 to noise-java. */
 final class X25519KeyPair implements DHState {
+  static volatile X25519Agreement agreement = X25519Agreement.PORTABLE;
+
   private final byte[] privateKey = new byte[X25519.SCALAR_SIZE];
   private final byte[] publicKey = new byte[X25519.POINT_SIZE];
   private final Random random;
@@ -22,9 +24,12 @@ final class X25519KeyPair implements DHState {
   public void calculate(byte[] sharedKey, int offset, DHState remote) {
     byte[] remoteKey = new byte[X25519.POINT_SIZE];
     remote.getPublicKey(remoteKey, 0);
-    if (!X25519.calculateAgreement(privateKey, 0, remoteKey, 0, sharedKey, offset)) {
+    byte[] secret = agreement.computeSecret(privateKey, remoteKey);
+    if (secret == null) {
       throw new IllegalArgumentException("The peer's X25519 key has small order");
     }
+    System.arraycopy(secret, 0, sharedKey, offset, secret.length);
+    Arrays.fill(secret, (byte) 0);
   }
 
   @Override
