@@ -26,9 +26,9 @@ public interface HostPolicy {
   void markCaughtUp(GroupId groupId);
 
   /**
-   * Returns whether the group was marked as settled, and all of {@code otherHosts} have been
-   * reachable without a restart since then. When that ends for a loaded group, the host calls
-   * {@link Replica#refreshHostPolicy}.
+   * Returns whether the group is not marked as unsettled, had an equal digest on all of {@code
+   * otherHosts}, and those have been reachable without a restart since then. When that ends for a
+   * loaded group, the host calls {@link Replica#refreshHostPolicy}.
    */
   default boolean isSettled(GroupId groupId, List<Endpoint> otherHosts) {
     return false;
@@ -36,6 +36,11 @@ public interface HostPolicy {
 
   /** Records whether this host and the group's other hosts have nothing to send each other. */
   default void setSettled(GroupId groupId, boolean settled) {}
+
+  /** Returns whether background repair is going to fetch the group, or is fetching it. */
+  default boolean isAwaitingRepair(GroupId groupId) {
+    return false;
+  }
 
   /** Returns whether {@code host} is known to be down, so that no group needs its own timeout. */
   default boolean isUnreachable(MachineId host) {

@@ -1,6 +1,7 @@
 package app.dunhollow.db.replication;
 
 import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.SerialExecutor;
 import app.dunhollow.db.core.state.ReplicatedState;
@@ -23,6 +24,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -111,12 +113,13 @@ public final class Replica {
   }
 
   /**
-   * On a host: stores the log on the group's other reachable hosts, and fetches the records at
-   * {@code corruptKeys} from them where that is possible.
+   * On a host: stores the log on those other reachable hosts that are {@code targets}, and fetches
+   * the records at {@code corruptKeys} from them where that is possible.
    */
-  public CompletableFuture<HostSyncResult> syncWithHosts(List<ByteString> corruptKeys) {
+  public CompletableFuture<HostSyncResult> syncWithHosts(
+      Predicate<MachineId> targets, List<ByteString> corruptKeys) {
     CompletableFuture<HostSyncResult> result = new CompletableFuture<>();
-    runEvent(() -> getEngine().syncWithHosts(corruptKeys, result));
+    runEvent(() -> getEngine().syncWithHosts(targets, corruptKeys, result));
     if (engine == null) {
       result.complete(HostSyncResult.FAILED);
     }

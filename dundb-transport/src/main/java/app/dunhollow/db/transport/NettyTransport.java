@@ -73,6 +73,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
             : new SocketServer(
                 builder.listenAddress,
                 threads.getEventLoops(),
+                builder.maxIncomingCount,
                 socket -> responder.acceptChannel(socket, socket::markEstablished));
     localAddresses = listLocalAddresses();
   }
@@ -178,6 +179,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private final Set<Address> advertisedAddresses = new LinkedHashSet<>();
     private final Set<Address> relays = new LinkedHashSet<>();
     private @Nullable Address listenAddress;
+    private int maxIncomingCount = SocketServer.DEFAULT_MAX_SOCKET_COUNT;
     private @Nullable Proxy proxy;
     private @Nullable SSLContext sslContext;
 
@@ -188,6 +190,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
     /** Accepts direct connections, TCP and WebSocket, at {@code address}. Its port may be 0. */
     public Builder listen(Address address) {
       listenAddress = address;
+      return this;
+    }
+
+    /** Closes each direct incoming connection while {@code count} others are open. */
+    public Builder maxIncomingConnections(int count) {
+      maxIncomingCount = count;
       return this;
     }
 

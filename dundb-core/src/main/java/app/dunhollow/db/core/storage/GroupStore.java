@@ -26,6 +26,14 @@ public interface GroupStore {
    */
   void commit(SortedMap<ByteString, ByteString> changes);
 
+  /**
+   * Like {@link #commit}, but a power failure before the next commit may undo all of {@code
+   * changes}.
+   */
+  default void commitWithoutSync(SortedMap<ByteString, ByteString> changes) {
+    commit(changes);
+  }
+
   /** Returns whether there are row changes that only a {@link #commit} makes durable. */
   default boolean hasUncommittedRows() {
     return false;

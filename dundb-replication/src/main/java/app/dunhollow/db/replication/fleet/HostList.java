@@ -132,6 +132,12 @@ public final class HostList {
     return decodeAddresses(body.getRelaysList());
   }
 
+  /** Unlike {@link #findHost}, parses no address. */
+  public boolean containsHost(MachineId machine) {
+    return body.getHostsList().stream()
+        .anyMatch(host -> host.getMachineId().equals(machine.bytes()));
+  }
+
   public @Nullable FleetHost findHost(MachineId machine) {
     for (ListedHost host : body.getHostsList()) {
       if (host.getMachineId().equals(machine.bytes())) {

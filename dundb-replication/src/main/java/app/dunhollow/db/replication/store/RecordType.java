@@ -53,6 +53,11 @@ public enum RecordType {
     return key.substring(1).asReadOnlyByteBuffer().getLong();
   }
 
+  /** Returns whether losing the latest value of {@code key} costs nothing but resends. */
+  public static boolean isExpendable(ByteString key) {
+    return CURSOR.matchesKey(key) || PROGRESS.matchesKey(key);
+  }
+
   public boolean matchesKey(ByteString key) {
     return key.byteAt(0) == prefix;
   }

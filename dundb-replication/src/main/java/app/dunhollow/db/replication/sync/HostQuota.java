@@ -84,7 +84,7 @@ final class HostQuota {
 
   /** A host accepts whatever another host of its own fleet accepted. */
   private boolean isFleetHost(MachineId peer) {
-    return policy != null && policy.getHostList().findHost(peer) != null;
+    return policy != null && policy.getHostList().containsHost(peer);
   }
 
   private long getQuotaBytes(HostPolicy hostPolicy) {

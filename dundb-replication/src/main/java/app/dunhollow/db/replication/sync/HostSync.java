@@ -7,22 +7,30 @@ import app.dunhollow.db.replication.membership.Membership;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
-/** One request to store a host's log and current snapshot on the group's other hosts. */
+/** One request to store a host's log and current snapshot on other hosts of the group. */
 final class HostSync {
   /** Runs only while no stream is held back by flow control, so a large group can finish. */
   private static final long CONFIRMATION_TIMEOUT_MILLIS = 15_000;
 
   private final SyncContext context;
+  private final Predicate<MachineId> targets;
   private final CompletableFuture<HostSyncResult> result;
   private long targetPosition = -1;
   private long deadlineMillis;
   private boolean usedByOthers;
 
-  HostSync(SyncContext context, CompletableFuture<HostSyncResult> result) {
+  HostSync(
+      SyncContext context, Predicate<MachineId> targets, CompletableFuture<HostSyncResult> result) {
     this.context = context;
+    this.targets = targets;
     this.result = result;
     deadlineMillis = context.getNowMillis() + CONFIRMATION_TIMEOUT_MILLIS;
+  }
+
+  boolean isTarget(MachineId host) {
+    return targets.test(host);
   }
 
   /** Returns the end of the log at the first call, which must follow a commit. */
@@ -45,7 +53,7 @@ final class HostSync {
       hosts.add(host.id());
       if (hasConfirmed(host.id())) {
         confirmedHosts.add(host.id());
-      } else if (!host.id().equals(context.self)) {
+      } else if (!host.id().equals(context.self) && isTarget(host.id())) {
         pending |= !context.defaultRoute.getUnreachableHostsList().contains(host.id().bytes());
       }
     }

@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.sync;
 
+import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.HostPolicy;
@@ -38,16 +39,18 @@ final class HostTopology extends Topology {
     super(context);
     this.policy = policy;
     contentVersion = computeContentVersion();
-    if (!policy.hasCaughtUp(context.state.getGroupId())) {
+    GroupId groupId = context.state.getGroupId();
+    // A settled group catches up at its first join, and one under repair needs only one source.
+    if (!policy.hasCaughtUp(groupId)
+        && !policy.isAwaitingRepair(groupId)
+        && !(context.canSync() && policy.isSettled(groupId, listOtherHosts()))) {
       requestSync();
     }
   }
 
   /** Syncs with the other hosts once, even if no device is connected. */
   void requestSync() {
-    if (!syncRequested) {
-      policy.setSettled(context.state.getGroupId(), false);
-    }
+
     syncRequested = true;
     syncDeadlineMillis = Long.MAX_VALUE;
   }
@@ -114,11 +117,9 @@ final class HostTopology extends Topology {
   @Override
   void update() {
     Map<MachineId, Session> sessionsByPeer = indexSessions();
-    List<Endpoint> otherHosts = new ArrayList<>(context.state.getMembership().getHosts());
-    otherHosts.removeIf(host -> host.id().equals(context.self));
+    List<Endpoint> otherHosts = listOtherHosts();
     boolean inUse =
         !context.parkedRequests.isEmpty()
-            || !syncs.isEmpty()
             || context.limitedAdmissions.isActive()
             || (sessionsByPeer.values().stream().anyMatch(session -> !session.isPeerHost())
                 && !canDeferSessions(otherHosts));
@@ -136,7 +137,7 @@ final class HostTopology extends Topology {
                         session -> session.isCaughtUp() && session.getPeer().equals(host.id()))
                 ? 1
                 : 0;
-      } else if (syncRequested && isUnreachable(host.id())) {
+      } else if (isNeeded(host.id()) && isUnreachable(host.id())) {
         route.addUnreachableHosts(host.id().bytes());
       }
     }
@@ -150,19 +151,36 @@ final class HostTopology extends Topology {
     if (reachableHostsCaughtUp && anyReplicaCaughtUp) {
       policy.markCaughtUp(context.state.getGroupId());
     }
+    if (syncRequested) {
+      boolean settled =
+          !inUse
+              && caughtUpCount == otherHosts.size()
+              && otherHosts.stream().allMatch(this::hasSentAll);
+      policy.setSettled(context.state.getGroupId(), settled);
+      if (settled) {
+        // The next write must not wait for the minimum interval between dials.
+        otherHosts.forEach(host -> context.allowDial(host.id()));
+      }
+    }
     if (syncRequested && !inUse) {
       syncDeadlineMillis =
           Math.min(syncDeadlineMillis, context.getNowMillis() + SYNC_TIMEOUT_MILLIS);
       syncRequested = !reachableHostsCaughtUp && !context.isDue(syncDeadlineMillis);
-      if (caughtUpCount == otherHosts.size() && otherHosts.stream().allMatch(this::hasSentAll)) {
-        policy.setSettled(context.state.getGroupId(), true);
-      }
     }
-    if (!syncRequested) {
-      unreachableMillis.clear();
-    }
-    updateDials(syncRequested ? otherHosts : List.of(), sessionsByPeer.keySet(), host -> true);
+    unreachableMillis.keySet().removeIf(host -> !isNeeded(host));
+    otherHosts.removeIf(host -> !isNeeded(host.id()));
+    updateDials(otherHosts, sessionsByPeer.keySet(), host -> true);
     context.sessions.forEach(this::updateRoute);
+  }
+
+  private List<Endpoint> listOtherHosts() {
+    List<Endpoint> otherHosts = new ArrayList<>(context.state.getMembership().getHosts());
+    otherHosts.removeIf(host -> host.id().equals(context.self));
+    return otherHosts;
+  }
+
+  private boolean isNeeded(MachineId host) {
+    return syncRequested || syncs.stream().anyMatch(sync -> sync.isTarget(host));
   }
 
   /** A device that announces new entries gets the sessions at once, which saves a round trip. */
@@ -188,7 +206,7 @@ final class HostTopology extends Topology {
         !session.isTrusted()
             || (session.isPeerHost()
                 && !isRedundant(session)
-                && (syncRequested || !session.isCaughtUp()));
+                && (isNeeded(session.getPeer()) || !session.isCaughtUp()));
     session.setRoute(context.createRoute(false, active));
   }
 

@@ -136,6 +136,10 @@ final class SyncContext {
     earliestDialMillis.merge(peer, getNowMillis() + delayMillis, Math::max);
   }
 
+  void allowDial(MachineId peer) {
+    earliestDialMillis.remove(peer);
+  }
+
   boolean isDialDue(MachineId peer) {
     Long earliestMillis = earliestDialMillis.get(peer);
     return earliestMillis == null || isDue(earliestMillis);

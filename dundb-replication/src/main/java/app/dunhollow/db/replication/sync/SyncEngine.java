@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.sync;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.HostSyncResult;
 import app.dunhollow.db.replication.Machine;
@@ -15,6 +16,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,12 +101,14 @@ public final class SyncEngine {
 
   /** See {@code Replica.syncWithHosts}. */
   public void syncWithHosts(
-      List<ByteString> corruptKeys, CompletableFuture<HostSyncResult> result) {
+      Predicate<MachineId> targets,
+      List<ByteString> corruptKeys,
+      CompletableFuture<HostSyncResult> result) {
     if (hostTopology == null || !state.hasFounding()) {
       result.complete(HostSyncResult.FAILED);
       return;
     }
-    hostTopology.addSync(new HostSync(context, result));
+    hostTopology.addSync(new HostSync(context, targets, result));
     for (ByteString key : corruptKeys) {
       context.repair.scheduleRepair(new CorruptRecordException(key), context.getNowMillis());
     }

@@ -1,5 +1,7 @@
 package app.dunhollow.db.server.host;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.SerialExecutor;
 import app.dunhollow.db.replication.Machine;
@@ -35,24 +37,28 @@ final class FleetPeers {
 
     void onPeerLost();
 
-    /** Called before {@code list} takes effect; an exception keeps the previous list. */
-    void saveHostList(HostList list);
-
     void onHostListChanged();
   }
 
   private final Machine machine;
   private final FleetPolicy policy;
   private final SerialExecutor executor;
-  private final Listener listener;
+  private final Consumer<HostList> saveHostList;
   private final Set<MachineId> polledPeers = new HashSet<>();
   private final Map<MachineId, FleetResponse> lastResponses = new HashMap<>();
 
-  FleetPeers(Machine machine, FleetPolicy policy, SerialExecutor executor, Listener listener) {
+  private @Nullable Listener listener;
+
+  /** {@code saveHostList} runs before a list takes effect; an exception keeps the previous list. */
+  FleetPeers(
+      Machine machine,
+      FleetPolicy policy,
+      SerialExecutor executor,
+      Consumer<HostList> saveHostList) {
     this.machine = machine;
     this.policy = policy;
     this.executor = executor;
-    this.listener = listener;
+    this.saveHostList = saveHostList;
   }
 
   /** Returns the other listed hosts whose latest poll has not failed. Any thread. */
@@ -62,7 +68,7 @@ final class FleetPeers {
 
   /** Any thread. */
   boolean isSelfListed() {
-    return policy.getHostList().findHost(machine.identity().getId()) != null;
+    return policy.getHostList().containsHost(machine.identity().getId());
   }
 
   /** Any thread. */
@@ -85,8 +91,14 @@ final class FleetPeers {
             .whenComplete((response, failure) -> executor.execute(() -> handler.accept(response)));
   }
 
+  /** Must be the first task of the executor. */
+  void startPolls(Listener newListener) {
+    listener = newListener;
+    pollPeers();
+  }
+
   /** Starts to poll every peer that has no running poll, now and periodically. */
-  void pollPeers() {
+  private void pollPeers() {
     executor.schedule(POLL_INTERVAL_MILLIS, this::pollPeers);
     listPeers().stream().filter(peer -> !polledPeers.contains(peer)).forEach(this::pollPeer);
   }
@@ -106,14 +118,14 @@ final class FleetPeers {
     }
     if (list.getOperator().equals(current.getOperator())
         && list.getVersion() > current.getVersion()) {
-      listener.saveHostList(list);
+      saveHostList.accept(list);
       policy.setHostList(list);
       LOG.info(
           "Adopted a host list: version={}, hostCount={}, listed={}",
           list.getVersion(),
           list.getHosts().size(),
           list.findHost(machine.identity().getId()) != null);
-      listener.onHostListChanged();
+      requireNonNull(listener).onHostListChanged();
     }
   }
 
@@ -142,8 +154,8 @@ final class FleetPeers {
       lastResponses.remove(peer);
       if (isReachable(peer)) {
         LOG.warn("A host is unreachable: peer={}", peer);
-        policy.recordReachability(peer, false);
-        listener.onPeerLost();
+        policy.markUnreachable(peer);
+        requireNonNull(listener).onPeerLost();
       }
       return;
     }
@@ -153,8 +165,8 @@ final class FleetPeers {
         || last.getStatus().getInstance() != response.getStatus().getInstance()
         || last.getListVersion() != response.getListVersion()) {
       LOG.info("A host is reachable: peer={}, listVersion={}", peer, response.getListVersion());
-      policy.recordReachability(peer, true);
-      listener.onPeerReturned(peer);
+      policy.markReachable(peer);
+      requireNonNull(listener).onPeerReturned(peer);
     }
     offerHostList(response.getHostList());
   }

@@ -13,23 +13,34 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Accepts the groups that the fleet's operator has authorized. */
+/**
+ * What a host knows about its fleet: the host list, which groups the operator has authorized, and
+ * which groups can differ from their copies on other hosts. Thread-safe.
+ */
 final class FleetPolicy implements HostPolicy {
   private volatile HostList hostList;
 
   /** Not stored: after a restart the disk may be older than the other replicas. */
   private final Set<GroupId> caughtUpGroups = ConcurrentHashMap.newKeySet();
 
-  private final Set<GroupId> settledGroups = ConcurrentHashMap.newKeySet();
+  /** The hosts whose latest poll failed. */
+  private final Set<MachineId> unreachableHosts = ConcurrentHashMap.newKeySet();
 
-  /** The outcome of the latest poll of each other host. */
-  private final Map<MachineId, Boolean> reachability = new ConcurrentHashMap<>();
+  /** The hosts whose summaries have all arrived since their last outage and the latest list. */
+  private final Set<MachineId> comparedHosts = ConcurrentHashMap.newKeySet();
+
+  /** The groups whose latest sync has not reached all of their hosts. */
+  private final Set<GroupId> unsettledGroups = ConcurrentHashMap.newKeySet();
+
+  /** The number of each group's tasks in the {@link RepairQueue}. */
+  private final Map<GroupId, Integer> repairTaskCounts = new ConcurrentHashMap<>();
 
   FleetPolicy(HostList hostList) {
     this.hostList = hostList;
   }
 
   void setHostList(HostList newList) {
+    comparedHosts.clear();
     hostList = newList;
   }
 
@@ -41,13 +52,37 @@ final class FleetPolicy implements HostPolicy {
     return hosting != null && hosting.getHostList().getOperator().equals(hostList.getOperator());
   }
 
-  /** Records that {@code host} has become unreachable, or has returned or restarted. */
-  void recordReachability(MachineId host, boolean reachable) {
-    reachability.put(host, reachable);
-    settledGroups.clear();
+  void markUnreachable(MachineId host) {
+    comparedHosts.remove(host);
+    unreachableHosts.add(host);
   }
 
-  void clearCaughtUp(GroupId groupId) {
+  void markReachable(MachineId host) {
+    unreachableHosts.remove(host);
+  }
+
+  void markCompared(MachineId host) {
+    comparedHosts.add(host);
+  }
+
+  boolean isCompared(MachineId host) {
+    return comparedHosts.contains(host);
+  }
+
+  void addRepairTask(GroupId groupId) {
+    repairTaskCounts.merge(groupId, 1, Integer::sum);
+  }
+
+  void removeRepairTask(GroupId groupId) {
+    repairTaskCounts.computeIfPresent(groupId, (id, count) -> count == 1 ? null : count - 1);
+  }
+
+  int getPendingGroupCount() {
+    return repairTaskCounts.size();
+  }
+
+  void removeGroupState(GroupId groupId) {
+    unsettledGroups.remove(groupId);
     caughtUpGroups.remove(groupId);
   }
 
@@ -80,21 +115,27 @@ final class FleetPolicy implements HostPolicy {
 
   @Override
   public boolean isSettled(GroupId groupId, List<Endpoint> otherHosts) {
-    return settledGroups.contains(groupId)
-        && otherHosts.stream().allMatch(host -> reachability.getOrDefault(host.id(), false));
+    return otherHosts.stream().allMatch(host -> isCompared(host.id()))
+        && !isAwaitingRepair(groupId)
+        && !unsettledGroups.contains(groupId);
   }
 
   @Override
   public void setSettled(GroupId groupId, boolean settled) {
     if (settled) {
-      settledGroups.add(groupId);
+      unsettledGroups.remove(groupId);
     } else {
-      settledGroups.remove(groupId);
+      unsettledGroups.add(groupId);
     }
   }
 
   @Override
+  public boolean isAwaitingRepair(GroupId groupId) {
+    return repairTaskCounts.containsKey(groupId);
+  }
+
+  @Override
   public boolean isUnreachable(MachineId host) {
-    return !reachability.getOrDefault(host, true);
+    return unreachableHosts.contains(host);
   }
 }

@@ -108,6 +108,7 @@ public final class Host implements MeterBinder, AutoCloseable {
       HostOptions options, FleetHost listedHost) {
     NettyTransport.Builder builder =
         NettyTransport.builder(options.key())
+            .maxIncomingConnections(DescriptorBudget.forThisProcess().getConnectionCount())
             .listen(
                 Objects.requireNonNullElseGet(
                     options.listenAddress(), () -> listedHost.endpoint().addresses().get(0)));

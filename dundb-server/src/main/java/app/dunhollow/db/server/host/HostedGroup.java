@@ -10,6 +10,7 @@ import app.dunhollow.db.replication.Replica;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.ReplicaListener;
 import app.dunhollow.db.replication.ReplicaStatus;
+import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -26,6 +27,9 @@ final class HostedGroup implements ReplicaListener {
   /** False for a group id that only a stranger has named. */
   private boolean stored;
 
+  /** False if only background repair has loaded the group, which is then not worth caching. */
+  private volatile boolean used;
+
   private boolean unloadScheduled;
 
   HostedGroup(
@@ -38,6 +42,11 @@ final class HostedGroup implements ReplicaListener {
 
   Replica getReplica() {
     return replica;
+  }
+
+  /** Any thread. */
+  void markUsed() {
+    used = true;
   }
 
   @Override
@@ -62,7 +71,9 @@ final class HostedGroup implements ReplicaListener {
   public void onIdle() {
     if (!unloadScheduled) {
       unloadScheduled = true;
-      replica.getExecutor().schedule(stored ? owner.getIdleTimeoutMillis() : 0, this::unloadIfIdle);
+      replica
+          .getExecutor()
+          .schedule(stored && used ? owner.getIdleTimeoutMillis() : 0, this::unloadIfIdle);
     }
   }
 
@@ -96,6 +107,10 @@ final class HostedGroup implements ReplicaListener {
 
     @Override
     public void commit(SortedMap<ByteString, ByteString> changes) {
+      if (changes.keySet().stream().allMatch(RecordType::isExpendable)) {
+        store.commitWithoutSync(changes);
+        return;
+      }
       ByteString digest = replica.computeFrontierDigest();
       SortedMap<ByteString, ByteString> allChanges = new TreeMap<>(changes);
       if (!digest.equals(storedDigest)) {

@@ -1,6 +1,7 @@
 package app.dunhollow.db.server.host;
 
 import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.replication.HostSyncResult;
 import app.dunhollow.db.replication.Machine;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * The replicas that a host holds in memory. A stream loads its group, and an idle group is
@@ -40,7 +42,7 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
   private final Machine machine;
   private final FleetPolicy policy;
   private final Function<GroupId, GroupStore> getStore;
-  private final ReplicaRouter router = new ReplicaRouter(id -> getGroup(id).getReplica());
+  private final ReplicaRouter router = new ReplicaRouter(this::getReplicaForStream);
   private final Map<GroupId, HostedGroup> groups = new ConcurrentHashMap<>();
 
   /** An erasure loses votes on limited invitations, so it counts as a restart of that group. */
@@ -97,10 +99,11 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
   }
 
   /** Loads the group and calls {@link Replica#syncWithHosts}. */
-  CompletableFuture<HostSyncResult> syncGroup(GroupId groupId, List<ByteString> corruptKeys) {
+  CompletableFuture<HostSyncResult> syncGroup(
+      GroupId groupId, Predicate<MachineId> targets, List<ByteString> corruptKeys) {
     Replica replica = getGroup(groupId).getReplica();
     return CompletableFuture.completedFuture(corruptKeys)
-        .thenComposeAsync(replica::syncWithHosts, replica.getExecutor());
+        .thenComposeAsync(keys -> replica.syncWithHosts(targets, keys), replica.getExecutor());
   }
 
   /**
@@ -115,7 +118,7 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
         .thenComposeAsync(
             loaded ->
                 loaded
-                    .syncWithHosts(List.of())
+                    .syncWithHosts(host -> true, List.of())
                     .thenCompose(result -> eraseIfHandedOver(groupId, group, result, eraseStore)),
             replica.getExecutor());
   }
@@ -161,7 +164,7 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
           }
           try {
             group.getReplica().close();
-            policy.clearCaughtUp(groupId);
+            policy.removeGroupState(groupId);
             erasedAtMillis.put(groupId, machine.environment().clock().getWallMillis());
             eraseStore.run();
             return true;
@@ -170,6 +173,14 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
           }
         },
         group.getReplica().getExecutor());
+  }
+
+  private Replica getReplicaForStream(GroupId groupId) {
+    HostedGroup group = getGroup(groupId);
+    if (!policy.isAwaitingRepair(groupId)) {
+      group.markUsed();
+    }
+    return group.getReplica();
   }
 
   private HostedGroup getGroup(GroupId groupId) {

@@ -39,13 +39,18 @@ final class LoadShedder implements PeerNetwork.StreamAcceptor, MeterBinder {
 
   private static final long RECENT_MILLIS = 1_000;
 
+  /** A tenth of the two round trips that a request takes on the fastest link of the link model. */
+  private static final long SLOW_ANSWER_MILLIS = 20;
+
+  private static final long SLOW_ANSWER_EXPIRY_MILLIS = 100;
+
   private final Environment environment;
   private final PeerNetwork.StreamAcceptor acceptor;
   private final AtomicInteger requestCount = new AtomicInteger();
   private final Map<GroupId, Integer> groupRequestCounts = new ConcurrentHashMap<>();
 
   private volatile RequestMeters meters = new RequestMeters(new SimpleMeterRegistry());
-  private volatile long joinExpiryMillis = Long.MIN_VALUE;
+  private volatile long loadExpiryMillis = Long.MIN_VALUE;
   private volatile long sheddingExpiryMillis = Long.MIN_VALUE;
 
   LoadShedder(Environment environment, PeerNetwork.StreamAcceptor acceptor) {
@@ -53,9 +58,9 @@ final class LoadShedder implements PeerNetwork.StreamAcceptor, MeterBinder {
     this.acceptor = acceptor;
   }
 
-  /** Returns whether a device has joined or been refused for overload within the last second. */
+  /** Returns whether a device has just had a slow answer, or a refusal for overload. */
   boolean isUnderLoad() {
-    return getNowMillis() < joinExpiryMillis || isShedding();
+    return getNowMillis() < loadExpiryMillis || isShedding();
   }
 
   boolean isShedding() {
@@ -133,6 +138,9 @@ final class LoadShedder implements PeerNetwork.StreamAcceptor, MeterBinder {
     @Override
     public void sendMessage(ByteString message) {
       if (!established) {
+        if (counted.get() && getNowMillis() - startMillis > SLOW_ANSWER_MILLIS) {
+          loadExpiryMillis = getNowMillis() + SLOW_ANSWER_EXPIRY_MILLIS;
+        }
         releaseCount();
         recordAnswer(readKind(message));
       }
@@ -169,7 +177,7 @@ final class LoadShedder implements PeerNetwork.StreamAcceptor, MeterBinder {
       long latencyMillis = getNowMillis() - startMillis;
       if (kind == SyncMessage.JOIN_ACCEPTED_FIELD_NUMBER) {
         established = true;
-        joinExpiryMillis = getNowMillis() + RECENT_MILLIS;
+
         meters.joinLatency.record(latencyMillis, TimeUnit.MILLISECONDS);
       } else if (kind == SyncMessage.STATE_FIELD_NUMBER) {
         established = true;

@@ -56,7 +56,6 @@ public final class RocksDbEngine implements HostStorage {
   /** Larger values, such as snapshot chunks, go to blob files, which compaction rarely rewrites. */
   private static final long MIN_BLOB_BYTES = 4096;
 
-  private static final int MAX_OPEN_FILES = 2048;
   private static final int INFO_LOG_FILE_COUNT = 4;
 
   private interface DatabaseCall<T extends @Nullable Object> {
@@ -66,7 +65,8 @@ public final class RocksDbEngine implements HostStorage {
   private final Path directory;
   private final Deque<AbstractNativeReference> nativeResources = new ArrayDeque<>();
   private final RocksDB database;
-  private final WriteOptions writeOptions;
+  private final WriteOptions syncedWrite;
+  private final WriteOptions unsyncedWrite;
   private final AtomicLong groupCount = new AtomicLong();
 
   /** A native call on a closed database would crash the process. */
@@ -76,7 +76,8 @@ public final class RocksDbEngine implements HostStorage {
   public RocksDbEngine(Path directory) {
     this.directory = directory;
     loadNativeLibrary(directory);
-    writeOptions = registerResource(new WriteOptions()).setSync(true);
+    syncedWrite = registerResource(new WriteOptions()).setSync(true);
+    unsyncedWrite = registerResource(new WriteOptions());
     try {
       database = registerResource(RocksDB.open(createOptions(), directory.toString()));
       groupCount.set(scanRange(GROUP_PREFIX, DATA_PREFIX, (key, value) -> true));
@@ -155,7 +156,7 @@ public final class RocksDbEngine implements HostStorage {
         .setEnableBlobFiles(true)
         .setMinBlobSize(MIN_BLOB_BYTES)
         .setEnableBlobGarbageCollection(true)
-        .setMaxOpenFiles(MAX_OPEN_FILES)
+        .setMaxOpenFiles(DescriptorBudget.forThisProcess().getStorageFileCount())
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
         .setKeepLogFileNum(INFO_LOG_FILE_COUNT)
         .setTableFormatConfig(
@@ -240,7 +241,16 @@ public final class RocksDbEngine implements HostStorage {
 
     @Override
     public void commit(SortedMap<ByteString, ByteString> changes) {
-      if (!changes.isEmpty() && callDatabase(() -> writeChanges(changes))) {
+      commitChanges(changes, syncedWrite);
+    }
+
+    @Override
+    public void commitWithoutSync(SortedMap<ByteString, ByteString> changes) {
+      commitChanges(changes, unsyncedWrite);
+    }
+
+    private void commitChanges(SortedMap<ByteString, ByteString> changes, WriteOptions options) {
+      if (!changes.isEmpty() && callDatabase(() -> writeChanges(changes, options))) {
         groupCount.incrementAndGet();
       }
     }
@@ -264,13 +274,13 @@ public final class RocksDbEngine implements HostStorage {
         for (ByteString key : keys) {
           batch.delete(key.toByteArray());
         }
-        database.write(writeOptions, batch);
+        database.write(syncedWrite, batch);
       }
       return true;
     }
 
     /** Returns whether this is the first commit of the group. */
-    private boolean writeChanges(SortedMap<ByteString, ByteString> changes)
+    private boolean writeChanges(SortedMap<ByteString, ByteString> changes, WriteOptions options)
         throws RocksDBException {
       boolean firstCommit = !listed && database.get(groupKey) == null;
       try (WriteBatch batch = new WriteBatch()) {
@@ -285,7 +295,7 @@ public final class RocksDbEngine implements HostStorage {
             batch.put(key, change.getValue().toByteArray());
           }
         }
-        database.write(writeOptions, batch);
+        database.write(options, batch);
       }
       listed = true;
       return firstCommit;

@@ -111,7 +111,7 @@ final class Scrubber {
     var unused =
         context
             .groups()
-            .syncGroup(groupId, corruptKeys)
+            .syncGroup(groupId, host -> true, corruptKeys)
             .whenComplete((result, failure) -> context.executor().execute(secondScan));
   }
 

@@ -28,12 +28,18 @@ import java.util.stream.Collectors;
 /** A listening port that accepts packet sockets, over raw TCP and over WebSocket. */
 public final class SocketServer implements AutoCloseable {
   private static final long UNAUTHENTICATED_BUDGET_BYTES = 64L << 20;
-  private static final int MAX_SOCKET_COUNT = 250_000;
+  public static final int DEFAULT_MAX_SOCKET_COUNT = 250_000;
   private static final int BACKLOG = 8_192;
 
   private final ChannelGroup sockets;
   private final ListeningChannel serverChannel;
   private final Address address;
+
+  /** Accepts up to {@link #DEFAULT_MAX_SOCKET_COUNT} sockets. */
+  public SocketServer(
+      Address listenAddress, EventLoopGroup loops, Consumer<PacketSocket> acceptor) {
+    this(listenAddress, loops, DEFAULT_MAX_SOCKET_COUNT, acceptor);
+  }
 
   /**
    * Binds {@code listenAddress}, whose port may be 0.
@@ -42,8 +48,10 @@ public final class SocketServer implements AutoCloseable {
    * @throws InvalidRequestException if the address cannot be bound
    */
   public SocketServer(
-      Address listenAddress, EventLoopGroup loops, Consumer<PacketSocket> acceptor) {
-
+      Address listenAddress,
+      EventLoopGroup loops,
+      int maxSocketCount,
+      Consumer<PacketSocket> acceptor) {
     ServerLocation location = ServerLocation.parse(listenAddress);
     if (listenAddress.isRelayed() || location.usesTls()) {
       throw new InvalidRequestException(
@@ -61,6 +69,7 @@ public final class SocketServer implements AutoCloseable {
         new ServerBootstrap()
             .group(loops)
             .channelFactory((ChannelFactory<ListeningChannel>) ListeningChannel::new)
+            .handler(new SocketLimit(maxSocketCount))
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childHandler(
@@ -71,9 +80,6 @@ public final class SocketServer implements AutoCloseable {
                     acceptor.accept(socket);
 
                     sockets.add(channel);
-                    if (sockets.size() > MAX_SOCKET_COUNT) {
-                      socket.abort("More than " + MAX_SOCKET_COUNT + " connections");
-                    }
                   }
                 })
             .bind(socketAddress)

@@ -1,0 +1,131 @@
+package app.dunhollow.db.server.host;
+
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.fleet.HostList;
+import app.dunhollow.db.replication.link.PeerNetwork;
+import app.dunhollow.db.replication.link.PeerStream;
+import app.dunhollow.db.replication.link.StreamListener;
+import app.dunhollow.db.replication.sync.Channel;
+import app.dunhollow.db.server.fleet.FleetCall;
+import app.dunhollow.db.server.proto.FleetRequest;
+import app.dunhollow.db.server.proto.FleetResponse;
+import app.dunhollow.db.server.proto.HostStatus;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Answers the calls of other hosts and of the operator. See docs/format-fleet.md. */
+final class FleetCallServer implements PeerNetwork.StreamAcceptor {
+  private final MaintenanceContext context;
+  private final Maintenance maintenance;
+  private final long instance;
+
+  /** {@code instance} must differ between the starts of a host. */
+  FleetCallServer(Maintenance maintenance, long instance) {
+    this.context = maintenance.context;
+    this.maintenance = maintenance;
+    this.instance = instance;
+  }
+
+  @Override
+  public StreamListener acceptStream(PeerStream stream, ByteString openingMessage) {
+    FleetRequest request = FleetCall.parseRequest(openingMessage);
+    if (request == null) {
+      stream.close();
+    } else if (request.getLongPoll()) {
+      context
+          .executor()
+          .schedule(FleetPeers.POLL_INTERVAL_MILLIS, () -> serveCall(stream, request));
+    } else {
+      context.executor().execute(() -> serveCall(stream, request));
+    }
+    return Channel.createUnattached(Runnable::run);
+  }
+
+  private void serveCall(PeerStream stream, FleetRequest request) {
+    try {
+      context.peers().offerHostList(request.getHostList());
+      dispatchRequest(stream, request);
+    } catch (RuntimeException e) {
+      stream.close();
+      throw e;
+    }
+  }
+
+  private void dispatchRequest(PeerStream stream, FleetRequest request) {
+    MachineId caller = stream.getPeer();
+    FleetResponse.Builder response = createResponse(caller, request);
+    Consumer<Boolean> sendResponse =
+        done -> {
+          stream.sendMessage(response.setDone(done).build().toByteString());
+          stream.close();
+        };
+    HostList list = context.policy().getHostList();
+    // The repair queue would discard the summaries of a caller that still counts as unreachable.
+    boolean permitted =
+        list.containsHost(caller)
+            && context.peers().isReachable(caller)
+            && request.getListVersion() == list.getVersion();
+    switch (permitted ? request.getKindCase() : FleetRequest.KindCase.KIND_NOT_SET) {
+      case SUMMARIES -> {
+        maintenance.repairQueue.compareSummaries(caller, request.getSummaries());
+        sendResponse.accept(true);
+      }
+      case SYNC_GROUP_ID -> {
+        var unused =
+            syncGroupTo(caller, new GroupId(request.getSyncGroupId()))
+                .whenComplete((done, failure) -> sendResponse.accept(failure == null && done));
+      }
+      case DIGEST_GROUP_ID ->
+          maintenance.scrubber.findVerifiedDigest(
+              new GroupId(request.getDigestGroupId()),
+              digest -> {
+                if (digest != null) {
+                  response.setDigest(digest);
+                }
+                sendResponse.accept(true);
+              });
+      case KIND_NOT_SET -> {
+        if (permitted && !request.getLongPoll()) {
+          // A first poll: the caller has no summaries of this host, or has discarded them.
+          maintenance.publisher.requestScan(List.of(caller));
+        }
+        sendResponse.accept(false);
+      }
+    }
+  }
+
+  /** Returns false if {@code caller} should ask again. */
+  private CompletableFuture<Boolean> syncGroupTo(MachineId caller, GroupId groupId) {
+    if (context.storage().findDigest(groupId) == null) {
+      return CompletableFuture.completedFuture(true);
+    }
+    // The caller is not among the hosts of a group that an admin has moved to another fleet.
+    return context
+        .groups()
+        .syncGroup(groupId, caller::equals, List.of())
+        .thenApply(
+            result ->
+                result.confirmedHosts().contains(caller)
+                    || (!result.hosts().isEmpty() && !result.hosts().contains(caller)));
+  }
+
+  private FleetResponse.Builder createResponse(MachineId caller, FleetRequest request) {
+    HostList list = context.policy().getHostList();
+    FleetResponse.Builder response = FleetResponse.newBuilder().setListVersion(list.getVersion());
+    if (request.getListVersion() < list.getVersion()) {
+      response.setHostList(list.toByteString());
+    }
+    if (caller.equals(list.getOperator()) || list.containsHost(caller)) {
+      response.setStatus(
+          HostStatus.newBuilder()
+              .setInstance(instance)
+              .setStoredGroupCount(context.storage().getGroupCount())
+              .setPendingRepairCount(maintenance.getPendingRepairCount())
+              .setUnderLoad(context.underLoad().getAsBoolean()));
+    }
+    return response;
+  }
+}

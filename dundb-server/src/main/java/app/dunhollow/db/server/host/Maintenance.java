@@ -1,0 +1,69 @@
+package app.dunhollow.db.server.host;
+
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
+import java.util.List;
+
+/**
+ * A host's background work: it follows the other hosts and the host list, repairs and scrubs. All
+ * of it runs on one serial executor, the maintenance executor.
+ */
+final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
+  final MaintenanceContext context;
+  final RepairQueue repairQueue;
+  final SummaryPublisher publisher;
+  final Scrubber scrubber;
+
+  Maintenance(MaintenanceContext context) {
+    this.context = context;
+    repairQueue = new RepairQueue(context);
+    publisher = new SummaryPublisher(context, repairQueue);
+    scrubber = new Scrubber(context);
+  }
+
+  void startTasks() {
+    context.groups().setListener(this);
+    context.executor().execute(() -> context.peers().startPolls(this));
+    context.executor().execute(publisher::scanPeriodically);
+    context.executor().execute(scrubber::schedulePasses);
+  }
+
+  /** See {@link HostService#getPendingRepairCount}. Any thread. */
+  int getPendingRepairCount() {
+    boolean compared =
+        !context.peers().isSelfListed()
+            || context.peers().listReachablePeers().stream().allMatch(context.policy()::isCompared);
+    return Math.max(
+        compared ? 0 : 1,
+        context.policy().getPendingGroupCount() + scrubber.getCorruptGroupCount());
+  }
+
+  @Override
+  public void onPeerReturned(MachineId peer) {
+    context.groups().refreshPolicy();
+    publisher.requestScan(List.of(peer));
+  }
+
+  @Override
+  public void onPeerLost() {
+    context.groups().refreshPolicy();
+    // Updates the count of under-replicated groups.
+    publisher.requestScan(List.of());
+  }
+
+  @Override
+  public void onHostListChanged() {
+    context.groups().refreshPolicy();
+    publisher.requestScan(context.peers().listReachablePeers());
+  }
+
+  @Override
+  public void onStoreFailed(GroupId groupId) {
+    context.executor().execute(() -> scrubber.scrubGroup(groupId));
+  }
+
+  @Override
+  public void onNotOwned(GroupId groupId) {
+    context.executor().execute(() -> repairQueue.addHandover(groupId));
+  }
+}
