@@ -8,6 +8,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +60,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Set<Integer> allocatedPorts = new HashSet<>();
   private final List<String> jvmOptions = new ArrayList<>();
   private final Thread shutdownHook = new Thread(this::releaseResources, "cluster-shutdown");
-  private List<String> commandPrefix = List.of();
+  private final Map<String, List<String>> commandPrefixes = new HashMap<>();
   private Path logDirectory;
   private boolean closed;
 
@@ -137,9 +138,9 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Starts the JVMs that are created after this call through a program such as taskset. */
-  public synchronized void setCommandPrefix(List<String> prefix) {
-    commandPrefix = List.copyOf(prefix);
+  /** Starts the later process {@code name} through a program such as taskset. */
+  public synchronized void setCommandPrefix(String name, List<String> prefix) {
+    commandPrefixes.put(name, List.copyOf(prefix));
   }
 
   /** Starts {@code dundb relay}. */
@@ -251,7 +252,7 @@ public final class LocalCluster implements AutoCloseable {
     }
     return new ChildProcess(
         name,
-        commandPrefix,
+        commandPrefixes.getOrDefault(name, List.of()),
         jvmOptions,
         arguments,
         Map.of("DUNDB_API_TOKEN", apiToken),

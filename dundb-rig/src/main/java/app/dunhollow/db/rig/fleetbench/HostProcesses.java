@@ -31,10 +31,12 @@ final class HostProcesses {
   private record HostProcess(ChildProcess process, Path dataDirectory, String metricsAddress) {}
 
   private final LocalCluster cluster;
+  private final List<String> cpuLists;
   private final FleetDirectory fleet;
   private final List<HostProcess> hosts = new CopyOnWriteArrayList<>();
 
-  HostProcesses(LocalCluster cluster, int hostCount) throws IOException {
+  HostProcesses(LocalCluster cluster, int hostCount, List<String> cpuLists) throws IOException {
+    this.cpuLists = cpuLists;
     this.cluster = cluster;
     fleet = new FleetDirectory(cluster.getDirectory().resolve("fleet"));
     List<Address> addresses = new ArrayList<>();
@@ -50,7 +52,7 @@ final class HostProcesses {
     return FleetFiles.readCredential(fleet.getCredentialFile());
   }
 
-  /** Causes {@code event}, and returns when the fleet has absorbed it. */
+  /** Causes {@code event}, and returns when a restarted host is ready or a new list has settled. */
   void beginEvent(Phase.Event event) throws IOException {
     HostProcess first = hosts.get(0);
     switch (event) {
@@ -64,7 +66,6 @@ final class HostProcesses {
         first.process().kill();
         Directories.deleteTree(first.dataDirectory());
         first.process().start();
-        awaitRepair();
       }
       case ADD -> {
         new FleetEditor(fleet)
@@ -89,8 +90,8 @@ final class HostProcesses {
     }
   }
 
-  long sumCpuMillis() {
-    return hosts.stream().mapToLong(host -> host.process().getCpuTime().toMillis()).sum();
+  List<Long> readCpuMillis() {
+    return hosts.stream().map(host -> host.process().getCpuTime().toMillis()).toList();
   }
 
   /** Returns the value of the gauge {@code name} on each host. */
@@ -98,12 +99,13 @@ final class HostProcesses {
     return hosts.stream().map(host -> parseNumber(fetchMetrics(host), name + " ")).toList();
   }
 
-  /** Returns the largest resident set among the hosts. Linux only. */
+  /** Returns the largest proportional set size among the hosts. Linux only. */
   long readMemoryMebibytes() throws IOException {
     long kibibytes = 0;
     for (HostProcess host : hosts) {
-      String status = Files.readString(Path.of("/proc/" + host.process().getPid() + "/status"));
-      kibibytes = Math.max(kibibytes, parseNumber(status, "VmRSS:"));
+      String status =
+          Files.readString(Path.of("/proc/" + host.process().getPid() + "/smaps_rollup"));
+      kibibytes = Math.max(kibibytes, parseNumber(status, "Pss:"));
     }
     return kibibytes / 1024;
   }
@@ -112,7 +114,7 @@ final class HostProcesses {
     checkSettled(() -> FleetStatus.publishAndQuery(fleet, null).isSettled());
   }
 
-  private void awaitRepair() {
+  void awaitRepair() {
     checkSettled(
         () -> readGauge("dundb_groups_pending_repair").stream().allMatch(count -> count == 0));
   }
@@ -127,6 +129,10 @@ final class HostProcesses {
     String name = "host-" + index;
     Path dataDirectory = cluster.getDirectory().resolve(name);
     String metricsAddress = cluster.allocateAddress();
+    if (!cpuLists.isEmpty()) {
+      cluster.setCommandPrefix(
+          name, List.of("taskset", "-c", cpuLists.get(index % cpuLists.size())));
+    }
     List<String> options =
         List.of(
             "--fleet=" + fleet.getHostListFile(),

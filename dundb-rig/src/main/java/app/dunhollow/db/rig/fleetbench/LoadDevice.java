@@ -13,6 +13,9 @@ import app.dunhollow.db.replication.ReplicaListener;
 import app.dunhollow.db.replication.ReplicaStatus;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.link.MultiplexedNetwork;
+import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.transport.NettyTransport;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,9 +34,11 @@ final class LoadDevice {
 
   private final GroupId groupId;
   private final Environment environment;
+  private final int delayMillis;
   private final GroupStore store = new MemoryGroupStore();
 
-  LoadDevice(Identity key, GroupId groupId, Environment environment) {
+  LoadDevice(Identity key, GroupId groupId, Environment environment, int delayMillis) {
+    this.delayMillis = delayMillis;
     this.key = key;
     this.groupId = groupId;
     this.environment = environment;
@@ -44,15 +49,34 @@ final class LoadDevice {
     return new Run();
   }
 
+  /** Returns the size of the entries of an offline device. */
+  long countLogBytes() {
+    LogItem lastItem = new EntryLog(new RecordStore(store)).getLastItem();
+    return lastItem.getTotalCommitBytes() + lastItem.getTotalControlBytes();
+  }
+
   private record Waiter(Predicate<ReplicaStatus> condition, CompletableFuture<Void> result) {}
 
   /** The device while it is online. Thread-safe. */
   final class Run implements ReplicaListener {
     private final NettyTransport transport = NettyTransport.builder(key).open();
-    private final MultiplexedNetwork network = new MultiplexedNetwork(transport, environment);
+    private final MultiplexedNetwork network =
+        new MultiplexedNetwork(
+            delayMillis == 0
+                ? transport
+                : new DelayedTransport(transport, environment.scheduler(), delayMillis),
+            environment);
     private final Replica replica =
         Replica.forDevice(new Machine(key, environment, network), groupId, store, state, this);
     private final List<Waiter> waiters = new ArrayList<>();
+
+    LoadDevice getDevice() {
+      return LoadDevice.this;
+    }
+
+    boolean isWritable() {
+      return replica.getStatus().state() == JoinState.WRITABLE;
+    }
 
     /** Runs {@code action}, which returns the condition that completes the result. */
     CompletableFuture<Void> runUntil(Function<Replica, Predicate<ReplicaStatus>> action) {

@@ -1,68 +1,95 @@
 package app.dunhollow.db.rig.fleetbench;
 
 import app.dunhollow.db.rig.cluster.Tasks;
-import app.dunhollow.db.rig.report.Distribution;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts operations at Poisson-distributed times, whether or not earlier ones have ended, and
  * measures each from its scheduled start.
  */
 final class OpenLoop {
-  /** Starts one operation, which calls {@code stopClock} at the end of its measured part. */
+  /** Starts one operation, which calls {@link Sample#stopClock} at the end of its measured part. */
   interface Operation {
-    CompletableFuture<Void> start(Runnable stopClock);
+    CompletableFuture<Void> start(Sample sample);
   }
 
-  /**
-   * The outcome of one kind of operation in one phase.
-   *
-   * @param throughput the operations per second whose measured part ended within the phase
-   * @param latencyMillis counts a failed operation as infinite
-   */
-  record Result(String name, double throughput, Distribution latencyMillis, long failureCount) {}
+  /** The timing of one operation. */
+  static final class Sample {
+    private final long scheduledNanos;
+    private volatile double latencyMillis = Double.POSITIVE_INFINITY;
+    private volatile @Nullable LoadGroup group;
+    private volatile boolean failed;
+
+    Sample(long scheduledNanos) {
+      this.scheduledNanos = scheduledNanos;
+    }
+
+    /** {@code usedGroup} is null for the group of the full devices. */
+    void stopClock(@Nullable LoadGroup usedGroup) {
+      latencyMillis = (System.nanoTime() - scheduledNanos) / 1e6;
+      group = usedGroup;
+    }
+
+    /** Returns infinity if the operation was given up, or failed even after its measured part. */
+    double getLatencyMillis() {
+      return failed ? Double.POSITIVE_INFINITY : latencyMillis;
+    }
+
+    boolean hasFailed() {
+      return failed;
+    }
+
+    /**
+     * Ends {@code operation} at {@code deadlineMillis} after the scheduled start, unless that is 0.
+     */
+    CompletableFuture<Void> applyDeadline(CompletableFuture<Void> operation, int deadlineMillis) {
+      long remainingNanos =
+          scheduledNanos + TimeUnit.MILLISECONDS.toNanos(deadlineMillis) - System.nanoTime();
+      return deadlineMillis == 0
+          ? operation
+          : operation.completeOnTimeout(null, remainingNanos, TimeUnit.NANOSECONDS);
+    }
+
+    @Nullable LoadGroup getGroup() {
+      return group;
+    }
+
+    boolean wasScheduledBetween(long startNanos, long endNanos) {
+      return scheduledNanos - startNanos >= 0 && scheduledNanos - endNanos < 0;
+    }
+
+    boolean hasEndedBy(long endNanos) {
+      return latencyMillis * 1e6 < (double) (endNanos - scheduledNanos);
+    }
+  }
 
   private OpenLoop() {}
 
   /** Returns when every operation has ended. */
-  static Result runOperations(
+  static List<Sample> runOperations(
       String name, int rate, int seconds, Supplier<Executor> executors, Operation operation) {
     Random random = new Random(name.hashCode());
-    List<CompletableFuture<Double>> latencies = new ArrayList<>();
-    AtomicInteger completedCount = new AtomicInteger();
+    List<CompletableFuture<Sample>> samples = new ArrayList<>();
     long startNanos = System.nanoTime();
-    long endNanos = startNanos + TimeUnit.SECONDS.toNanos(seconds);
     for (double time = 0; time < seconds; time += random.nextExponential() / rate) {
-      long scheduledNanos = startNanos + (long) (time * 1e9);
-      Tasks.sleepUntil(scheduledNanos);
-      AtomicLong stopNanos = new AtomicLong();
-      Runnable stopClock =
-          () -> {
-            stopNanos.set(System.nanoTime());
-            completedCount.addAndGet(stopNanos.get() - endNanos < 0 ? 1 : 0);
-          };
-      latencies.add(
-          CompletableFuture.completedFuture(stopClock)
+      Sample sample = new Sample(startNanos + (long) (time * 1e9));
+      Tasks.sleepUntil(sample.scheduledNanos);
+      samples.add(
+          CompletableFuture.completedFuture(sample)
               .thenComposeAsync(operation::start, executors.get())
               .handle(
-                  (unused, failure) ->
-                      failure == null
-                          ? (stopNanos.get() - scheduledNanos) / 1e6
-                          : Double.POSITIVE_INFINITY));
+                  (unused, failure) -> {
+                    sample.failed = failure != null;
+                    return sample;
+                  }));
     }
-    List<Double> samples = latencies.stream().map(CompletableFuture::join).toList();
-    return new Result(
-        name,
-        (double) completedCount.get() / seconds,
-        Distribution.of(samples, Double::doubleValue),
-        samples.stream().filter(sample -> sample.isInfinite()).count());
+    return samples.stream().map(CompletableFuture::join).toList();
   }
 }

@@ -9,10 +9,18 @@ import java.util.Objects;
  * A period of constant load. Rates are per second and for the whole fleet.
  *
  * @param onlineCount the devices that stay connected from this phase on, and make its commits
+ * @param deadlineMillis if not 0, a device gives up a join or reconnect this long after its
+ *     scheduled start, which is then no failure
  * @param event what happens after a fifth of the phase
  */
 record Phase(
-    int seconds, int joinRate, int reconnectRate, int commitRate, int onlineCount, Event event) {
+    int seconds,
+    int joinRate,
+    int reconnectRate,
+    int commitRate,
+    int onlineCount,
+    int deadlineMillis,
+    Event event) {
   /** A fault affects host 0. */
   enum Event {
     NONE,
@@ -45,6 +53,7 @@ record Phase(
             removeNumber(values, "reconnects"),
             removeNumber(values, "commits"),
             removeNumber(values, "online"),
+            removeNumber(values, "deadline-ms"),
             Event.valueOf(event.toUpperCase(Locale.ROOT)));
     if (!values.isEmpty()) {
       throw new IllegalArgumentException("Unknown names " + values.keySet());

@@ -2,24 +2,29 @@ package app.dunhollow.db.rig.fleetbench;
 
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.Scheduler;
 import app.dunhollow.db.core.runtime.ThreadPoolScheduler;
 import app.dunhollow.db.replication.ReplicaStatus;
 import app.dunhollow.db.replication.fleet.FleetCredential;
+import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.invitation.IssuedInvitation;
 import app.dunhollow.db.replication.keys.KeyRing;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.rig.cluster.Tasks;
 import app.dunhollow.db.transport.TransportThreads;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -35,12 +40,18 @@ final class Population implements AutoCloseable {
 
   private static final double ZIPF_EXPONENT = 0.8;
   private static final int MAX_MEMBER_COUNT = 300;
+  private static final int CLASSROOM_DEVICE_COUNT = 300;
+
+  /** Bounds the generator's memory. The other members of a group never reconnect. */
+  private static final int MAX_OFFLINE_DEVICE_COUNT = 64;
+
   private static final int MAX_DRAW_COUNT = 1_000;
   private static final int SETUP_CONCURRENCY = 256;
 
   private record OnlineDevice(LoadGroup group, LoadDevice.Run run) {}
 
   private final FleetCredential credential;
+  private final PopulationOptions options;
   private final ByteString content;
   private final Random random;
 
@@ -56,10 +67,14 @@ final class Population implements AutoCloseable {
   private final List<LoadGroup> groups = Collections.synchronizedList(new ArrayList<>());
   private final List<OnlineDevice> onlineDevices = Collections.synchronizedList(new ArrayList<>());
 
-  Population(FleetCredential credential, int contentBytes, long seed) {
+  private final Set<GroupId> classrooms = ConcurrentHashMap.newKeySet();
+  private volatile long foundedBytesPerGroup;
+
+  Population(FleetCredential credential, PopulationOptions options) {
     this.credential = credential;
-    random = new Random(seed);
-    content = Bytes.generateRandom(random, contentBytes);
+    this.options = options;
+    random = new Random(options.seed);
+    content = Bytes.generateRandom(random, options.groupBytes);
   }
 
   Scheduler selectScheduler() {
@@ -67,8 +82,8 @@ final class Population implements AutoCloseable {
   }
 
   /** Founds groups whose founders then go offline. Returns the number of failures. */
-  int foundGroups(int groupCount) {
-    return runConcurrently(groupCount, index -> foundGroup());
+  int foundGroups() {
+    return runConcurrently(options.groupCount, index -> foundGroup());
   }
 
   /** Brings devices online for good, the busiest groups first. Returns the number of failures. */
@@ -92,44 +107,84 @@ final class Population implements AutoCloseable {
     return runConcurrently(written.size(), index -> checkWrites(written.get(index)));
   }
 
-  LoadGroup selectGroupToJoin() {
-    return drawGroup(group -> group.memberCount().get() < MAX_MEMBER_COUNT ? group : null);
+  long getFoundedBytesPerGroup() {
+    return foundedBytesPerGroup;
   }
 
-  LoadGroup getQuietestGroup() {
-    return groups.get(groups.size() - 1);
+  boolean isClassroom(LoadGroup group) {
+    return classrooms.contains(group.invitation().getGroupId());
+  }
+
+  boolean isServedByFirstHost(GroupId groupId) {
+    HostList list = credential.getHostList();
+    return list.selectHostIds(groupId).get(0).equals(list.getHosts().get(0).endpoint().id());
   }
 
   /** Runs the main job on a new device, which goes offline once its write is replicated. */
-  CompletableFuture<Void> joinGroup(LoadGroup group, Runnable onAcknowledged) {
+  CompletableFuture<Void> joinGroup(OpenLoop.Sample sample, int deadlineMillis) {
+    LoadGroup group =
+        drawGroup(drawn -> drawn.memberCount().get() < MAX_MEMBER_COUNT ? drawn : null);
     LoadDevice device = createDevice(group);
     return runOnline(
         group,
         device,
         run ->
-            run.joinGroup(group.invitation())
-                .thenRun(() -> checkContent(device))
-                .thenCompose(unused -> run.commitWrite(group, onAcknowledged)));
+            sample.applyDeadline(
+                joinAndWrite(group, run, () -> sample.stopClock(group)), deadlineMillis));
+  }
+
+  /**
+   * Joins 300 devices to a quiet group at once, and returns when their writes are replicated. They
+   * have threads of their own, so that their work does not delay the devices that time the other
+   * groups.
+   */
+  void joinClassroom() {
+    LoadGroup group = groups.get(Math.floorMod(-1 - classrooms.size(), groups.size()));
+    classrooms.add(group.invitation().getGroupId());
+    try (ThreadPoolScheduler scheduler =
+        new ThreadPoolScheduler(Math.max(1, schedulers.size() / 4))) {
+      Tasks.awaitAll(
+          IntStream.range(0, CLASSROOM_DEVICE_COUNT)
+              .mapToObj(
+                  index ->
+                      runOnline(
+                          group,
+                          createDevice(group, scheduler),
+                          run -> joinAndWrite(group, run, () -> {})))
+              .toList());
+    }
+  }
+
+  private CompletableFuture<Void> joinAndWrite(
+      LoadGroup group, LoadDevice.Run run, Runnable onAcknowledged) {
+    return run.joinGroup(group.invitation())
+        .thenRun(() -> checkContent(run.getDevice()))
+        .thenCompose(unused -> run.commitWrite(group, onAcknowledged));
   }
 
   /** Opens the app of an offline device, and closes it when it has caught up. */
-  CompletableFuture<Void> reconnectDevice(Runnable onCaughtUp) {
+  CompletableFuture<Void> reconnectDevice(OpenLoop.Sample sample, int deadlineMillis) {
     return drawGroup(
         group -> {
           LoadDevice device = group.offlineDevices().poll();
           return device == null
               ? null
-              : runOnline(group, device, run -> run.catchUp().thenRun(onCaughtUp));
+              : runOnline(
+                  group,
+                  device,
+                  run ->
+                      sample.applyDeadline(
+                          run.catchUp().thenRun(() -> sample.stopClock(group)), deadlineMillis));
         });
   }
 
   /** Commits one write on a device of {@link #connectDevices}. */
-  CompletableFuture<Void> commitWrite(Runnable onReplicated) {
+  CompletableFuture<Void> commitWrite(OpenLoop.Sample sample) {
     OnlineDevice writer = onlineDevices.get(drawZipfIndex(onlineDevices.size()));
     return writer
         .run()
         .commitWrite(writer.group(), () -> {})
-        .thenRun(onReplicated)
+        .thenRun(() -> sample.stopClock(writer.group()))
         .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
@@ -141,10 +196,11 @@ final class Population implements AutoCloseable {
   }
 
   private CompletableFuture<Void> foundGroup() {
-    Environment environment = createEnvironment();
+    Environment environment = createEnvironment(selectScheduler());
     Identity key = Identity.generate(environment.random());
-    Founding founding = Founding.create(key, List.of(), credential, environment.random());
-    LoadDevice founder = new LoadDevice(key, founding.getGroupId(), environment);
+    Founding founding = createFounding(key, environment);
+    LoadDevice founder =
+        new LoadDevice(key, founding.getGroupId(), environment, options.delayMillis);
     founder.state.applyCommit(key.getId(), content, true);
     Membership membership = new Membership(founding);
     IssuedInvitation issued =
@@ -158,15 +214,27 @@ final class Population implements AutoCloseable {
     LoadGroup group = new LoadGroup(issued.invitation());
     groups.add(group);
     return runOnline(
-        group,
-        founder,
-        run ->
-            run.runUntil(
-                replica -> {
-                  replica.found(founding, content);
-                  replica.appendControl(issued.controlRecord());
-                  return ReplicaStatus::replicated;
-                }));
+            group,
+            founder,
+            run ->
+                run.runUntil(
+                    replica -> {
+                      replica.found(founding, content);
+                      for (int index = 0; index < options.commitCount; index++) {
+                        replica.appendCommit(founder.state.createWrite(key.getId()), false);
+                      }
+                      replica.appendControl(issued.controlRecord());
+                      return ReplicaStatus::replicated;
+                    }))
+        .thenRun(() -> foundedBytesPerGroup = founder.countLogBytes());
+  }
+
+  private Founding createFounding(Identity key, Environment environment) {
+    Founding founding;
+    do {
+      founding = Founding.create(key, List.of(), credential, environment.random());
+    } while (options.oneUpstream && !isServedByFirstHost(founding.getGroupId()));
+    return founding;
   }
 
   private CompletableFuture<Void> checkWrites(LoadGroup group) {
@@ -197,18 +265,30 @@ final class Population implements AutoCloseable {
         .handle((unused, failure) -> run)
         .thenCompose(LoadDevice.Run::stopRun)
         .thenCompose(unused -> outcome)
-        .thenRun(() -> group.offlineDevices().add(device));
+        .thenRun(
+            () -> {
+              if (run.isWritable() && group.offlineDevices().size() < MAX_OFFLINE_DEVICE_COUNT) {
+                group.offlineDevices().add(device);
+              }
+            });
   }
 
   private LoadDevice createDevice(LoadGroup group) {
-    Environment environment = createEnvironment();
-    group.memberCount().incrementAndGet();
-    return new LoadDevice(
-        Identity.generate(environment.random()), group.invitation().getGroupId(), environment);
+    return createDevice(group, selectScheduler());
   }
 
-  private Environment createEnvironment() {
-    return new Environment(Clock.SYSTEM, new Random(random.nextLong()), selectScheduler());
+  private LoadDevice createDevice(LoadGroup group, Scheduler scheduler) {
+    Environment environment = createEnvironment(scheduler);
+    group.memberCount().incrementAndGet();
+    return new LoadDevice(
+        Identity.generate(environment.random()),
+        group.invitation().getGroupId(),
+        environment,
+        options.delayMillis);
+  }
+
+  private Environment createEnvironment(Scheduler scheduler) {
+    return new Environment(Clock.SYSTEM, new Random(random.nextLong()), scheduler);
   }
 
   /** Returns the first result that is not null. */

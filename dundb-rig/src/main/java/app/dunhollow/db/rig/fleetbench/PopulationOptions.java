@@ -1,0 +1,34 @@
+package app.dunhollow.db.rig.fleetbench;
+
+import app.dunhollow.db.error.InvalidRequestException;
+import picocli.CommandLine.Option;
+
+/** The groups and links of a {@link Population}. */
+final class PopulationOptions {
+  @Option(names = "--groups", description = "Groups, most of them dormant.")
+  int groupCount = 2_000;
+
+  @Option(names = "--group-bytes", description = "Encoded rows per group; 500 rows by default.")
+  int groupBytes = 35 * 1024;
+
+  @Option(names = "--group-commits", description = "One-row commits in each group's history.")
+  int commitCount;
+
+  @Option(
+      names = "--one-upstream",
+      description = "Every group ranks host 0 first, so that host gets all devices.")
+  boolean oneUpstream;
+
+  @Option(names = "--delay-ms", description = "One-way delay between a load device and a host.")
+  int delayMillis;
+
+  @Option(names = "--seed", description = "Seed of the data and of the choice of groups.")
+  long seed = 1;
+
+  void checkRanges() {
+    if (groupCount < 1 || groupBytes < 1 || commitCount < 0 || delayMillis < 0) {
+      throw new InvalidRequestException(
+          "--groups and --group-bytes must be at least 1, --group-commits and --delay-ms at least 0");
+    }
+  }
+}
