@@ -12,46 +12,58 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which machines can sync with each other at one moment. Two are adjacent if both directions of
- * their link work and one of them would dial an address that leads to the other.
+ * Which replicas of a group can sync with each other at one moment. Two are adjacent if both
+ * directions of their link work and one of them knows an address that leads to the other.
  */
 final class Connectivity {
   private final World world;
-  private final Map<SimulatedMachine, List<SimulatedMachine>> neighbors = new LinkedHashMap<>();
-  private final Set<SimulatedMachine> vouchers = new HashSet<>();
+  private final SimulatedGroup group;
+  private final Map<SimulatedReplica, List<SimulatedReplica>> neighbors = new LinkedHashMap<>();
+  private final List<HostReplica> hosts;
+  private final Set<SimulatedReplica> readers = new HashSet<>();
   private boolean allLinksWork = true;
 
-  /** Includes the running hosts and the running synced members. */
-  Connectivity(World world) {
-    this.world = world;
-    List<SimulatedMachine> machines = new ArrayList<>();
-    world.hosts.stream().filter(SimulatedHost::isRunning).forEach(machines::add);
-    world.devices.stream().filter(SimulatedDevice::isMember).forEach(machines::add);
-    for (SimulatedMachine machine : machines) {
-      if (!(machine instanceof SimulatedDevice device) || device.getState() == JoinState.WRITABLE) {
-        vouchers.add(machine);
+  /** Includes the running owners among the hosts, and the running synced members. */
+  Connectivity(SimulatedGroup group) {
+    this.group = group;
+    world = group.world;
+    List<MachineId> owners = group.listOwners();
+    hosts =
+        world.hosts.stream()
+            .filter(host -> host.isRunning() && owners.contains(host.getId()))
+            .map(host -> host.getReplica(group))
+            .toList();
+    List<SimulatedReplica> replicas = new ArrayList<>(hosts);
+    group.getDevices().stream().filter(DeviceReplica::isMember).forEach(replicas::add);
+    for (SimulatedReplica replica : replicas) {
+      if (replica instanceof DeviceReplica device && device.getState() == JoinState.READ_ONLY) {
+        readers.add(replica);
       }
-      allLinksWork &= machines.stream().allMatch(peer -> isLinked(machine, peer));
+      allLinksWork &= replicas.stream().allMatch(peer -> isLinked(replica, peer));
       neighbors.put(
-          machine,
-          machines.stream()
-              .filter(peer -> isLinked(machine, peer))
-              .filter(peer -> wouldDial(machine, peer) || wouldDial(peer, machine))
+          replica,
+          replicas.stream()
+              .filter(peer -> !peer.equals(replica) && isLinked(replica, peer))
+              .filter(peer -> wouldDial(replica, peer) || wouldDial(peer, replica))
               .toList());
     }
   }
 
-  Set<SimulatedMachine> getMachines() {
+  Set<SimulatedReplica> getReplicas() {
     return neighbors.keySet();
+  }
+
+  List<SimulatedReplica> getNeighbors(SimulatedReplica replica) {
+    return neighbors.getOrDefault(replica, List.of());
   }
 
   boolean isFullyHealed() {
@@ -59,45 +71,59 @@ final class Connectivity {
   }
 
   /** Returns the connected components with a device, without the {@code excluded} devices. */
-  List<List<SimulatedMachine>> findComponents(Set<MachineId> excluded) {
-    Predicate<SimulatedMachine> included = machine -> !excluded.contains(machine.getId());
-    List<List<SimulatedMachine>> components = new ArrayList<>();
-    for (SimulatedMachine start : neighbors.keySet()) {
-      if (start instanceof SimulatedDevice
+  List<List<SimulatedReplica>> findComponents(Set<MachineId> excluded) {
+    Predicate<SimulatedReplica> included = replica -> !excluded.contains(replica.getId());
+    List<List<SimulatedReplica>> components = new ArrayList<>();
+    for (SimulatedReplica start : neighbors.keySet()) {
+      if (start instanceof DeviceReplica
           && included.test(start)
           && components.stream().noneMatch(component -> component.contains(start))) {
-        components.add(List.copyOf(findReachable(start, included)));
+        components.add(List.copyOf(findPathDelays(start, included).keySet()));
       }
     }
     return components;
   }
 
   /**
-   * Returns the writes that {@code machine} must receive from its {@code component}. Those of a
-   * former writer travel only through hosts and writers, because a reader cannot vouch for them.
+   * Returns the writes that {@code receiver} must get from its {@code component}, each with the
+   * delay of the fastest path from a replica that holds it. Those of a {@code restricted} author
+   * travel only through hosts and writers, because a reader cannot vouch for them.
    */
-  BitSet findExpectedWrites(
-      SimulatedMachine machine,
-      List<SimulatedMachine> component,
-      Map<SimulatedMachine, BitSet> deliverableWrites,
+  Map<Integer, Long> findExpectedWrites(
+      SimulatedReplica receiver,
+      List<SimulatedReplica> component,
+      Map<SimulatedReplica, BitSet> deliverableWrites,
       Set<MachineId> restricted) {
-    BitSet expected = new BitSet();
-    component.forEach(source -> expected.or(deliverableWrites.get(source)));
-    if (!restricted.isEmpty()) {
-      expected.andNot(world.ledger.findWritesBy(restricted));
-      findReachable(machine, peer -> vouchers.contains(peer) && component.contains(peer))
-          .forEach(source -> expected.or(deliverableWrites.get(source)));
+    Map<SimulatedReplica, Long> anyPaths = findPathDelays(receiver, component::contains);
+    Map<SimulatedReplica, Long> vouchingPaths =
+        restricted.isEmpty()
+            ? anyPaths
+            : findPathDelays(
+                receiver,
+                peer ->
+                    component.contains(peer)
+                        && !readers.contains(peer)
+                        && !restricted.contains(peer.getId()));
+    BitSet restrictedWrites = group.ledger.findWritesBy(restricted);
+    Map<Integer, Long> expected = new TreeMap<>();
+    for (SimulatedReplica source : component) {
+      for (int number : requireNonNull(deliverableWrites.get(source)).stream().toArray()) {
+        Long delayMillis = (restrictedWrites.get(number) ? vouchingPaths : anyPaths).get(source);
+        if (delayMillis != null) {
+          expected.merge(number, delayMillis, Math::min);
+        }
+      }
     }
     return expected;
   }
 
-  Map<SimulatedMachine, BitSet> readDeliverableWrites() {
-    Map<SimulatedMachine, BitSet> writes = new HashMap<>();
-    getMachines().forEach(machine -> writes.put(machine, machine.getDeliverableWrites()));
+  Map<SimulatedReplica, BitSet> readDeliverableWrites() {
+    Map<SimulatedReplica, BitSet> writes = new HashMap<>();
+    getReplicas().forEach(replica -> writes.put(replica, replica.getDeliverableWrites()));
     return writes;
   }
 
-  /** Returns false for a clone too, because a dial to its key may reach the other copy. */
+  /** Returns false for a clone too: a peer that has reached its key cannot know of another copy. */
   boolean isReachableAt(SimulatedMachine machine, @Nullable Endpoint endpoint) {
     return endpoint != null
         && endpoint.id().equals(machine.getId())
@@ -110,34 +136,62 @@ final class Connectivity {
                         && other.getId().equals(machine.getId()));
   }
 
-  private Set<SimulatedMachine> findReachable(
-      SimulatedMachine start, Predicate<SimulatedMachine> passable) {
-    Set<SimulatedMachine> reached = new LinkedHashSet<>();
-    Queue<SimulatedMachine> pending = new ArrayDeque<>(List.of(start));
+  boolean wouldDial(SimulatedReplica dialer, SimulatedReplica target) {
+    if (dialer instanceof HostReplica replica) {
+      return target instanceof HostReplica
+          && replica.host.getHostList().selectHostIds(group.getId()).contains(target.getId());
+    }
+    if (target instanceof HostReplica) {
+      return dialer.getMembership().isHost(target.getId());
+    }
+    return knowsAddress(dialer, target)
+        && (knowsAddress(target, dialer) || !hasSufficientUpstream(dialer));
+  }
+
+  /** A device need not dial members if its best-ranked reachable host reaches all other hosts. */
+  private boolean hasSufficientUpstream(SimulatedReplica device) {
+    List<Endpoint> knownHosts = device.getMembership().getHosts();
+    List<HostReplica> runningHosts =
+        knownHosts.stream()
+            .flatMap(
+                known ->
+                    world.hosts.stream()
+                        .filter(host -> host.isRunning() && host.getId().equals(known.id())))
+            .map(host -> host.getReplica(group))
+            .toList();
+    return runningHosts.size() == knownHosts.size()
+        && runningHosts.stream()
+            .filter(host -> isLinked(device, host))
+            .limit(1)
+            .anyMatch(upstream -> runningHosts.stream().allMatch(host -> isLinked(upstream, host)));
+  }
+
+  /** Returns the delay of the fastest path to each replica that {@code start} reaches. */
+  private Map<SimulatedReplica, Long> findPathDelays(
+      SimulatedReplica start, Predicate<SimulatedReplica> passable) {
+    Map<SimulatedReplica, Long> delays = new LinkedHashMap<>(Map.of(start, 0L));
+    Queue<SimulatedReplica> pending = new ArrayDeque<>(List.of(start));
     while (!pending.isEmpty()) {
-      SimulatedMachine next = pending.remove();
-      if (reached.add(next)) {
-        requireNonNull(neighbors.get(next)).stream().filter(passable).forEach(pending::add);
+      SimulatedReplica next = pending.remove();
+      for (SimulatedReplica peer : getNeighbors(next)) {
+        long delayMillis =
+            requireNonNull(delays.get(next))
+                + world.getLink(peer.machine, next.machine).getDelayMillis();
+        if (delayMillis < delays.getOrDefault(peer, Long.MAX_VALUE) && passable.test(peer)) {
+          delays.put(peer, delayMillis);
+          pending.add(peer);
+        }
       }
     }
-    return reached;
+    return delays;
   }
 
-  private boolean isLinked(SimulatedMachine first, SimulatedMachine second) {
-    return !world.getLink(first, second).isCut() && !world.getLink(second, first).isCut();
+  private boolean isLinked(SimulatedReplica first, SimulatedReplica second) {
+    return !world.getLink(first.machine, second.machine).isCut()
+        && !world.getLink(second.machine, first.machine).isCut();
   }
 
-  boolean wouldDial(SimulatedMachine dialer, SimulatedMachine target) {
-    if (target instanceof SimulatedHost || dialer instanceof SimulatedHost) {
-      return target instanceof SimulatedHost;
-    }
-    // A device that reaches a host need not dial members; they dial it.
-    return knowsAddress(dialer, target)
-        && (knowsAddress(target, dialer)
-            || world.hosts.stream().noneMatch(host -> host.isRunning() && isLinked(dialer, host)));
-  }
-
-  private boolean knowsAddress(SimulatedMachine first, SimulatedMachine second) {
-    return isReachableAt(second, first.getMembership().getDevice(second.getId()));
+  private boolean knowsAddress(SimulatedReplica first, SimulatedReplica second) {
+    return isReachableAt(second.machine, first.getMembership().getDevice(second.getId()));
   }
 }

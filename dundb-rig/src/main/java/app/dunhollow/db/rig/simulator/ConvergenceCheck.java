@@ -1,101 +1,165 @@
 package app.dunhollow.db.rig.simulator;
 
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.membership.Membership;
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 
-/** Follows one heal, until each machine holds what its connected component held at the heal. */
+/** Follows one heal, until each member holds what its connected component held at the heal. */
 final class ConvergenceCheck {
-  static final long BUDGET_MILLIS = 10_000;
+  private static final int POLL_MILLIS = 500;
 
-  /** While some links stay cut, each machine can add a hop that needs a handshake of its own. */
-  private static final long MILLIS_PER_EXTRA_HOP = 3_000;
+  /** How long a late heal is followed, so that the failure can say whether it ever ends. */
+  private static final int DIAGNOSIS_MILLIS = 60_000;
 
-  /** A backlog travels to an upstream, to a second upstream, and on to the members. */
-  private static final int BACKLOG_HOP_COUNT = 3;
+  /** A write that {@code receiver} must hold within {@code limitMillis} of the heal. */
+  private record Delivery(
+      DeviceReplica receiver, int number, long pathDelayMillis, long limitMillis) {}
 
-  /** One for a proof of membership or a full frontier, and one to locate a fork. */
-  private static final long REPLACED_DISK_ROUND_TRIPS = 2;
-
-  /** A writer must learn that a member lacks a rotated key, and its grant must travel back. */
-  private static final long REVOCATION_ROUND_TRIPS = 2;
+  /** One group at the moment of the heal. */
+  private record HealedGroup(
+      SimulatedGroup group,
+      Connectivity connectivity,
+      Map<SimulatedReplica, BitSet> writes,
+      Set<MachineId> excluded) {}
 
   private final World world;
-  private final Connectivity connectivity;
-  private final Map<SimulatedMachine, BitSet> writesAtHeal;
+  private final List<HealedGroup> groups = new ArrayList<>();
   private final long healMillis;
-  private final long backlogBytes;
+  private final long transferMillis;
+  private final boolean fullyHealed;
 
   ConvergenceCheck(World world) {
     this.world = world;
-    connectivity = new Connectivity(world);
     healMillis = world.scheduler.getMonotonicMillis();
-    writesAtHeal = connectivity.readDeliverableWrites();
-    BitSet allWrites = new BitSet();
-    writesAtHeal.values().forEach(allWrites::or);
-    backlogBytes =
-        writesAtHeal.values().stream()
-            .mapToLong(held -> world.ledger.countBytes(WriteLedger.findMissing(allWrites, held)))
-            .max()
-            .orElse(0);
+    for (SimulatedGroup group : world.groups) {
+      Connectivity connectivity = new Connectivity(group);
+      groups.add(
+          new HealedGroup(
+              group, connectivity, connectivity.readDeliverableWrites(), new HashSet<>()));
+    }
+    fullyHealed = groups.stream().allMatch(healed -> healed.connectivity().isFullyHealed());
+    long backlogBytes = groups.stream().mapToLong(ConvergenceCheck::countBacklogBytes).sum();
+    transferMillis = backlogBytes * 1_000 / world.scenario.bytesPerSecond();
     world.trace.countStateIf(
         backlogBytes > 0,
-        connectivity.isFullyHealed()
-            ? RareState.FULL_HEAL_WITH_BACKLOG
-            : RareState.PARTIAL_HEAL_WITH_BACKLOG);
+        fullyHealed ? RareState.FULL_HEAL_WITH_BACKLOG : RareState.PARTIAL_HEAL_WITH_BACKLOG);
   }
 
-  /** Returns the time until the deadline. */
-  long getRemainingMillis() {
-    long extraHopCount = connectivity.isFullyHealed() ? 0 : connectivity.getMachines().size();
-
-    long extraRoundTripCount =
-        (world.hasReplacedDisks ? REPLACED_DISK_ROUND_TRIPS : 0)
-            + (world.hasRevocations ? REVOCATION_ROUND_TRIPS : 0);
-    long budgetMillis =
-        BUDGET_MILLIS
-            + extraHopCount * MILLIS_PER_EXTRA_HOP
-            + getTransferMillis()
-            + extraRoundTripCount * 2 * world.scenario.maxDelayMillis();
-    return healMillis + budgetMillis - world.scheduler.getMonotonicMillis();
+  /** Requires convergence within the {@link HealBudget}, and runs {@code workload} meanwhile. */
+  void awaitWithinBudget(Runnable workload) {
+    HealBudget budget = new HealBudget(world.scenario.maxDelayMillis(), transferMillis);
+    awaitDeliveries(budget::computeLimitMillis, workload);
+    world.trace.recordHeal(getElapsedMillis());
   }
 
-  /** Returns whether the machines have converged; fails if they have not and the time is up. */
-  boolean hasConverged() {
-    Map<SimulatedMachine, BitSet> missingWrites = new LinkedHashMap<>();
-    Set<MachineId> restricted = world.findRestrictedDevices();
-    for (List<SimulatedMachine> component : connectivity.findComponents(restricted)) {
-      for (SimulatedMachine machine : component) {
-        if (machine instanceof SimulatedDevice) {
-          BitSet expected =
-              connectivity.findExpectedWrites(machine, component, writesAtHeal, restricted);
-          missingWrites.put(machine, WriteLedger.findMissing(expected, machine.getHeldWrites()));
+  /** Requires convergence within {@code timeoutMillis}, where the 10 seconds are not promised. */
+  void awaitWithinTimeout(long timeoutMillis) {
+    awaitDeliveries(pathDelayMillis -> timeoutMillis, () -> {});
+  }
+
+  private void awaitDeliveries(LongUnaryOperator computeLimit, Runnable workload) {
+    for (List<Delivery> pending = listPending(computeLimit);
+        !pending.isEmpty();
+        pending = listPending(computeLimit)) {
+      Delivery next = Collections.min(pending, Comparator.comparingLong(Delivery::limitMillis));
+      long remainingMillis = next.limitMillis() - getElapsedMillis();
+      Invariant.TIMELY_CONVERGENCE.check(
+          remainingMillis > 0, () -> describeLateHeal(next, computeLimit));
+      workload.run();
+      world.scheduler.advanceTime(Math.min(POLL_MILLIS, remainingMillis));
+    }
+    world.trace.logEvent("converged after " + getElapsedMillis() + " ms");
+  }
+
+  private String describeLateHeal(Delivery late, LongUnaryOperator computeLimit) {
+    world.trace.logEvent("late: " + late);
+    while (!listPending(computeLimit).isEmpty()
+        && getElapsedMillis() < late.limitMillis() + DIAGNOSIS_MILLIS) {
+      world.scheduler.advanceTime(POLL_MILLIS / 5);
+    }
+    return "The %s heal at %d ms %s after %d ms: %s, transferMillis=%d, hostCount=%d"
+        .formatted(
+            fullyHealed ? "full" : "partial",
+            healMillis,
+            listPending(computeLimit).isEmpty() ? "ended" : "had not ended",
+            getElapsedMillis(),
+            late,
+            transferMillis,
+            world.hosts.size());
+  }
+
+  private List<Delivery> listPending(LongUnaryOperator computeLimit) {
+    List<Delivery> pending = new ArrayList<>();
+    for (HealedGroup healed : groups) {
+      Set<MachineId> restricted = healed.group().findRestrictedDevices();
+      for (List<SimulatedReplica> component : findMemberComponents(healed)) {
+        for (SimulatedReplica replica : component) {
+          if (replica instanceof DeviceReplica device) {
+            BitSet held = device.getHeldWrites();
+            healed
+                .connectivity()
+                .findExpectedWrites(device, component, healed.writes(), restricted)
+                .forEach(
+                    (number, delayMillis) -> {
+                      if (!held.get(number)) {
+                        pending.add(
+                            new Delivery(
+                                device,
+                                number,
+                                delayMillis,
+                                computeLimit.applyAsLong(delayMillis)));
+                      }
+                    });
+          }
         }
       }
     }
-    missingWrites.values().removeIf(BitSet::isEmpty);
-    long elapsedMillis = world.scheduler.getMonotonicMillis() - healMillis;
-    Invariant.TIMELY_CONVERGENCE.check(
-        missingWrites.isEmpty() || getRemainingMillis() > 0,
-        () ->
-            "%d ms after a %s heal, these writes are missing: %s"
-                .formatted(
-                    elapsedMillis,
-                    connectivity.isFullyHealed() ? "full" : "partial",
-                    missingWrites));
-    if (missingWrites.isEmpty()) {
-      world.trace.logEvent("converged after " + elapsedMillis + " ms");
-      if (connectivity.isFullyHealed()) {
-        world.trace.recordHeal(elapsedMillis - getTransferMillis());
-      }
-    }
-    return missingWrites.isEmpty();
+    return pending;
   }
 
-  private long getTransferMillis() {
-    return BACKLOG_HOP_COUNT * backlogBytes * 1_000 / world.scenario.bytesPerSecond();
+  /** Omits the devices that the records of their own component remove or leave without keys. */
+  private static List<List<SimulatedReplica>> findMemberComponents(HealedGroup healed) {
+    List<List<SimulatedReplica>> components =
+        healed.connectivity().findComponents(healed.excluded());
+    if (!healed.group().hasRevocations) {
+      return components;
+    }
+    boolean changed = false;
+    for (List<SimulatedReplica> component : components) {
+      Membership membership = healed.group().readMembership(component);
+      healed.group().recordRestrictions(membership);
+      for (SimulatedReplica replica : component) {
+        if (membership.isRemoved(replica.getId()) || membership.isUnconfirmed(replica.getId())) {
+          changed |= healed.excluded().add(replica.getId());
+        }
+      }
+    }
+    return changed ? findMemberComponents(healed) : components;
+  }
+
+  /** Returns the most that any replica lacks of what its component holds. */
+  private static long countBacklogBytes(HealedGroup healed) {
+    long maxBytes = 0;
+    for (List<SimulatedReplica> component : healed.connectivity().findComponents(Set.of())) {
+      BitSet allWrites = new BitSet();
+      component.forEach(replica -> allWrites.or(healed.writes().get(replica)));
+      for (SimulatedReplica replica : component) {
+        BitSet missing = WriteLedger.findMissing(allWrites, replica.getHeldWrites());
+        maxBytes = Math.max(maxBytes, healed.group().ledger.countBytes(missing));
+      }
+    }
+    return maxBytes;
+  }
+
+  private long getElapsedMillis() {
+    return world.scheduler.getMonotonicMillis() - healMillis;
   }
 }

@@ -36,7 +36,7 @@ final class DeviceDatabase {
   DeviceDatabase(
       Machine machine,
       GroupId groupId,
-      Path directory,
+      Path file,
       UnaryOperator<GroupStore> wrapStore,
       Runnable statusHandler) {
     AtomicReference<GroupStore> innerStore = new AtomicReference<>();
@@ -47,11 +47,7 @@ final class DeviceDatabase {
         };
     engine =
         new GroupEngine(
-            machine,
-            groupId,
-            directory.resolve("group.db"),
-            captureAndWrap,
-            new EngineListener(statusHandler, event -> {}));
+            machine, groupId, file, captureAndWrap, new EngineListener(statusHandler, event -> {}));
     database = (GroupDatabase) requireNonNull(innerStore.get());
   }
 

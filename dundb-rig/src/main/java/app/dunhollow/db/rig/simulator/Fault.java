@@ -1,5 +1,8 @@
 package app.dunhollow.db.rig.simulator;
 
+import java.util.EnumSet;
+import java.util.List;
+
 /** The kinds of fault. Each seed enables a random subset, so that no kind always masks another. */
 enum Fault {
   PARTITION,
@@ -15,5 +18,8 @@ enum Fault {
   FULL_DISK,
   ERASED_DISK,
   RESTORED_DISK,
-  CLONED_DISK
+  CLONED_DISK;
+
+  /** The faults that leave every disk as it is. */
+  static final List<Fault> TRANSIENT = List.copyOf(EnumSet.range(PARTITION, FULL_DISK));
 }

@@ -1,7 +1,6 @@
 package app.dunhollow.db.rig.simulator;
 
 import app.dunhollow.db.rig.simulator.SimulatedMachine.CommitFault;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -14,23 +13,28 @@ final class FaultInjector {
   private final Choices choices;
   private final NetworkFaults networkFaults;
   private final RowWorkload rows;
-  private final MembershipWorkload members;
+  private final SimulatedGroup firstGroup;
 
-  FaultInjector(World world, RowWorkload rows, MembershipWorkload members) {
-    this.world = world;
+  /** Every device is a member of {@code firstGroup}, and joins it again after an erasure. */
+  FaultInjector(SimulatedGroup firstGroup, RowWorkload rows) {
+    this.firstGroup = firstGroup;
+    this.world = firstGroup.world;
     this.choices = world.choices;
     this.rows = rows;
-    this.members = members;
+
     networkFaults = new NetworkFaults(world);
   }
 
   /** Injects one fault. Those that affect a single machine affect {@code machine}. */
   void injectFault(SimulatedMachine machine) {
-    if (world.scenario.faults().isEmpty()) {
-      return;
+    if (!world.scenario.faults().isEmpty()) {
+      injectFault(choices.pickOne(world.scenario.faults()), machine);
     }
-    world.devices.forEach(SimulatedDevice::observe);
-    switch (choices.pickOne(world.scenario.faults())) {
+  }
+
+  void injectFault(Fault fault, SimulatedMachine machine) {
+    world.groups.forEach(group -> group.getDevices().forEach(DeviceReplica::observe));
+    switch (fault) {
       case PARTITION -> networkFaults.partitionMachines();
       case ISOLATION -> networkFaults.cutOffMachines(List.of(machine));
       case ONE_WAY_CUT -> networkFaults.cutOneWay(machine);
@@ -76,6 +80,8 @@ final class FaultInjector {
     if (!choices.drawPercent(fullNetworkPercent)) {
       networkFaults.cutRandomLinks();
     }
+    world.devices.forEach(device -> device.setForeground(true));
+    world.groups.forEach(RecordCorruptor::restoreLastCopies);
   }
 
   private void recoverMachine(SimulatedMachine machine) {
@@ -83,10 +89,12 @@ final class FaultInjector {
     world.trace.logEvent(machine + (restarts ? " restarts" : " recovers"));
     machine.recover();
     if (restarts && machine instanceof SimulatedDevice device) {
-      world.trace.countStateIf(!device.isSynced(), RareState.CRASH_DURING_JOIN);
+      world.trace.countStateIf(
+          !device.getReplicas().stream().allMatch(DeviceReplica::isSynced),
+          RareState.CRASH_DURING_JOIN);
       if (choices.drawPercent(70)) {
         world.trace.countState(RareState.WRITE_DIRECTLY_AFTER_RESTART);
-        rows.attemptWrite(device);
+        rows.writeInEachGroup(device);
       }
     }
     world.scheduler.advanceTime(0);
@@ -97,7 +105,7 @@ final class FaultInjector {
       world.trace.logEvent(machine + " gets the commit fault " + fault);
       machine.setCommitFault(fault);
       if (machine instanceof SimulatedDevice device && choices.drawPercent(50)) {
-        rows.attemptWrite(device);
+        rows.writeInEachGroup(device);
       }
     }
   }
@@ -123,15 +131,17 @@ final class FaultInjector {
   private void eraseDisk(SimulatedMachine machine) {
     if (machine instanceof SimulatedHost host) {
       host.eraseDisk();
-      recordDiskLoss(host, RareState.HOST_ERASED);
+      world.recordDiskLoss(host, RareState.HOST_ERASED);
     } else if (machine instanceof SimulatedDevice device
-        && world.devices.stream().anyMatch(other -> !other.equals(device) && other.isSynced())) {
+        && firstGroup.getDevices().stream()
+            .anyMatch(other -> !other.machine.equals(device) && other.isSynced())) {
       device.crash();
-      device.closeDatabase();
+      device.closeFiles();
       world.devices.remove(device);
-      recordDiskLoss(device, RareState.DEVICE_ERASED);
-      world.repeatedJoiners.add(device.getId());
-      members.addJoiner(choices.drawPercent(50) ? device.identity : world.generateIdentity());
+      world.recordDiskLoss(device, RareState.DEVICE_ERASED);
+      firstGroup.repeatedJoiners.add(device.getId());
+      new MembershipWorkload(firstGroup)
+          .addJoiner(choices.drawPercent(50) ? device.identity : world.generateIdentity());
     }
   }
 
@@ -144,7 +154,7 @@ final class FaultInjector {
       return;
     }
     restored.get().restoreBackup();
-    recordDiskLoss(
+    world.recordDiskLoss(
         restored.get(),
         restored.get() instanceof SimulatedHost
             ? RareState.HOST_RESTORED
@@ -160,16 +170,5 @@ final class FaultInjector {
       world.hasReplacedDisks = true;
       recoverMachine(SimulatedDevice.create(world, original.identity, original.createBackup()));
     }
-  }
-
-  private void recordDiskLoss(SimulatedMachine machine, RareState kind) {
-    world.hasReplacedDisks = true;
-    world.hostDiskLossCount += machine instanceof SimulatedHost ? 1 : 0;
-    BitSet survivors = new BitSet();
-    world.getMachines().forEach(other -> survivors.or(other.getDeliverableWrites()));
-    BitSet destroyed = world.ledger.retainSurvivors(survivors);
-    world.trace.logEvent(machine + ": " + kind + ", with the last copy of " + destroyed);
-    world.trace.countState(kind);
-    world.trace.countStateIf(!destroyed.isEmpty(), RareState.LAST_COPY_DESTROYED);
   }
 }

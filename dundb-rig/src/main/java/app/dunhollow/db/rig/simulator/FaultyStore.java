@@ -1,27 +1,38 @@
 package app.dunhollow.db.rig.simulator;
 
+import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.storage.GroupStore;
 import com.google.protobuf.ByteString;
 import java.util.SortedMap;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Lets a machine intercept the commits of its store, to fail them or to crash around them. */
-record FaultyStore(GroupStore store, SimulatedMachine machine) implements GroupStore {
+/**
+ * Lets a machine intercept the commits of a replica's store, to fail them or to crash around them,
+ * and returns the replica's corrupt records with a flipped bit.
+ */
+record FaultyStore(GroupStore store, SimulatedReplica replica) implements GroupStore {
   @Override
   public @Nullable ByteString get(ByteString key) {
-    return store.get(key);
+    ByteString value = store.get(key);
+    return value == null ? null : applyCorruption(key, value);
   }
 
   @Override
   public void scan(
       ByteString startKey, ByteString endKey, BiPredicate<ByteString, ByteString> visitor) {
-    store.scan(startKey, endKey, visitor);
+    store.scan(startKey, endKey, (key, value) -> visitor.test(key, applyCorruption(key, value)));
   }
 
   @Override
   public void commit(SortedMap<ByteString, ByteString> changes) {
-    machine.runCommit(changes.hashCode(), () -> store.commit(changes));
+    replica.machine.runCommit(
+        changes.hashCode(),
+        () -> {
+          store.commit(changes);
+          replica.machine.world.trace.countStateIf(
+              replica.corruptKeys.removeAll(changes.keySet()), RareState.CORRUPT_RECORD_REPLACED);
+        });
   }
 
   @Override
@@ -32,5 +43,14 @@ record FaultyStore(GroupStore store, SimulatedMachine machine) implements GroupS
   @Override
   public void rollback() {
     store.rollback();
+  }
+
+  private ByteString applyCorruption(ByteString key, ByteString value) {
+    if (replica.corruptKeys.isEmpty() || !replica.corruptKeys.contains(key)) {
+      return value;
+    }
+    byte[] bytes = value.toByteArray();
+    bytes[bytes.length / 2] ^= 1;
+    return Bytes.wrap(bytes);
   }
 }

@@ -3,15 +3,12 @@ package app.dunhollow.db.rig.simulator;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.MachineId;
-import app.dunhollow.db.core.net.VirtualLink;
+import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.JoinState;
+import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.ReplicaStatus;
-import app.dunhollow.db.replication.invitation.Invitation;
-import app.dunhollow.db.replication.invitation.IssuedInvitation;
 import app.dunhollow.db.replication.membership.Membership;
-import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.BranchRecord;
-import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -19,56 +16,34 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** The checks after the last heal, when every machine runs and the workload has stopped. */
+/** The checks of one group after the last heal, when every machine runs and all are quiet. */
 final class FinalCheck {
-  /** Longer than every retry interval of an idle group. */
-  private static final long QUIET_MILLIS = 6_000;
-
-  private static final long JOIN_TIMEOUT_MILLIS = 72_000;
-
-  /**
-   * A relayed pair may probe for a direct connection, and move to it, five minutes after a heal.
-   */
-  private static final long QUIESCENCE_TIMEOUT_MILLIS = 360_000;
-
   private final World world;
-  private final MembershipChecker membershipChecker;
+  private final SimulatedGroup group;
+  private final Connectivity connectivity;
+  private final Set<MachineId> removed = new HashSet<>();
+  private final List<List<SimulatedReplica>> components;
 
-  FinalCheck(World world, MembershipChecker membershipChecker) {
-    this.world = world;
-    this.membershipChecker = membershipChecker;
+  FinalCheck(SimulatedGroup group) {
+    this.group = group;
+    world = group.world;
+    connectivity = new Connectivity(group);
+    Membership merged = group.readMembership(group.getReplicas());
+    group.getDevices().stream()
+        .filter(
+            device -> device.getState() == JoinState.REMOVED || merged.isRemoved(device.getId()))
+        .forEach(device -> removed.add(device.getId()));
+    components = connectivity.findComponents(removed);
   }
 
-  /** Runs until no disk has been written for {@link #QUIET_MILLIS} and no join can proceed. */
-  void waitUntilQuiet() {
-    for (long elapsedMillis = QUIET_MILLIS; ; elapsedMillis += QUIET_MILLIS) {
-      long commitCount = countCommits();
-      long payloadBytes = countPayloadBytesBetweenMembers();
-      world.scheduler.advanceTime(QUIET_MILLIS);
-      long addedCommits = countCommits() - commitCount;
-      long addedBytes = countPayloadBytesBetweenMembers() - payloadBytes;
-      List<SimulatedDevice> joiners = world.devices.stream().filter(this::mustFinishJoin).toList();
-      if (addedCommits == 0 && addedBytes == 0 && joiners.isEmpty()) {
-        return;
-      }
-
-      Invariant.JOIN_COMPLETES.check(
-          elapsedMillis < JOIN_TIMEOUT_MILLIS || joiners.isEmpty(),
-          () -> joiners + " did not finish: " + joiners.get(0).getReplica().getStatus());
-      Invariant.QUIESCENCE.check(
-          elapsedMillis < QUIESCENCE_TIMEOUT_MILLIS,
-          () ->
-              "%d commits and %d payload bytes in %d ms"
-                  .formatted(addedCommits, addedBytes, QUIET_MILLIS));
-    }
+  /** Returns the connected components of the hosts and the present members. */
+  List<List<SimulatedReplica>> getComponents() {
+    return components;
   }
 
   void checkFinalState() {
-    Connectivity connectivity = new Connectivity(world);
-    Set<MachineId> removed = findRemovedDevices();
-    List<List<SimulatedMachine>> components = connectivity.findComponents(removed);
     world.trace.countStateIf(components.size() > 1, RareState.ENDED_WITHOUT_KNOWN_ADDRESS);
-    for (SimulatedDevice device : world.devices) {
+    for (DeviceReplica device : group.getDevices()) {
       if (device.isMember() && removed.contains(device.getId())) {
         components.stream()
             .flatMap(List::stream)
@@ -76,136 +51,110 @@ final class FinalCheck {
             .forEach(peer -> checkRemovalIsUnknown(device, peer));
       }
     }
-    for (List<SimulatedMachine> component : components) {
-      membershipChecker.checkEqualMembership(component);
-      checkEqualWrites(connectivity, component);
+    for (List<SimulatedReplica> component : components) {
+      MembershipChecker.checkEqualMembership(component);
+      checkEqualWrites(component);
+      checkOwners(component.get(0));
     }
     BitSet surviving = new BitSet();
-    world.getMachines().forEach(machine -> surviving.or(machine.getHeldWrites()));
-    world.devices.forEach(device -> surviving.or(device.observe().writes()));
-    BitSet lost = WriteLedger.findMissing(world.ledger.getRequiredWrites(), surviving);
-    Invariant.NO_LOST_WRITE.check(lost.isEmpty(), () -> "No machine holds the writes " + lost);
-    world.devices.forEach(this::checkRejection);
-    world.getMachines().forEach(this::countStoredStates);
+    group.getReplicas().forEach(replica -> surviving.or(replica.getHeldWrites()));
+    group.getDevices().forEach(device -> surviving.or(device.observe().writes()));
+    BitSet lost = WriteLedger.findMissing(group.ledger.getRequiredWrites(), surviving);
+    Invariant.NO_LOST_WRITE.check(
+        lost.isEmpty(), () -> "No machine holds the writes " + lost + group.nameSuffix);
+    group.getDevices().forEach(this::checkRejection);
+    group.getReplicas().forEach(this::countStoredStates);
   }
 
-  private void checkRemovalIsUnknown(SimulatedDevice device, SimulatedMachine peer) {
+  private void checkRemovalIsUnknown(DeviceReplica device, SimulatedReplica peer) {
     Invariant.EQUAL_MEMBERSHIP.check(
-        !world.readMembership(List.of(peer, device)).isRemoved(device.getId()),
+        !group.readMembership(List.of(peer, device)).isRemoved(device.getId()),
         () -> peer + " has not told " + device + " of its removal");
   }
 
-  private void checkEqualWrites(Connectivity connectivity, List<SimulatedMachine> component) {
-    Map<SimulatedMachine, BitSet> deliverable = connectivity.readDeliverableWrites();
-    Set<MachineId> restricted = world.findRestrictedDevices();
-    for (SimulatedMachine machine : component) {
-      if (machine instanceof SimulatedDevice device) {
-        ReplicaStatus status = device.getReplica().getStatus();
-        BitSet expected =
-            connectivity.findExpectedWrites(machine, component, deliverable, restricted);
-        BitSet missing = WriteLedger.findMissing(expected, machine.getHeldWrites());
-        if (!missing.isEmpty()
-            && MembershipChecker.listUnconfirmed(device.getMembership()).contains(device.getId())) {
-          // No admin is left who could confirm the device, so it gets no new key.
-          Invariant.QUIESCENCE.check(
-              !status.caughtUp(), () -> machine + " lacks a key, but reports " + status);
-          continue;
-        }
+  private void checkEqualWrites(List<SimulatedReplica> component) {
+    Map<SimulatedReplica, BitSet> deliverable = connectivity.readDeliverableWrites();
+    Set<MachineId> restricted = group.findRestrictedDevices();
+    for (SimulatedReplica replica : component) {
+      BitSet expected = new BitSet();
+      connectivity
+          .findExpectedWrites(replica, component, deliverable, restricted)
+          .keySet()
+          .forEach(expected::set);
+      if (!(replica instanceof DeviceReplica device)) {
+        // A host's index identifies only the writes whose acknowledgement named their entry.
+        expected.and(group.ledger.getRequiredWrites());
+        BitSet missing = WriteLedger.findMissing(expected, replica.getHeldWrites());
+        Invariant.OWNERS_STORE_GROUP.check(
+            missing.isEmpty(), () -> replica + " never received " + missing);
+      } else if (device.getMembership().isUnconfirmed(device.getId())) {
+        checkUnconfirmedDevice(device, component);
+      } else {
+        ReplicaStatus status = device.getStatus();
+        BitSet missing = WriteLedger.findMissing(expected, device.getHeldWrites());
         Invariant.NO_LOST_WRITE.check(
-            missing.isEmpty(), () -> machine + " never received " + missing + ": " + status);
+            missing.isEmpty(), () -> device + " never received " + missing + ": " + status);
         Invariant.QUIESCENCE.check(
             component.size() == 1
                 || (status.caughtUp()
-                    && (status.replicated() || !machine.getHeldWrites().equals(expected))),
-            () -> machine + " reports " + status);
+                    && (status.replicated() || !device.getHeldWrites().equals(expected))),
+            () -> device + " reports " + status);
       }
     }
   }
 
-  /** Returns whether a donor that the invitation names is reachable and may admit the joiner. */
-  private boolean mustFinishJoin(SimulatedDevice joiner) {
-    JoinState state = joiner.getState();
-    if (joiner.isMember() || state == JoinState.REMOVED || state == JoinState.REJECTED) {
-      return false;
-    }
-    IssuedInvitation issued =
-        joiner.getInvitations().get(joiner.getInvitations().size() - 1).issued();
-    Invitation invitation = issued.invitation();
-    Connectivity connectivity = new Connectivity(world);
-    return connectivity.getMachines().stream()
-        .anyMatch(
-            donor ->
-                donor.hasFounding()
-                    && donor.getMembership().canVouch(donor.getId())
-                    && invitation.isRecordedIn(donor.getMembership())
-                    && MembershipChecker.listUnconfirmed(donor.getMembership()).isEmpty()
-                    && mayAdmit(donor, issued.invitationId())
-                    && invitation.getDonors().stream()
-                        .anyMatch(endpoint -> connectivity.isReachableAt(donor, endpoint)));
+  /** Such a device gets no new key, so it must say so, whether or not it lacks a row yet. */
+  private void checkUnconfirmedDevice(DeviceReplica device, List<SimulatedReplica> component) {
+    world.trace.countState(RareState.ENDED_UNCONFIRMED_WITHOUT_ADMIN);
+    Invariant.EQUAL_MEMBERSHIP.check(
+        component.stream()
+            .noneMatch(peer -> peer instanceof DeviceReplica admin && admin.canAdminister()),
+        () -> device + " stays unconfirmed although an admin has confirmed it");
+    ReplicaStatus status = device.getStatus();
+    Invariant.QUIESCENCE.check(
+        !status.caughtUp() && ReplicaError.AWAITING_CONFIRMATION.equals(status.lastError()),
+        () -> device + " is unconfirmed, but reports " + status);
   }
 
-  /** A fallback writer admits only with an unlimited invitation for a writer or a reader. */
-  private static boolean mayAdmit(SimulatedMachine donor, String invitationId) {
-    return !(donor instanceof SimulatedDevice)
-        || donor.getMembership().getInvitations().stream()
-            .filter(view -> view.invitationId().equals(invitationId))
-            .anyMatch(
-                view ->
-                    view.inviter().equals(donor.getId())
-                        || (view.maxUses() == 0 && view.role() != Role.ADMIN));
+  /** Checks that a {@code member} of a hosted group has learned of the latest host list. */
+  private void checkOwners(SimulatedReplica member) {
+    List<MachineId> knownHosts =
+        member.getMembership().getHosts().stream().map(Endpoint::id).toList();
+    Invariant.OWNERS_STORE_GROUP.check(
+        knownHosts.isEmpty() || knownHosts.equals(group.listOwners()),
+        () -> member + " knows the hosts " + knownHosts + ", expected " + group.listOwners());
   }
 
-  private Set<MachineId> findRemovedDevices() {
-    Membership merged = world.readMembership(world.getMachines());
-    Set<MachineId> removed = new HashSet<>();
-    world.devices.stream()
-        .filter(
-            device -> device.getState() == JoinState.REMOVED || merged.isRemoved(device.getId()))
-        .forEach(device -> removed.add(device.getId()));
-    return removed;
-  }
-
-  private long countCommits() {
-    return world.getMachines().stream().mapToLong(SimulatedMachine::getCommitCount).sum();
-  }
-
-  /** A heartbeat has one byte, so it adds nothing. Joiners without a donor keep asking. */
-  private long countPayloadBytesBetweenMembers() {
-    long byteCount = 0;
-    for (List<SimulatedMachine> component : new Connectivity(world).findComponents(Set.of())) {
-      for (SimulatedMachine sender : component) {
-        for (SimulatedMachine receiver : component) {
-          VirtualLink link = world.getLink(sender, receiver);
-          byteCount += link.getByteCount() - link.getFrameCount();
-        }
-      }
-    }
-    return byteCount;
-  }
-
-  private void countStoredStates(SimulatedMachine machine) {
-    RecordStore store = new RecordStore(machine.getStore());
-    List<BranchRecord> branches =
-        store.readMessages(RecordType.BRANCH, 0, Long.MAX_VALUE, BranchRecord.parser());
+  private void countStoredStates(SimulatedReplica replica) {
+    List<BranchRecord> branches = replica.readRecords(RecordType.BRANCH, BranchRecord.parser());
     world.trace.countStateIf(
         branches.stream().anyMatch(branch -> branch.getParentsCount() > 0),
         RareState.AUTHOR_CHAIN_FORKED);
     world.trace.countStateIf(
         branches.stream().anyMatch(BranchRecord::getFromSnapshot),
-        machine instanceof SimulatedHost
+        replica instanceof HostReplica
             ? RareState.SNAPSHOT_IN_HOST_LOG
             : RareState.SNAPSHOT_IN_DEVICE_LOG);
   }
 
-  private void checkRejection(SimulatedDevice device) {
-    ReplicaStatus status = device.getReplica().getStatus();
+  private void checkRejection(DeviceReplica device) {
+    ReplicaStatus status = device.getStatus();
     if (status.state() == JoinState.REJECTED) {
       String code = requireNonNull(status.lastError()).code();
-      boolean exhausted = code.equals("INVITATION_EXHAUSTED");
-      Invariant.JOIN_COMPLETES.check(
-          exhausted ? world.scenario.changesMembership() : world.hasRevocations,
-          () -> device + " was rejected with " + code);
-      world.trace.countState(exhausted ? RareState.INVITATION_EXHAUSTED : RareState.JOIN_REJECTED);
+      boolean limited = device.getLastInvitation().options().maxUses() > 0;
+      boolean justified =
+          switch (code) {
+            case "INVITATION_EXHAUSTED" -> limited;
+            // No lifetime ends in a simulation, but the hosts that count the uses can be replaced.
+            case "INVITATION_EXPIRED" ->
+                limited && world.features.containsKey(Feature.FLEET_CHANGES);
+            default -> group.hasRevocations;
+          };
+      Invariant.JOIN_COMPLETES.check(justified, () -> device + " was rejected with " + code);
+      world.trace.countState(
+          code.equals("INVITATION_EXHAUSTED")
+              ? RareState.INVITATION_EXHAUSTED
+              : RareState.JOIN_REJECTED);
     }
   }
 }

@@ -32,6 +32,14 @@ public enum Invariant {
   EQUAL_MEMBERSHIP,
   /** A device that knows of a removal never encrypts under a key of the removed device. */
   NO_KEY_AFTER_REMOVAL,
+  /**
+   * The hosts of the latest list store the group; a former host erases it only after a handover.
+   */
+  OWNERS_STORE_GROUP,
+
+  /** A deletion erases the group on every connected machine, also after a restore. */
+  DELETION_IS_FINAL,
+
   /** Without writes, disks are idle, only heartbeats flow, and members report being caught up. */
   QUIESCENCE,
   /** Production code throws nothing but the errors that its contract names. */

@@ -2,6 +2,7 @@ package app.dunhollow.db.rig.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.keys.KeyRing;
@@ -9,22 +10,18 @@ import app.dunhollow.db.replication.membership.InvitationView;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.Role;
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Checks the invariants of members and content keys. */
 final class MembershipChecker {
   private record KeyAndDevice(ByteString keyId, MachineId device) {}
 
-  private final World world;
   private final Set<KeyAndDevice> checkedKeys = new HashSet<>();
-  private @Nullable ByteString firstKeyId;
-
-  MembershipChecker(World world) {
-    this.world = world;
-  }
+  private final Map<GroupId, ByteString> firstKeyIds = new HashMap<>();
 
   static List<MachineId> listUnconfirmed(Membership membership) {
     return membership.getMembers().stream()
@@ -33,16 +30,18 @@ final class MembershipChecker {
   }
 
   /** Gives each removed device all control records of {@code author}, which has just written. */
-  void checkEncryptionKey(SimulatedDevice author) {
+  void checkEncryptionKey(DeviceReplica author) {
     ByteString keyId = requireNonNull(author.getReplica().getKeyRing().getEncryptionKeyId());
-    firstKeyId = firstKeyId == null ? keyId : firstKeyId;
-    world.trace.countStateIf(!keyId.equals(firstKeyId), RareState.WRITE_UNDER_ROTATED_KEY);
+    ByteString firstKeyId = firstKeyIds.computeIfAbsent(author.group.getId(), unused -> keyId);
+    author.group.world.trace.countStateIf(
+        !keyId.equals(firstKeyId), RareState.WRITE_UNDER_ROTATED_KEY);
     Membership membership = author.getMembership();
-    for (SimulatedDevice removed : world.devices) {
+    for (DeviceReplica removed : author.group.getDevices()) {
       if (membership.isRemoved(removed.getId())
           && checkedKeys.add(new KeyAndDevice(keyId, removed.getId()))) {
         KeyRing keys =
-            new KeyRing(membership, removed.identity, listEndedInvitations(removed, membership));
+            new KeyRing(
+                membership, removed.machine.identity, listEndedInvitations(removed, membership));
         Invariant.NO_KEY_AFTER_REMOVAL.check(
             keys.findKey(keyId) == null,
             () -> author + " encrypts under a key that the removed " + removed + " can derive");
@@ -50,10 +49,10 @@ final class MembershipChecker {
     }
   }
 
-  void checkEqualMembership(List<SimulatedMachine> machines) {
-    SimulatedMachine first = machines.get(0);
+  static void checkEqualMembership(List<SimulatedReplica> machines) {
+    SimulatedReplica first = machines.get(0);
     List<?> expected = describeMembership(first);
-    for (SimulatedMachine machine : machines) {
+    for (SimulatedReplica machine : machines) {
       List<?> actual = describeMembership(machine);
       Invariant.EQUAL_MEMBERSHIP.check(
           actual.equals(expected),
@@ -64,7 +63,7 @@ final class MembershipChecker {
         () -> "No admin remains: " + expected);
   }
 
-  private static List<?> describeMembership(SimulatedMachine machine) {
+  private static List<?> describeMembership(SimulatedReplica machine) {
     return machine.hasFounding()
         ? List.of(machine.getMembership().getMembers(), machine.getMembership().getInvitations())
         : List.of();
@@ -72,7 +71,7 @@ final class MembershipChecker {
 
   /** Omits an invitation that is still open, because it entitles the device to join again. */
   private static List<Invitation> listEndedInvitations(
-      SimulatedDevice device, Membership membership) {
+      DeviceReplica device, Membership membership) {
     List<String> revokedIds =
         membership.getInvitations().stream()
             .filter(InvitationView::revoked)

@@ -6,63 +6,67 @@ import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.NotFoundException;
 import app.dunhollow.db.error.PermissionDeniedException;
 import app.dunhollow.db.replication.JoinState;
+import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.invitation.IssuedInvitation;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.membership.Role;
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
-/** Invites, joins, removes and changes roles, on devices whose disks work. */
+/** Invites, joins, removes and changes roles in one group, on devices whose disks work. */
 final class MembershipWorkload {
   /** Outlasts every wrong clock of the simulator, so that no invitation expires. */
   private static final long LIFETIME_MILLIS = TimeUnit.DAYS.toMillis(100 * 365);
 
   private final World world;
+  private final SimulatedGroup group;
   private final Choices choices;
-  private final List<TrackedInvitation> invitations = new ArrayList<>();
 
-  MembershipWorkload(World world) {
-    this.world = world;
-    this.choices = world.choices;
-  }
-
-  static boolean isAdmin(SimulatedDevice device) {
-    return device.isMember() && device.getMembership().getRole(device.getId()) == Role.ADMIN;
+  MembershipWorkload(SimulatedGroup group) {
+    this.group = group;
+    world = group.world;
+    choices = group.choices;
   }
 
   /** Starts a device with an empty disk, which redeems a new or an earlier invitation. */
   Optional<SimulatedDevice> addJoiner(Identity identity) {
-    if (invitations.isEmpty() || choices.drawPercent(60)) {
-      pickAdmin().ifPresent(admin -> createInvitation(admin, generateOptions()));
-    }
-    if (invitations.isEmpty()) {
+    if (!prepareInvitation()) {
       return Optional.empty();
     }
     SimulatedDevice joiner =
         SimulatedDevice.create(world, identity, SimulatedDevice.Backup.createEmpty());
     joiner.start();
-    joiner.redeemInvitation(
-        choices.drawPercent(80)
-            ? invitations.get(invitations.size() - 1)
-            : choices.pickOne(invitations));
+    joiner.addReplica(group).redeemInvitation(pickInvitation());
     return Optional.of(joiner);
   }
 
+  /** Lets a running {@code device} of another group redeem an invitation to this one. */
+  void inviteDevice(SimulatedDevice device) {
+    if (prepareInvitation()) {
+      if (world.hasReplacedDisks) {
+        group.repeatedJoiners.add(device.getId());
+      }
+      device.addReplica(group).redeemInvitation(pickInvitation());
+    }
+  }
+
   void changeMembership() {
-    Optional<SimulatedDevice> admin = pickAdmin();
-    SimulatedDevice target = choices.pickOne(world.devices);
+    if (group.getDevices().isEmpty()) {
+      return;
+    }
+    Optional<DeviceReplica> admin = pickAdmin();
+    DeviceReplica target = choices.pickOne(group.getDevices());
     if (admin.isEmpty() || admin.get().getId().equals(target.getId())) {
       return;
     }
-    if (target.isHealthy()
+    if (target.machine.isHealthy()
         && (target.getState() == JoinState.REMOVED || target.getState() == JoinState.REJECTED)) {
       world.trace.countState(RareState.DEVICE_INVITED_AGAIN);
-      world.repeatedJoiners.add(target.getId());
+      group.repeatedJoiners.add(target.getId());
       target.redeemInvitation(createInvitation(admin.get(), generateOptions()));
       return;
     }
@@ -73,47 +77,105 @@ final class MembershipWorkload {
     }
   }
 
+  /** Gives the group the hosts of {@code fleet}, if an admin knows of none. */
+  void addFleet(FleetCredential fleet) {
+    pickAdmin()
+        .filter(admin -> admin.getMembership().getHosting() == null)
+        .ifPresent(
+            admin ->
+                appendRecord(
+                    admin,
+                    "adds the fleet",
+                    createEditor(admin).createFleetChange(fleet),
+                    RareState.FLEET_ADDED_TO_GROUP));
+  }
+
   /**
    * Confirms, as an admin would, the devices that wait for keys. Returns whether there were any.
    */
   boolean confirmDevices() {
     boolean confirmed = false;
-    for (SimulatedDevice admin : world.devices) {
-      List<MachineId> unconfirmed =
-          isAdmin(admin) ? MembershipChecker.listUnconfirmed(admin.getMembership()) : List.of();
-      if (unconfirmed.contains(admin.getId())) {
-        continue;
-      }
-      for (MachineId device : unconfirmed) {
-        appendRecord(admin, "confirms " + device, createEditor(admin).createConfirmation(device));
-        world.trace.countState(RareState.DEVICE_CONFIRMED);
-        confirmed = true;
+    for (DeviceReplica admin : group.getDevices()) {
+      if (admin.canAdminister()) {
+        for (MachineId device : MembershipChecker.listUnconfirmed(admin.getMembership())) {
+          appendRecord(
+              admin,
+              "confirms " + device,
+              createEditor(admin).createConfirmation(device),
+              RareState.DEVICE_CONFIRMED);
+          confirmed = true;
+        }
       }
     }
     return confirmed;
   }
 
-  private void writeRevocation(SimulatedDevice admin, SimulatedDevice target) {
+  /** Returns whether any invitation exists afterward. */
+  private boolean prepareInvitation() {
+    if (group.invitations.isEmpty() || choices.drawPercent(60)) {
+      pickAdmin().ifPresent(admin -> createInvitation(admin, generateOptions()));
+    }
+    drawLinkAction(35)
+        .flatMap(
+            linkChoices ->
+                linkChoices.pickMatching(
+                    group.getDevices(),
+                    device ->
+                        device.machine.isHealthy()
+                            && device.isMember()
+                            && !device.getMembership().isUnconfirmed(device.getId())))
+        .ifPresent(
+            member ->
+                createInvitation(
+                    member, new InvitationOptions(Role.WRITER, LIFETIME_MILLIS, 0, true)));
+    return !group.invitations.isEmpty();
+  }
+
+  private TrackedInvitation pickInvitation() {
+    return choices.drawPercent(80)
+        ? group.invitations.get(group.invitations.size() - 1)
+        : choices.pickOne(group.invitations);
+  }
+
+  private void writeRevocation(DeviceReplica admin, DeviceReplica target) {
     MembershipEditor editor = createEditor(admin);
     String memberId = admin.getMembership().getMemberId(target.getId());
     if (memberId == null || choices.drawPercent(10)) {
-      IssuedInvitation issued = choices.pickOne(invitations).issued();
-      appendRecord(
-          admin, "revokes " + issued, editor.createInvitationRevocation(issued.invitationId()));
-      world.trace.countState(RareState.INVITATION_REVOKED);
-    } else if (choices.drawPercent(50)) {
-      appendRecord(admin, "removes " + target, editor.createMemberRemoval(memberId));
-      world.revokedDevices.add(target.getId());
-      world.trace.countState(RareState.DEVICE_REMOVED);
-    } else {
+      IssuedInvitation issued = choices.pickOne(group.invitations).issued();
+      appendRevocation(
+          admin,
+          "revokes " + issued,
+          editor.createInvitationRevocation(issued.invitationId()),
+          RareState.INVITATION_REVOKED);
+    } else if (!choices.drawPercent(50)) {
       Role role = choices.pickOne(List.of(Role.values()));
-      appendRecord(admin, "makes " + target + " " + role, editor.createRoleChange(memberId, role));
+      ByteString record = editor.createRoleChange(memberId, role);
       if (role != Role.ADMIN) {
-        world.revokedDevices.add(target.getId());
+        group.demotedMemberIds.add(memberId);
       }
-      world.trace.countState(RareState.ROLE_CHANGED);
+      appendRevocation(admin, "makes " + target + " " + role, record, RareState.ROLE_CHANGED);
+    } else if (target.machine.isHealthy() && target.isMember() && drawLinkAction(30).isPresent()) {
+      appendRevocation(target, "leaves", createEditor(target).createLeave(), RareState.MEMBER_LEFT);
+    } else if (drawLinkAction(50).isPresent()) {
+      appendRevocation(
+          admin,
+          "removes only " + target,
+          editor.createDeviceRemoval(target.getId()),
+          RareState.DEVICE_REMOVED);
+    } else {
+      appendRevocation(
+          admin,
+          "removes " + target,
+          editor.createMemberRemoval(memberId),
+          RareState.DEVICE_REMOVED);
     }
-    world.hasRevocations = true;
+  }
+
+  private Optional<Choices> drawLinkAction(int percent) {
+    return world
+        .findChoices(Feature.LINKED_DEVICES)
+        .filter(
+            linkChoices -> world.scenario.changesMembership() && linkChoices.drawPercent(percent));
   }
 
   private InvitationOptions generateOptions() {
@@ -128,39 +190,51 @@ final class MembershipWorkload {
         false);
   }
 
-  private TrackedInvitation createInvitation(SimulatedDevice admin, InvitationOptions options) {
+  private TrackedInvitation createInvitation(DeviceReplica inviter, InvitationOptions options) {
     IssuedInvitation issued =
         IssuedInvitation.create(
-            admin.getMembership(),
-            admin.getId(),
-            admin.transport.getLocalAddresses(),
-            admin.getReplica().getKeyRing().getHeadKeys(),
+            inviter.getMembership(),
+            inviter.getId(),
+            inviter.machine.transport.getLocalAddresses(),
+            inviter.getReplica().getKeyRing().getHeadKeys(),
             options,
-            admin.getRuntime().getEnvironment());
+            inviter.machine.getRuntime().getEnvironment());
     TrackedInvitation invitation =
-        new TrackedInvitation(issued, options, admin.getHeldWrites(), new HashSet<>());
-    appendRecord(admin, "creates " + issued + " with " + options, issued.controlRecord());
-    invitations.add(invitation);
+        new TrackedInvitation(
+            issued,
+            options,
+            inviter.getMembership().getHosts().size(),
+            inviter.getHeldWrites(),
+            new HashSet<>());
+    appendRecord(
+        inviter,
+        "creates " + issued + " with " + options,
+        issued.controlRecord(),
+        RareState.INVITATION_CREATED);
+    group.invitations.add(invitation);
     return invitation;
   }
 
-  private void appendRecord(SimulatedDevice admin, String description, ByteString record) {
-    world.trace.logEvent(admin + " " + description);
-    admin.getReplica().appendControl(record);
-    admin.getReplica().flush();
+  private void appendRevocation(
+      DeviceReplica author, String description, ByteString record, RareState state) {
+    group.hasRevocations = true;
+    appendRecord(author, description, record, state);
+    group.recordRestrictions(author.getMembership());
   }
 
-  private Optional<SimulatedDevice> pickAdmin() {
-    return choices.pickMatching(
-        world.devices,
-        device ->
-            device.isHealthy()
-                && isAdmin(device)
-                && !MembershipChecker.listUnconfirmed(device.getMembership())
-                    .contains(device.getId()));
+  private void appendRecord(
+      DeviceReplica author, String description, ByteString record, RareState state) {
+    world.trace.logEvent(author + " " + description);
+    world.trace.countState(state);
+    author.getReplica().appendControl(record);
+    author.getReplica().flush();
   }
 
-  private static MembershipEditor createEditor(SimulatedDevice admin) {
-    return new MembershipEditor(admin.getMembership(), admin.getId());
+  private Optional<DeviceReplica> pickAdmin() {
+    return choices.pickMatching(group.getDevices(), DeviceReplica::canAdminister);
+  }
+
+  private static MembershipEditor createEditor(DeviceReplica author) {
+    return new MembershipEditor(author.getMembership(), author.getId());
   }
 }

@@ -22,19 +22,34 @@ final class RowWorkload {
   private static final int ENVELOPE_BYTES = 400;
 
   private final World world;
-  private final Choices choices;
-  private final Random paddingRandom;
-  private final MembershipChecker membershipChecker;
 
-  RowWorkload(World world, MembershipChecker membershipChecker) {
+  private final Random paddingRandom;
+  private final MembershipChecker membershipChecker = new MembershipChecker();
+
+  RowWorkload(World world) {
     this.world = world;
-    this.choices = world.choices;
-    this.membershipChecker = membershipChecker;
-    paddingRandom = choices.createRandom();
+    paddingRandom = world.choices.createRandom();
+  }
+
+  void writeOnAnyDevice(SimulatedGroup group) {
+    group
+        .choices
+        .pickMatching(group.getDevices(), device -> device.machine.isResponsive())
+        .ifPresent(this::attemptWrite);
+  }
+
+  /** Attempts a write in each group of {@code device}, until one of them crashes it. */
+  void writeInEachGroup(SimulatedDevice device) {
+    for (DeviceReplica replica : device.getReplicas()) {
+      if (device.isResponsive()) {
+        attemptWrite(replica);
+      }
+    }
   }
 
   /** Attempts a write on a responsive {@code device}, whatever its state. */
-  void attemptWrite(SimulatedDevice device) {
+  void attemptWrite(DeviceReplica device) {
+    Choices choices = device.group.choices;
     DeviceView view = device.observe();
     Write write = generateWrite(device, view);
     int paddingBytes = choices.drawInt(0, world.scenario.paddingBytes());
@@ -46,14 +61,14 @@ final class RowWorkload {
     statements.add(
         "INSERT INTO writes VALUES (%d, X'%s')"
             .formatted(write.number(), HexFormat.of().formatHex(padding)));
-    world.ledger.recordAttempt(write, paddingBytes + ENVELOPE_BYTES);
+    device.group.ledger.recordAttempt(write, paddingBytes + ENVELOPE_BYTES);
 
     JoinState state = device.getState();
     AtomicBoolean answered = new AtomicBoolean();
     BiConsumer<CommitReceipt, Throwable> outcomeHandler =
         (receipt, failure) -> {
           // An answer counts only if the process was alive to give it.
-          if (device.isRunning()) {
+          if (device.machine.isRunning()) {
             answered.set(true);
             world.scheduler.execute(
                 failure == null
@@ -67,18 +82,22 @@ final class RowWorkload {
                                 : failure));
           }
         };
-    device.getRuntime().runTask(() -> device.getDatabase().runWrite(statements, outcomeHandler));
+    device
+        .machine
+        .getRuntime()
+        .runTask(() -> device.getDatabase().runWrite(statements, outcomeHandler));
     world.scheduler.advanceTime(0);
     Invariant.WRITABLE_ONCE_SYNCED.check(
-        answered.get() || !device.isRunning(),
+        answered.get() || !device.machine.isRunning(),
         () -> device + " did not answer " + write + " at once");
   }
 
-  private Write generateWrite(SimulatedDevice device, DeviceView view) {
+  private Write generateWrite(DeviceReplica device, DeviceView view) {
+    Choices choices = device.group.choices;
     int itemKey = choices.drawInt(0, choices.drawInt(0, Schema.ITEM_COUNT - 1));
     Write.Kind kind = chooseKind(device, view, itemKey);
     return new Write(
-        world.ledger.getNextNumber(),
+        device.group.ledger.getNextNumber(),
         device.getId(),
         kind,
         kind == Write.Kind.INSERT_NOTE ? choices.drawInt(0, Schema.NOTES_TABLE_COUNT - 1) : itemKey,
@@ -86,13 +105,13 @@ final class RowWorkload {
         view.writes());
   }
 
-  private Write.Kind chooseKind(SimulatedDevice device, DeviceView view, long itemKey) {
+  private Write.Kind chooseKind(DeviceReplica device, DeviceView view, long itemKey) {
+    Choices choices = device.group.choices;
     if (choices.drawPercent(25)) {
       return Write.Kind.INSERT_NOTE;
     }
     if (choices.drawPercent(12)) {
-      boolean canDrop =
-          view.tables().containsKey(Schema.SCRATCH) && MembershipWorkload.isAdmin(device);
+      boolean canDrop = view.tables().containsKey(Schema.SCRATCH) && device.isAdmin();
       return canDrop && choices.drawPercent(50)
           ? Write.Kind.DROP_SCRATCH
           : Write.Kind.INSERT_SCRATCH;
@@ -104,16 +123,16 @@ final class RowWorkload {
   }
 
   private void checkAcknowledgement(
-      SimulatedDevice device, Write write, ByteString entryHash, boolean addsColumn) {
+      DeviceReplica device, Write write, ByteString entryHash, boolean addsColumn) {
     world.trace.logEvent(device + " acknowledges " + write);
     Invariant.NO_EARLY_ACKNOWLEDGEMENT.check(
         device.isSynced(), () -> device + " acknowledged " + write + " before it had synced");
-    countConcurrentWrites(write);
+    countConcurrentWrites(device.group.ledger, write);
     world.trace.countState(RareState.WRITE_ACKNOWLEDGED);
     world.trace.countStateIf(addsColumn, RareState.COLUMN_ADDED);
     world.trace.countStateIf(write.kind() == Write.Kind.DROP_SCRATCH, RareState.TABLE_DROPPED);
-    world.ledger.recordAcknowledgement(write, entryHash);
-    if (device.isRunning()) {
+    device.group.ledger.recordAcknowledgement(write, entryHash);
+    if (device.machine.isRunning()) {
       Invariant.READ_OWN_WRITES.check(
           device.observe().writes().get(write.number()),
           () -> device + " cannot read its " + write);
@@ -123,9 +142,9 @@ final class RowWorkload {
     }
   }
 
-  private void checkRefusal(SimulatedDevice device, JoinState state, Throwable failure) {
+  private void checkRefusal(DeviceReplica device, JoinState state, Throwable failure) {
     world.trace.logEvent(device + " refuses a write: " + failure.getClass().getSimpleName());
-    boolean diskFull = device.getCommitFault() == SimulatedMachine.CommitFault.DISK_FULL;
+    boolean diskFull = device.machine.getCommitFault() == SimulatedMachine.CommitFault.DISK_FULL;
     boolean expected =
         switch (state) {
           case WRITABLE -> diskFull && failure instanceof StorageException;
@@ -145,9 +164,8 @@ final class RowWorkload {
         });
   }
 
-  private void countConcurrentWrites(Write write) {
-    List<Write> earlier =
-        world.ledger.getRequiredWrites().stream().mapToObj(world.ledger::getWrite).toList();
+  private void countConcurrentWrites(WriteLedger ledger, Write write) {
+    List<Write> earlier = ledger.getRequiredWrites().stream().mapToObj(ledger::getWrite).toList();
     world.trace.countStateIf(
         write.changesItem(write.key())
             && earlier.stream()

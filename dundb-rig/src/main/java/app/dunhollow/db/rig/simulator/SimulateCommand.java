@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -50,6 +52,12 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "Every multiple of this runs twice, with equal traces.")
   long replayInterval = 20;
 
+  @Option(
+      names = "--without",
+      split = ",",
+      description = "Disables features: ${COMPLETION-CANDIDATES}.")
+  Set<Feature> disabledFeatures = EnumSet.noneOf(Feature.class);
+
   @Spec @Nullable CommandSpec spec;
 
   @Override
@@ -59,9 +67,8 @@ public final class SimulateCommand implements Callable<Integer> {
           "--seeds=%d, --threads=%d and --replay-every=%d must each be at least 1"
               .formatted(seedCount, threadCount, replayInterval));
     }
-    // Injected disk faults would otherwise fill the terminal with the replica's warnings.
-    System.getProperties()
-        .putIfAbsent("org.slf4j.simpleLogger.log.app.dunhollow.db.replication", "error");
+    // Injected faults would otherwise fill the terminal with the warnings of replicas and hosts.
+    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.app.dunhollow.db", "error");
     PrintWriter output = requireNonNull(spec).commandLine().getOut();
     SimulationReport report = new SimulationReport(output);
     long startNanos = System.nanoTime();
@@ -104,12 +111,18 @@ public final class SimulateCommand implements Callable<Integer> {
     }
   }
 
+  private Set<Feature> getFeatures() {
+    Set<Feature> features = EnumSet.allOf(Feature.class);
+    features.removeAll(disabledFeatures);
+    return features;
+  }
+
   private SeedResult runSeed(long seed, Path directory, @Nullable Consumer<String> traceOutput) {
-    SeedResult result = Simulation.runSeed(seed, directory, traceOutput);
+    SeedResult result = Simulation.runSeed(seed, getFeatures(), directory, traceOutput);
     if (result.failure() != null || seed % replayInterval != 0) {
       return result;
     }
-    long replayHash = Simulation.runSeed(seed, directory, null).traceHash();
+    long replayHash = Simulation.runSeed(seed, getFeatures(), directory, null).traceHash();
     return replayHash == result.traceHash()
         ? result
         : result.withFailure(

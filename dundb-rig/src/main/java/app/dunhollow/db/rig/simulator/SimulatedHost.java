@@ -3,72 +3,72 @@ package app.dunhollow.db.rig.simulator;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.Identity;
-import app.dunhollow.db.core.net.Address;
-import app.dunhollow.db.core.storage.GroupStore;
-import app.dunhollow.db.core.storage.MemoryGroupStore;
 import app.dunhollow.db.replication.Machine;
-import app.dunhollow.db.replication.membership.Membership;
-import app.dunhollow.db.replication.proto.IndexRecord;
-import app.dunhollow.db.replication.store.RecordStore;
-import app.dunhollow.db.replication.store.RecordType;
-import app.dunhollow.db.server.host.HostedGroups;
-import java.util.BitSet;
-import java.util.List;
+import app.dunhollow.db.replication.fleet.HostList;
+import app.dunhollow.db.server.host.HostService;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A production host on an in-memory store. */
+/** A production host, with its repair and scrubbing, on an in-memory store. */
 final class SimulatedHost extends SimulatedMachine {
-  private MemoryGroupStore store = new MemoryGroupStore();
-  private @Nullable MemoryGroupStore backup;
+  private final Map<SimulatedGroup, HostReplica> replicas = new LinkedHashMap<>();
 
-  SimulatedHost(World world, String name, Identity identity) {
-    super(world, name, identity, List.of(Address.parse(name + ":1")));
+  /** The list in the host's configuration, which survives the loss of its disk. */
+  private @Nullable HostList configuredList;
+
+  private @Nullable HostList storedList;
+  private @Nullable HostList backupList;
+
+  SimulatedHost(World world, String name, Identity identity, Choices choices) {
+    super(world, name, identity, formatAddress(name), choices);
+  }
+
+  HostReplica getReplica(SimulatedGroup group) {
+    return replicas.computeIfAbsent(group, unused -> new HostReplica(this, group));
+  }
+
+  /** Returns the list that the running process uses, or that the next one will. */
+  HostList getHostList() {
+    HostList configured = requireNonNull(configuredList);
+    return storedList != null && storedList.getVersion() > configured.getVersion()
+        ? storedList
+        : configured;
+  }
+
+  /** Requires that the host is stopped. */
+  void configureHostList(HostList hostList) {
+    configuredList = hostList;
   }
 
   void eraseDisk() {
     crash();
-    store = new MemoryGroupStore();
+    replicas.values().forEach(HostReplica::eraseStore);
+    storedList = null;
   }
 
   @Override
   void startProcess(Machine machine) {
-    GroupStore faultyStore = new FaultyStore(store, this);
-    var unused = new HostedGroups(machine, world.getHostList(), groupId -> faultyStore);
-  }
-
-  @Override
-  GroupStore getStore() {
-    return store;
-  }
-
-  @Override
-  Membership getMembership() {
-    return world.readMembership(List.of(this));
-  }
-
-  /** A host cannot show rows, so this reads the entry hashes in its index. */
-  @Override
-  BitSet getHeldWrites() {
-    return world.ledger.findWritesWithAncestors(
-        new RecordStore(store)
-            .readMessages(RecordType.INDEX, 0, Long.MAX_VALUE, IndexRecord.parser()).stream()
-                .map(IndexRecord::getHash)
-                .toList());
+    var unused =
+        new HostService(
+            machine, getHostList(), new SimulatedHostStorage(this), list -> storedList = list);
   }
 
   @Override
   void saveBackup() {
-    backup = store.copy();
+    replicas.values().forEach(HostReplica::saveBackup);
+    backupList = getHostList();
   }
 
   @Override
   boolean hasBackup() {
-    return backup != null;
+    return backupList != null;
   }
 
   @Override
   void restoreBackup() {
     crash();
-    store = requireNonNull(backup).copy();
+    replicas.values().forEach(HostReplica::restoreBackup);
+    storedList = requireNonNull(backupList);
   }
 }

@@ -6,17 +6,9 @@ import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.VirtualTransport;
-import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.link.MultiplexedNetwork;
-import app.dunhollow.db.replication.link.PeerNetwork;
-import app.dunhollow.db.replication.membership.Membership;
-import app.dunhollow.db.replication.proto.GateRecord;
-import app.dunhollow.db.replication.store.RecordStore;
-import app.dunhollow.db.replication.store.RecordType;
-import java.util.BitSet;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A host or a device: a disk, a clock and a network interface that outlive its processes. */
@@ -38,32 +30,23 @@ abstract class SimulatedMachine {
   private CommitFault commitFault = CommitFault.NONE;
   private long clockOffsetMillis;
   private long commitCount;
+  private long hostSyncBytes;
+  private @Nullable MultiplexedNetwork network;
+  private boolean foreground;
 
-  SimulatedMachine(World world, String name, Identity identity, List<Address> addresses) {
+  SimulatedMachine(World world, String name, Identity identity, Address address, Choices choices) {
     this.world = world;
     this.name = name;
     this.identity = identity;
-    transport = world.attachMachine(identity.getId(), addresses);
+    transport = world.attachMachine(identity.getId(), address, choices);
+  }
+
+  static Address formatAddress(String name) {
+    return Address.parse(name + ":1");
   }
 
   /** Opens the disk, and starts to accept streams. */
   abstract void startProcess(Machine machine);
-
-  /**
-   * Returns the store of the latest process, without faults; an empty one before a disk is opened.
-   */
-  abstract GroupStore getStore();
-
-  /** Returns the writes that this machine's disk is known to hold; none for a joiner. */
-  abstract BitSet getHeldWrites();
-
-  /** Returns the held writes that other machines must accept from this one. */
-  BitSet getDeliverableWrites() {
-    return getHeldWrites();
-  }
-
-  /** Requires {@link #hasFounding}. */
-  abstract Membership getMembership();
 
   abstract void saveBackup();
 
@@ -73,19 +56,28 @@ abstract class SimulatedMachine {
   abstract void restoreBackup();
 
   /** Closes the files of the latest process. Changes that it had not committed are lost. */
-  void closeDatabase() {}
+  void closeFiles() {}
 
   final void start() {
-    closeDatabase();
+    closeFiles();
     ProcessRuntime process =
         new ProcessRuntime(world.scheduler, world.choices.createRandom(), () -> clockOffsetMillis);
     runtime = process;
     transport.setEventExecutor(process::runTask);
-    PeerNetwork network = new MultiplexedNetwork(transport, process.getEnvironment());
-    if (world.trace.isPrinting()) {
-      network = new TracingNetwork(network, this);
+    network = new MultiplexedNetwork(transport, process.getEnvironment());
+    foreground = true;
+    startProcess(
+        new Machine(identity, process.getEnvironment(), new TracingNetwork(network, this)));
+  }
+
+  /** Switches the mode of the running process, which starts in the foreground. */
+  final void setForeground(boolean newForeground) {
+    if (isRunning() && foreground != newForeground) {
+      foreground = newForeground;
+      world.trace.logEvent(this + " enters the " + (foreground ? "foreground" : "background"));
+      world.trace.countStateIf(!foreground, RareState.BACKGROUND_MODE_ENTERED);
+      requireNonNull(network).setForeground(foreground);
     }
-    startProcess(new Machine(identity, process.getEnvironment(), network));
   }
 
   /** Ends the process, by a kill that resets its connections or by a silent loss of power. */
@@ -126,13 +118,15 @@ abstract class SimulatedMachine {
     return isResponsive() && commitFault == CommitFault.NONE;
   }
 
-  /** Returns whether the machine runs and holds the founding record. */
-  final boolean hasFounding() {
-    return isRunning()
-        && !new RecordStore(getStore())
-            .getMessageOrEmpty(RecordType.GATE.createKey(), GateRecord.parser())
-            .getFounding()
-            .isEmpty();
+  /** Returns the size of the sync messages that this machine has received from hosts. */
+  final long getHostSyncBytes() {
+    return hostSyncBytes;
+  }
+
+  final void recordSyncMessage(MachineId sender, int byteCount) {
+    if (world.hosts.stream().anyMatch(host -> host.getId().equals(sender))) {
+      hostSyncBytes += byteCount;
+    }
   }
 
   final MachineId getId() {

@@ -1,17 +1,11 @@
 package app.dunhollow.db.rig.simulator;
 
-import app.dunhollow.db.core.crypto.Identity;
-import app.dunhollow.db.replication.fleet.FleetCredential;
-import app.dunhollow.db.replication.fleet.FleetHost;
-import app.dunhollow.db.replication.fleet.HostList;
-import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.rig.cluster.Directories;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,34 +16,46 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
   private static final int MAX_STEP_MILLIS = 4_000;
   private static final int MAX_OUTAGE_MILLIS = 30_000;
-  private static final int POLL_MILLIS = 500;
 
   private final World world;
   private final Choices choices;
+  private final SimulatedGroup group;
   private final RowWorkload rows;
   private final MembershipWorkload members;
   private final FaultInjector faults;
-  private final FinalCheck finalCheck;
+  private final FeatureWorkload features;
 
+  /** Starts the hosts and the founder of the first group. */
   private Simulation(World world) {
     this.world = world;
     choices = world.choices;
-    MembershipChecker membershipChecker = new MembershipChecker(world);
-    rows = new RowWorkload(world, membershipChecker);
-    members = new MembershipWorkload(world);
-    faults = new FaultInjector(world, rows, members);
-    finalCheck = new FinalCheck(world, membershipChecker);
+    rows = new RowWorkload(world);
+    world.trace.logEvent(world.scenario + " with " + world.features.keySet());
+    FleetOperator fleet = world.scenario.hostCount() == 0 ? null : new FleetOperator(world);
+    Random random = fleet == null ? choices.createRandom() : fleet.random;
+    SimulatedDevice founder =
+        SimulatedDevice.create(
+            world, world.generateIdentity(), SimulatedDevice.Backup.createEmpty());
+    world.getMachines().forEach(SimulatedMachine::start);
+    group = founder.foundGroup(fleet == null ? null : fleet.getCredential(), choices, random);
+    members = new MembershipWorkload(group);
+    faults = new FaultInjector(group, rows);
+    features = new FeatureWorkload(world, rows, faults, fleet);
   }
 
   /**
    * Runs {@code seed}.
    *
+   * @param features those of which the seed enables a subset
    * @param workDirectory holds the devices' SQLite files until the run ends
    * @param traceOutput receives a line for each action and message
    */
   public static SeedResult runSeed(
-      long seed, Path workDirectory, @Nullable Consumer<String> traceOutput) {
-    World world = new World(seed, workDirectory.resolve("seed" + seed), traceOutput);
+      long seed,
+      Set<Feature> features,
+      Path workDirectory,
+      @Nullable Consumer<String> traceOutput) {
+    World world = new World(seed, features, workDirectory.resolve("seed" + seed), traceOutput);
     SeedResult.Failure failure = null;
     try {
       new Simulation(world).run();
@@ -62,37 +68,41 @@ public final class Simulation {
     } finally {
       world.devices.stream()
           .filter(SimulatedDevice::isRunning)
-          .forEach(SimulatedDevice::printStatus);
-      world.devices.forEach(SimulatedDevice::closeDatabase);
+          .forEach(device -> device.getReplicas().forEach(DeviceReplica::printStatus));
+      world.devices.forEach(SimulatedDevice::closeFiles);
       Directories.deleteTree(world.directory);
     }
-
-    return world.trace.createResult(seed, failure);
+    return world.trace.createResult(seed, world.features.keySet(), failure);
   }
 
   private void run() {
-    world.trace.logEvent(world.scenario.toString());
-    foundGroup();
     for (int round = 0; round < world.scenario.roundCount(); round++) {
       int stepCount = choices.drawInt(5, 20) + world.scenario.deviceCount();
       for (int step = 0; step < stepCount; step++) {
         world.scheduler.advanceTime(choices.drawLogUniform(MAX_STEP_MILLIS));
         runStep();
+        features.runStep();
       }
       world.scheduler.advanceTime(choices.drawLogUniform(MAX_OUTAGE_MILLIS));
       if (round == world.scenario.roundCount() - 1) {
         world.scheduler.advanceTime(world.scenario.extraOutageMillis());
       }
       faults.heal(/* fullNetworkPercent= */ 70, /* machinePercent= */ 60);
-      awaitConvergence(choices.drawPercent(30));
+      new ConvergenceCheck(world)
+          .awaitWithinBudget(
+              choices.drawPercent(30) ? () -> rows.writeOnAnyDevice(group) : () -> {});
     }
     faults.heal(/* fullNetworkPercent= */ 100, /* machinePercent= */ 100);
-    awaitConvergence(false);
-    finalCheck.waitUntilQuiet();
-    if (members.confirmDevices()) {
-      finalCheck.waitUntilQuiet();
+    new ConvergenceCheck(world).awaitWithinBudget(() -> {});
+    QuiescenceCheck quiescence = new QuiescenceCheck(world);
+    quiescence.waitUntilQuiet();
+    for (SimulatedGroup checkedGroup : world.groups) {
+      if (new MembershipWorkload(checkedGroup).confirmDevices()) {
+        quiescence.waitUntilQuiet();
+      }
+      new FinalCheck(checkedGroup).checkFinalState();
     }
-    finalCheck.checkFinalState();
+    features.runFinalScenarios();
   }
 
   private void runStep() {
@@ -109,49 +119,7 @@ public final class Simulation {
     } else if (world.scenario.changesMembership() && choices.drawPercent(10)) {
       members.changeMembership();
     } else {
-      writeOnAnyDevice();
+      rows.writeOnAnyDevice(group);
     }
-  }
-
-  private void writeOnAnyDevice() {
-    choices
-        .pickMatching(world.devices, SimulatedDevice::isResponsive)
-        .ifPresent(rows::attemptWrite);
-  }
-
-  private void awaitConvergence(boolean keepWriting) {
-    ConvergenceCheck check = new ConvergenceCheck(world);
-    while (!check.hasConverged()) {
-      if (keepWriting) {
-        writeOnAnyDevice();
-      }
-      world.scheduler.advanceTime(Math.min(POLL_MILLIS, check.getRemainingMillis()));
-    }
-  }
-
-  private void foundGroup() {
-    List<FleetHost> fleetHosts = new ArrayList<>();
-    for (int index = 0; index < world.scenario.hostCount(); index++) {
-      SimulatedHost host = new SimulatedHost(world, "host" + index, world.generateIdentity());
-      world.hosts.add(host);
-      fleetHosts.add(new FleetHost(host.toString(), host.transport.getEndpoint()));
-    }
-    Random random = choices.createRandom();
-    FleetCredential fleet = null;
-    if (!fleetHosts.isEmpty()) {
-      Identity operator = world.generateIdentity();
-      HostList hostList = HostList.create(operator, 1, fleetHosts, List.of());
-      fleet =
-          FleetCredential.create(operator, hostList, FleetCredential.DEFAULT_QUOTA_BYTES, random);
-    }
-    SimulatedDevice founder =
-        SimulatedDevice.create(
-            world, world.generateIdentity(), SimulatedDevice.Backup.createEmpty());
-    Founding founding =
-        Founding.create(founder.identity, founder.transport.getLocalAddresses(), fleet, random);
-    world.setFounding(founding);
-    world.admittedDevices.add(founder.getId());
-    world.getMachines().forEach(SimulatedMachine::start);
-    founder.getDatabase().getEngine().foundGroup(founding, "simulated", Schema.FOUNDING_STATEMENTS);
   }
 }

@@ -32,7 +32,8 @@ final class SimulationReport {
     if (failure != null) {
       failureCount++;
       output.printf(
-          "FAILED seed %d: %s: %s%n", result.seed(), failure.invariant(), failure.detail());
+          "FAILED seed %d %s: %s: %s%n",
+          result.seed(), result.features(), failure.invariant(), failure.detail());
       output.flush();
     }
   }
@@ -48,9 +49,7 @@ final class SimulationReport {
           "%-40s %12d %10d%n",
           state, eventCounts.getOrDefault(state, 0L), seedCounts.getOrDefault(state, 0L));
     }
-    output.printf(
-        "Slowest convergence after a full heal, transfer time excluded: %d ms%n",
-        slowestHealMillis);
+    output.printf("Slowest convergence after a heal: %d ms%n", slowestHealMillis);
     output.printf("Trace hash: %016x%n", traceHashSum);
     output.printf(
         "%d seeds, %d failed, %d virtual seconds in %d s%n",

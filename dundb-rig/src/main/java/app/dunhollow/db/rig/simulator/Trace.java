@@ -2,7 +2,9 @@ package app.dunhollow.db.rig.simulator;
 
 import app.dunhollow.db.core.runtime.Clock;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,14 +53,18 @@ final class Trace {
 
   void recordHeal(long durationMillis) {
     slowestHealMillis = Math.max(slowestHealMillis, durationMillis);
-    countStateIf(durationMillis > 8_000, RareState.FULL_HEAL_ABOVE_EIGHT_SECONDS);
-    countStateIf(
-        durationMillis > ConvergenceCheck.BUDGET_MILLIS,
-        RareState.FULL_HEAL_USED_EXTRA_ROUND_TRIPS);
+    countStateIf(durationMillis > 8_000, RareState.HEAL_ABOVE_EIGHT_SECONDS);
+    countStateIf(durationMillis > HealBudget.PROMISED_MILLIS, RareState.HEAL_ABOVE_TEN_SECONDS);
   }
 
-  SeedResult createResult(long seed, SeedResult.@Nullable Failure failure) {
+  SeedResult createResult(long seed, Set<Feature> features, SeedResult.@Nullable Failure failure) {
     return new SeedResult(
-        seed, failure, hash, clock.getMonotonicMillis(), slowestHealMillis, stateCounts);
+        seed,
+        List.copyOf(features),
+        failure,
+        hash,
+        clock.getMonotonicMillis(),
+        slowestHealMillis,
+        stateCounts);
   }
 }

@@ -1,8 +1,10 @@
 package app.dunhollow.db.rig.simulator;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.replication.ReplicaRouter;
 import app.dunhollow.db.replication.link.PeerNetwork;
 import app.dunhollow.db.replication.link.PeerStream;
 import app.dunhollow.db.replication.link.StreamListener;
@@ -15,24 +17,32 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** Prints the stream events and sync messages that one machine receives. It changes nothing. */
+/** Counts and prints the events of the sync streams of one machine. It changes nothing. */
 record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements PeerNetwork {
   @Override
   public void acceptStreams(StreamAcceptor acceptor) {
     network.acceptStreams(
         (stream, opening) -> {
-          String prefix = machine + " <a- " + formatId(stream.getPeer().bytes());
-          printLine(prefix, "opening " + describeMessage(OpeningMessage.parse(opening).message()));
-          return traceListener(prefix, acceptor.acceptStream(stream, opening));
+          if (!ReplicaRouter.isGroupStream(opening)) {
+            return acceptor.acceptStream(stream, opening);
+          }
+          String prefix = formatPrefix(opening, " <a- ", stream.getPeer());
+          recordMessage(
+              prefix + " opening", stream.getPeer(), OpeningMessage.parse(opening).message());
+          return traceListener(prefix, stream.getPeer(), acceptor.acceptStream(stream, opening));
         });
   }
 
   @Override
   public PeerStream openStream(
       Endpoint peer, Supplier<ByteString> opening, StreamListener listener) {
-    String prefix = machine + " <d- " + formatId(peer.id().bytes());
+    ByteString firstOpening = opening.get();
+    if (!ReplicaRouter.isGroupStream(firstOpening)) {
+      return network.openStream(peer, opening, listener);
+    }
+    String prefix = formatPrefix(firstOpening, " <d- ", peer.id());
     printLine(prefix, "dialing");
-    return network.openStream(peer, opening, traceListener(prefix, listener));
+    return network.openStream(peer, opening, traceListener(prefix, peer.id(), listener));
   }
 
   @Override
@@ -45,7 +55,7 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
     return network.registerAtRelay(relay);
   }
 
-  private StreamListener traceListener(String prefix, StreamListener listener) {
+  private StreamListener traceListener(String prefix, MachineId peer, StreamListener listener) {
     return new StreamListener() {
       @Override
       public void onConnected() {
@@ -61,7 +71,7 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
 
       @Override
       public void onMessage(ByteString message) {
-        printLine(prefix, describeMessage(message));
+        recordMessage(prefix, peer, message);
         listener.onMessage(message);
       }
 
@@ -76,6 +86,18 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
         listener.onClose(reason);
       }
     };
+  }
+
+  private String formatPrefix(ByteString opening, String arrow, MachineId peer) {
+    SimulatedGroup group = machine.world.getGroup(OpeningMessage.parse(opening).groupId());
+    return machine + group.nameSuffix + arrow + formatId(peer.bytes());
+  }
+
+  private void recordMessage(String prefix, MachineId sender, ByteString message) {
+    machine.recordSyncMessage(sender, message.size());
+    if (machine.world.trace.isPrinting()) {
+      printLine(prefix, describeMessage(message) + " bytes=" + message.size());
+    }
   }
 
   private String describeMessage(ByteString bytes) {

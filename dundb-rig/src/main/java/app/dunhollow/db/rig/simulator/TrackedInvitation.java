@@ -9,11 +9,13 @@ import java.util.Set;
 /**
  * An invitation of the workload.
  *
+ * @param hostCount the hosts that the group had, which count the uses
  * @param inviterWrites what the inviter held when it created the invitation
  * @param admittedDevices the new devices that have synced with it
  */
 record TrackedInvitation(
     IssuedInvitation issued,
     InvitationOptions options,
+    int hostCount,
     BitSet inviterWrites,
     Set<MachineId> admittedDevices) {}

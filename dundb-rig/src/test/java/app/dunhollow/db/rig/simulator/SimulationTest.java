@@ -2,54 +2,81 @@ package app.dunhollow.db.rig.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvFileSource;
 import picocli.CommandLine;
 
 class SimulationTest {
-  private final StringWriter output = new StringWriter();
 
   @Test
   void quickSeedRangePassesAndReachesFaults() {
-    assertCommandPasses("--seeds", "30", "--threads", "2", "--replay-every", "10");
-
-    assertThat(output.toString())
-        .contains("30 seeds, 0 failed")
+    assertThat(runCommand("--seeds", "60", "--replay-every", "10"))
+        .contains("60 seeds, 0 failed")
         .containsPattern("CRASH_BEFORE_FSYNC +[1-9]")
         .containsPattern("AUTHOR_CHAIN_FORKED +[1-9]")
+        .containsPattern("SECOND_GROUP_JOINED +[1-9]")
+        .containsPattern("REPLICA_ERASED_BY_HOST +[1-9]")
+        .containsPattern("CORRUPT_RECORD_REPLACED +[1-9]")
+        .containsPattern("HEAL_IN_BACKGROUND +[1-9]")
+        .containsPattern("DELETED_GROUP_RESTORED +[1-9]")
         .containsPattern("FULL_HEAL_WITH_BACKLOG +[1-9]");
   }
 
-  @ParameterizedTest(name = "seed {0}: {1}")
-  @CsvFileSource(resources = "regression-seeds.csv")
-  void seedThatOnceFailedPasses(String seed, String finding) {
-    output.append("Finding: ").append(finding).append('\n');
+  @Test
+  void everySeedThatOnceFailedPasses() throws IOException {
+    List<String> rows;
+    try (InputStream input = SimulationTest.class.getResourceAsStream("regression-seeds.csv")) {
+      rows =
+          new String(input.readAllBytes(), StandardCharsets.UTF_8)
+              .lines()
+              .filter(row -> !row.startsWith("#"))
+              .toList();
+    }
 
-    assertCommandPasses("--first-seed", seed, "--seeds", "1", "--threads", "1");
+    List<String> firstLines = rows.parallelStream().map(SimulationTest::runRegressionSeed).toList();
+
+    assertThat(firstLines).isNotEmpty().filteredOn(line -> !line.startsWith("State")).isEmpty();
   }
 
   @Test
   void seedReplaysExactlyWithAndWithoutTrace(@TempDir Path directory) {
+    Set<Feature> features = EnumSet.allOf(Feature.class);
     List<String> firstTrace = new ArrayList<>();
     List<String> secondTrace = new ArrayList<>();
 
-    SeedResult traced = Simulation.runSeed(21, directory, firstTrace::add);
-    Simulation.runSeed(21, directory, secondTrace::add);
+    SeedResult traced = Simulation.runSeed(21, features, directory, firstTrace::add);
+    Simulation.runSeed(21, features, directory, secondTrace::add);
 
     assertThat(secondTrace).hasSizeGreaterThan(100).isEqualTo(firstTrace);
-    assertThat(Simulation.runSeed(21, directory, null)).isEqualTo(traced);
+    assertThat(Simulation.runSeed(21, features, directory, null)).isEqualTo(traced);
   }
 
-  private void assertCommandPasses(String... arguments) {
-    int exitCode =
-        new CommandLine(new SimulateCommand()).setOut(new PrintWriter(output)).execute(arguments);
-    assertThat(exitCode).as(output::toString).isZero();
+  /** Returns the first line of the report, which is the failure if there is one. */
+  private static String runRegressionSeed(String row) {
+    String[] columns = row.split(",", -1);
+    List<String> arguments =
+        new ArrayList<>(List.of("--first-seed", columns[0], "--seeds", "1", "--threads", "1"));
+    for (Feature feature : Feature.values()) {
+      if (!columns[1].contains(feature.name())) {
+        arguments.add("--without=" + feature);
+      }
+    }
+    return runCommand(arguments.toArray(String[]::new)).lines().findFirst().orElseThrow();
+  }
+
+  private static String runCommand(String... arguments) {
+    StringWriter output = new StringWriter();
+    new CommandLine(new SimulateCommand()).setOut(new PrintWriter(output)).execute(arguments);
+    return output.toString();
   }
 }

@@ -1,0 +1,253 @@
+package app.dunhollow.db.rig.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.core.storage.MemoryGroupStore;
+import app.dunhollow.db.replication.JoinState;
+import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.Replica;
+import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.ReplicaStatus;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.membership.Role;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One group on a device, with real SQLite tables, and what the simulator has observed of them. */
+final class DeviceReplica extends SimulatedReplica {
+  /** What stays true of a copy of the group's file. */
+  record Observations(
+      SimulatedGroup group,
+      DeviceView view,
+      boolean synced,
+      boolean reader,
+      List<TrackedInvitation> invitations) {
+    static Observations createEmpty(SimulatedGroup group) {
+      return new Observations(group, DeviceView.createEmpty(), false, false, List.of());
+    }
+  }
+
+  final SimulatedDevice device;
+  private final World world;
+  private final List<TrackedInvitation> invitations;
+  private @Nullable DeviceDatabase database;
+  private DeviceView view;
+  private boolean synced;
+  private boolean reader;
+  private long observedCommitCount = -1;
+
+  DeviceReplica(SimulatedDevice device, Observations observations) {
+    super(device, observations.group());
+    this.device = device;
+    world = device.world;
+    view = observations.view();
+    synced = observations.synced();
+    reader = observations.reader();
+    invitations = new ArrayList<>(observations.invitations());
+  }
+
+  /** Opens or creates the group's file in {@code process}, and resumes its sync. */
+  void openDatabase(Machine process) {
+    database =
+        new DeviceDatabase(
+            process,
+            group.getId(),
+            device.directory.resolve("group" + world.groups.indexOf(group) + ".db"),
+            store -> new FaultyStore(store, this),
+            this::observeOpenedGate);
+    observedCommitCount = -1;
+    database.getEngine().resumeGroup();
+    observe();
+  }
+
+  void closeDatabase() {
+    if (database != null) {
+      database.close();
+      database = null;
+    }
+  }
+
+  DeviceDatabase getDatabase() {
+    return requireNonNull(database);
+  }
+
+  Replica getReplica() {
+    return getDatabase().getEngine().getReplica();
+  }
+
+  ReplicaStatus getStatus() {
+    return getReplica().getStatus();
+  }
+
+  void printStatus() {
+    if (database != null) {
+      world.trace.printLine(this + " ends with " + getStatus());
+    }
+  }
+
+  JoinState getState() {
+    return getStatus().state();
+  }
+
+  /** Returns whether the gate has been seen open since the last redemption on this disk. */
+  boolean isSynced() {
+    return synced;
+  }
+
+  /** Returns whether the device runs, has synced, and knows of no removal of its own. */
+  boolean isMember() {
+    return device.isRunning()
+        && (getState() == JoinState.WRITABLE || getState() == JoinState.READ_ONLY);
+  }
+
+  boolean isAdmin() {
+    return isMember() && getMembership().getRole(getId()) == Role.ADMIN;
+  }
+
+  /** Returns whether the device can write an admin's control record now. */
+  boolean canAdminister() {
+    return device.isHealthy() && isAdmin() && !getMembership().isUnconfirmed(getId());
+  }
+
+  boolean reportsDeletion() {
+    return ReplicaError.GROUP_DELETED.equals(getStatus().lastError());
+  }
+
+  List<TrackedInvitation> getInvitations() {
+    return invitations;
+  }
+
+  TrackedInvitation getLastInvitation() {
+    return invitations.get(invitations.size() - 1);
+  }
+
+  void redeemInvitation(TrackedInvitation invitation) {
+    world.trace.logEvent(this + " redeems " + invitation.issued());
+    invitations.add(invitation);
+    synced = false;
+    getDatabase().getEngine().joinGroup(invitation.issued().invitation());
+  }
+
+  /** Queries the device if its disk has changed, checks the result, and returns the latest one. */
+  DeviceView observe() {
+    if (!device.isResponsive()
+        || database == null
+        || observedCommitCount == device.getCommitCount()) {
+      return view;
+    }
+    observedCommitCount = device.getCommitCount();
+    DeviceView current = getDatabase().readView();
+    if (group.deleted && reportsDeletion()) {
+      view = current;
+      return view;
+    }
+    if (synced) {
+      BitSet missing = WriteLedger.findMissing(view.writes(), current.writes());
+      Invariant.DURABLE_WRITES.check(
+          missing.isEmpty() || mayRebuild(), () -> this + " has lost " + missing);
+      Invariant.WRITABLE_ONCE_SYNCED.check(
+          getState() == JoinState.WRITABLE
+              || (getState() == JoinState.READ_ONLY && world.scenario.changesMembership())
+              || (getState() == JoinState.REMOVED && group.hasRevocations),
+          () -> this + " had synced, and is now " + getState());
+    } else if (isMember()) {
+      checkOpenedGate(current);
+    }
+    view = current;
+    reader = getState() == JoinState.READ_ONLY;
+    if (synced && !(mayRebuild() && view.tables().isEmpty())) {
+      group.rowChecker.checkView(
+          toString(),
+          view,
+          write ->
+              getDatabase().isAwaitingKey()
+                  || group.findRestrictedDevices().contains(write.author()));
+    }
+    return view;
+  }
+
+  Observations getObservations() {
+    return new Observations(group, observe(), synced, reader, List.copyOf(invitations));
+  }
+
+  /** Records that this disk must hold {@code write} from now on. */
+  void expectWrite(Write write) {
+    BitSet writes = (BitSet) view.writes().clone();
+    writes.set(write.number());
+    view = new DeviceView(writes, view.tables());
+  }
+
+  @Override
+  Membership getMembership() {
+    return getReplica().getMembership();
+  }
+
+  @Override
+  GroupStore getStore() {
+    return database == null ? new MemoryGroupStore() : database.getStore();
+  }
+
+  @Override
+  BitSet getHeldWrites() {
+    BitSet writes = observe().writes();
+    return synced ? (BitSet) writes.clone() : new BitSet();
+  }
+
+  /**
+   * A device that has lost its role, and any reader, cannot vouch for a former writer's commits.
+   */
+  @Override
+  BitSet getDeliverableWrites() {
+    BitSet writes = getHeldWrites();
+    Set<MachineId> restricted = group.findRestrictedDevices();
+    if (reader || restricted.contains(getId())) {
+      writes.andNot(group.ledger.findWritesBy(restricted));
+    }
+    return writes;
+  }
+
+  /** A reader that holds a refused commit of a removed device erases its copy and syncs again. */
+  private boolean mayRebuild() {
+    return (reader || getState() == JoinState.READ_ONLY) && group.hasRevocations;
+  }
+
+  /** Checks the gate in the millisecond in which it opens, before later data can hide a fault. */
+  private void observeOpenedGate() {
+    if (!synced && isMember()) {
+      world.scheduler.execute(this::observe);
+    }
+  }
+
+  private void checkOpenedGate(DeviceView current) {
+    synced = true;
+    if (invitations.isEmpty()) {
+      return;
+    }
+    TrackedInvitation invitation = getLastInvitation();
+    BitSet missing = WriteLedger.findMissing(invitation.inviterWrites(), current.writes());
+    missing.andNot(group.ledger.findWritesBy(group.findRestrictedDevices()));
+    Invariant.NO_EARLY_ACKNOWLEDGEMENT.check(
+        missing.isEmpty() && current.tables().containsKey(Schema.ITEMS),
+        () ->
+            "%s is %s with the tables %s, and without the writes %s"
+                .formatted(this, getState(), current.tables().keySet(), missing));
+    if (group.admittedDevices.add(getId()) && !group.repeatedJoiners.contains(getId())) {
+      invitation.admittedDevices().add(getId());
+    }
+    int maxUses = invitation.options().maxUses();
+    boolean exceeded = maxUses > 0 && invitation.admittedDevices().size() > maxUses;
+    world.trace.countStateIf(exceeded, RareState.USE_FORGOTTEN_BY_REPLACED_DISK);
+    Invariant.USE_LIMIT.check(
+        !exceeded || !group.canCountUses(invitation),
+        () -> invitation.issued() + " with maxUses=" + maxUses + " also admitted " + this);
+    world.trace.logEvent(this + " has synced");
+    world.trace.countState(RareState.JOIN_COMPLETED);
+    world.trace.countStateIf(invitation.options().linkDevice(), RareState.DEVICE_LINKED);
+    world.trace.countStateIf(world.groups.indexOf(group) > 0, RareState.SECOND_GROUP_JOINED);
+  }
+}

@@ -1,0 +1,47 @@
+package app.dunhollow.db.rig.simulator;
+
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * An optional part of the workload. Each has a random stream of its own, so adding or disabling one
+ * changes no draw of the base workload or of another feature.
+ */
+public enum Feature {
+  /** Some devices share a second group, and with it their connections, processes and disks. */
+  SECOND_GROUP(15),
+
+  /** The operator adds, drains and replaces hosts; an admin gives a hostless group a fleet. */
+  FLEET_CHANGES(25),
+
+  /** Stored log entries and snapshot chunks fail their checksums. */
+  CORRUPTION(20),
+
+  /** Devices enter background mode. */
+  BACKGROUND_MODE(15),
+
+  /** Members link devices, remove single devices and leave, in seeds that change membership. */
+  LINKED_DEVICES(40),
+
+  /** At the end, an admin deletes the group under faults. */
+  DELETION(10);
+
+  private final int seedPercent;
+
+  Feature(int seedPercent) {
+    this.seedPercent = seedPercent;
+  }
+
+  /** Returns the random stream of each of the {@code candidates} that {@code seed} enables. */
+  static Map<Feature, Choices> selectFeatures(long seed, Set<Feature> candidates) {
+    Map<Feature, Choices> streams = new EnumMap<>(Feature.class);
+    for (Feature feature : candidates) {
+      Choices choices = new Choices(seed ^ ((long) feature.name().hashCode() << Integer.SIZE));
+      if (choices.drawPercent(feature.seedPercent)) {
+        streams.put(feature, choices);
+      }
+    }
+    return streams;
+  }
+}

@@ -1,0 +1,101 @@
+package app.dunhollow.db.rig.simulator;
+
+import app.dunhollow.db.replication.fleet.FleetCredential;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The actions of the {@link Feature}s that a seed enables. */
+final class FeatureWorkload {
+  /**
+   * A silent cut is detected after 60 s, and dials back off to 5 min; once for each of two hops.
+   */
+  private static final long BACKGROUND_TIMEOUT_MILLIS = 720_000;
+
+  private static final int MAX_BACKGROUND_OUTAGE_MILLIS = 120_000;
+
+  private final World world;
+  private final RowWorkload rows;
+  private final FaultInjector faults;
+  private final @Nullable FleetOperator fleet;
+
+  FeatureWorkload(
+      World world, RowWorkload rows, FaultInjector faults, @Nullable FleetOperator fleet) {
+    this.world = world;
+    this.rows = rows;
+    this.faults = faults;
+    this.fleet = fleet;
+  }
+
+  /** Follows each step of the base workload. */
+  void runStep() {
+    runAction(Feature.SECOND_GROUP, 60, this::runSecondGroupStep);
+    runAction(Feature.CORRUPTION, 10, choices -> RecordCorruptor.corruptRecord(world, choices));
+    runAction(Feature.BACKGROUND_MODE, 10, this::switchMode);
+    if (fleet != null) {
+      runAction(Feature.FLEET_CHANGES, 5, fleet::changeFleet);
+    }
+  }
+
+  /** Runs the scenarios that start from converged groups. */
+  void runFinalScenarios() {
+    world.findChoices(Feature.BACKGROUND_MODE).ifPresent(this::healInBackground);
+    world
+        .findChoices(Feature.DELETION)
+        .ifPresent(
+            choices ->
+                new DeletionCheck(choices.pickOne(world.groups), choices, rows, faults)
+                    .deleteGroup());
+  }
+
+  private void runAction(Feature feature, int percent, Consumer<Choices> action) {
+    world.findChoices(feature).filter(choices -> choices.drawPercent(percent)).ifPresent(action);
+  }
+
+  private void runSecondGroupStep(Choices choices) {
+    if (world.groups.size() == 1) {
+      FleetCredential credential =
+          fleet == null || choices.drawPercent(30) ? null : fleet.getCredential();
+      choices
+          .pickMatching(world.devices, SimulatedDevice::isHealthy)
+          .ifPresent(founder -> founder.foundGroup(credential, choices, choices.createRandom()));
+      return;
+    }
+    SimulatedGroup group = world.groups.get(1);
+    MembershipWorkload members = new MembershipWorkload(group);
+    if (choices.drawPercent(25)) {
+      choices
+          .pickMatching(
+              world.devices, device -> device.isHealthy() && device.findReplica(group).isEmpty())
+          .ifPresent(members::inviteDevice);
+    } else if (world.scenario.changesMembership() && choices.drawPercent(10)) {
+      members.changeMembership();
+    } else if (fleet != null
+        && world.features.containsKey(Feature.FLEET_CHANGES)
+        && choices.drawPercent(10)) {
+      members.addFleet(fleet.getCredential());
+    } else {
+      rows.writeOnAnyDevice(group);
+    }
+  }
+
+  private void switchMode(Choices choices) {
+    choices
+        .pickMatching(world.devices, SimulatedDevice::isResponsive)
+        .ifPresent(device -> device.setForeground(choices.drawPercent(25)));
+  }
+
+  /** The 10 seconds do not apply to devices that stay in the background, but they must converge. */
+  private void healInBackground(Choices choices) {
+    world.devices.forEach(device -> device.setForeground(choices.drawPercent(30)));
+    faults.injectFault(Fault.PARTITION, choices.pickOne(world.getMachines()));
+    for (int writeCount = choices.drawInt(1, 3); writeCount > 0; writeCount--) {
+      rows.writeOnAnyDevice(choices.pickOne(world.groups));
+    }
+    world.scheduler.advanceTime(choices.drawLogUniform(MAX_BACKGROUND_OUTAGE_MILLIS));
+    new NetworkFaults(world).healNetwork();
+    world.trace.countState(RareState.HEAL_IN_BACKGROUND);
+    new ConvergenceCheck(world).awaitWithinTimeout(BACKGROUND_TIMEOUT_MILLIS);
+    world.devices.forEach(device -> device.setForeground(true));
+    new QuiescenceCheck(world).waitUntilQuiet();
+  }
+}

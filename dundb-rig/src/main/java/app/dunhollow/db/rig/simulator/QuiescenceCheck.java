@@ -1,0 +1,125 @@
+package app.dunhollow.db.rig.simulator;
+
+import app.dunhollow.db.core.net.VirtualLink;
+import app.dunhollow.db.replication.JoinState;
+import app.dunhollow.db.replication.invitation.IssuedInvitation;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.membership.Role;
+import java.util.List;
+
+/** Waits, when every machine runs and the workload has stopped, until nothing is left to do. */
+final class QuiescenceCheck {
+  /** Longer than every retry interval of an idle group. */
+  private static final long QUIET_MILLIS = 6_000;
+
+  private static final long JOIN_TIMEOUT_MILLIS = 72_000;
+
+  /**
+   * A relayed pair may probe for a direct connection, and move to it, five minutes after a heal.
+   */
+  private static final long QUIESCENCE_TIMEOUT_MILLIS = 360_000;
+
+  private final World world;
+
+  QuiescenceCheck(World world) {
+    this.world = world;
+  }
+
+  /** Runs until no disk has been written for {@link #QUIET_MILLIS} and no join can proceed. */
+  void waitUntilQuiet() {
+    for (long elapsedMillis = QUIET_MILLIS; ; elapsedMillis += QUIET_MILLIS) {
+      long commitCount = countCommits();
+      long payloadBytes = countPayloadBytes();
+      world.scheduler.advanceTime(QUIET_MILLIS);
+      long addedCommits = countCommits() - commitCount;
+      long addedBytes = countPayloadBytes() - payloadBytes;
+      List<DeviceReplica> joiners =
+          world.groups.stream()
+              .flatMap(group -> group.getDevices().stream())
+              .filter(QuiescenceCheck::mustFinishJoin)
+              .toList();
+      if (addedCommits == 0 && addedBytes == 0 && joiners.isEmpty()) {
+        return;
+      }
+      Invariant.JOIN_COMPLETES.check(
+          elapsedMillis < JOIN_TIMEOUT_MILLIS || joiners.isEmpty(),
+          () -> joiners + " did not finish: " + joiners.get(0).getStatus());
+      Invariant.QUIESCENCE.check(
+          elapsedMillis < QUIESCENCE_TIMEOUT_MILLIS,
+          () ->
+              "%d commits and %d payload bytes in %d ms"
+                  .formatted(addedCommits, addedBytes, QUIET_MILLIS));
+    }
+  }
+
+  /** Returns whether a donor that the invitation names is reachable and may admit the joiner. */
+  private static boolean mustFinishJoin(DeviceReplica joiner) {
+    JoinState state = joiner.getState();
+    if (joiner.isMember() || state == JoinState.REMOVED || state == JoinState.REJECTED) {
+      return false;
+    }
+    IssuedInvitation issued = joiner.getLastInvitation().issued();
+    Connectivity connectivity = new Connectivity(joiner.group);
+    return connectivity.getReplicas().stream()
+        .anyMatch(
+            donor ->
+                donor.hasFounding()
+                    && mayAdmit(donor, issued)
+                    && issued.invitation().getDonors().stream()
+                        .anyMatch(endpoint -> connectivity.isReachableAt(donor.machine, endpoint)));
+  }
+
+  /** A fallback writer admits only with an unlimited invitation for a writer or a reader. */
+  private static boolean mayAdmit(SimulatedReplica donor, IssuedInvitation issued) {
+    Membership membership = donor.getMembership();
+    return membership.canVouch(donor.getId())
+        && MembershipChecker.listUnconfirmed(membership).isEmpty()
+        && membership.getInvitations().stream()
+            .filter(view -> view.invitationId().equals(issued.invitationId()))
+            .anyMatch(
+                view ->
+                    donor instanceof HostReplica
+                        || view.inviter().equals(donor.getId())
+                        || (view.maxUses() == 0
+                            && view.role() != Role.ADMIN
+                            && !view.linkDevice()));
+  }
+
+  private long countCommits() {
+    return world.getMachines().stream().mapToLong(SimulatedMachine::getCommitCount).sum();
+  }
+
+  /**
+   * A heartbeat has one byte, so it adds nothing. Hosts poll each other whether or not they share a
+   * group, so only their sync messages count.
+   */
+  private long countPayloadBytes() {
+    long byteCount = world.hosts.stream().mapToLong(SimulatedMachine::getHostSyncBytes).sum();
+    for (SimulatedDevice device : world.devices) {
+      for (SimulatedMachine peer : world.getMachines()) {
+        if (isAcceptedBy(device, peer)
+            && (!(peer instanceof SimulatedDevice other) || isAcceptedBy(other, device))) {
+          byteCount +=
+              countPayloadBytes(world.getLink(device, peer))
+                  + countPayloadBytes(world.getLink(peer, device));
+        }
+      }
+    }
+    return byteCount;
+  }
+
+  private static long countPayloadBytes(VirtualLink link) {
+    return link.getByteCount() - link.getFrameCount();
+  }
+
+  /** Joiners without a donor keep dialing, and so do members whose peer no longer has the group. */
+  private static boolean isAcceptedBy(SimulatedDevice device, SimulatedMachine peer) {
+    return !peer.equals(device)
+        && device.getReplicas().stream()
+            .allMatch(
+                replica ->
+                    (replica.isMember() || replica.reportsDeletion())
+                        && (!(peer instanceof SimulatedDevice other)
+                            || other.findReplica(replica.group).isPresent()));
+  }
+}

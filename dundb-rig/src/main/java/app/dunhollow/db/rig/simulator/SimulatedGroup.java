@@ -1,0 +1,137 @@
+package app.dunhollow.db.rig.simulator;
+
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.membership.Founding;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.store.RecordType;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** One group, and the record of its workload against which its replicas are checked. */
+final class SimulatedGroup {
+  final World world;
+
+  /** The stream from which the workload of this group is drawn. */
+  final Choices choices;
+
+  /** Follows a machine's name in the trace; empty for the first group. */
+  final String nameSuffix;
+
+  final WriteLedger ledger = new WriteLedger();
+  final RowChecker rowChecker = new RowChecker(ledger);
+  final List<TrackedInvitation> invitations = new ArrayList<>();
+
+  /** The members that any admin has tried to give a role below admin. */
+  final Set<String> demotedMemberIds = new HashSet<>();
+
+  /** The keys that have synced on some disk. */
+  final Set<MachineId> admittedDevices = new HashSet<>();
+
+  /** The keys that have redeemed a second invitation, which they may not have needed. */
+  final Set<MachineId> repeatedJoiners = new HashSet<>();
+
+  /** Whether a removal, role change or revocation has been written; any of them can rotate keys. */
+  boolean hasRevocations;
+
+  /** Whether an admin has written a deletion. */
+  boolean deleted;
+
+  private final Founding founding;
+  private final Set<MachineId> restrictedDevices = new HashSet<>();
+
+  SimulatedGroup(World world, Choices choices, Founding founding) {
+    this.world = world;
+    this.choices = choices;
+    this.founding = founding;
+    nameSuffix = world.groups.isEmpty() ? "" : "/group" + world.groups.size();
+  }
+
+  GroupId getId() {
+    return founding.getGroupId();
+  }
+
+  Founding getFounding() {
+    return founding;
+  }
+
+  List<DeviceReplica> getDevices() {
+    return world.devices.stream().flatMap(device -> device.findReplica(this).stream()).toList();
+  }
+
+  /** Returns the replica of every host, which may be empty, followed by those of the devices. */
+  List<SimulatedReplica> getReplicas() {
+    List<SimulatedReplica> replicas = new ArrayList<>();
+    world.hosts.forEach(host -> replicas.add(host.getReplica(this)));
+    replicas.addAll(getDevices());
+    return replicas;
+  }
+
+  /** Returns the hosts to which the latest host list assigns this group. */
+  List<MachineId> listOwners() {
+    return world.hostList == null ? List.of() : world.hostList.selectHostIds(getId());
+  }
+
+  /** Returns false once the record of a use may have been lost by a majority of its admitters. */
+  boolean canCountUses(TrackedInvitation invitation) {
+    return invitation.hostCount() == 0
+        ? !world.hasReplacedDisks
+        : world.hostDiskLossCount <= (invitation.hostCount() - 1) / 2;
+  }
+
+  /** Returns the membership that the stored control records of {@code replicas} give together. */
+  Membership readMembership(Collection<SimulatedReplica> replicas) {
+    Membership membership = new Membership(founding);
+    Set<ByteString> addedHashes = new HashSet<>();
+    for (SimulatedReplica replica : replicas) {
+      for (LogItem item : replica.readRecords(RecordType.CONTROL, LogItem.parser())) {
+        if (addedHashes.add(item.getHash())) {
+          GroupState.addControlItem(membership, item);
+        }
+      }
+    }
+    return membership;
+  }
+
+  /**
+   * Returns the devices that are, or at an earlier call were, removed, demoted or unconfirmed.
+   * Their commits can be refused.
+   */
+  Set<MachineId> findRestrictedDevices() {
+    if (hasRevocations) {
+      recordRestrictions(readMembership(getReplicas()));
+    }
+    return restrictedDevices;
+  }
+
+  /** Adds the devices that {@code membership} restricts to {@link #findRestrictedDevices}. */
+  void recordRestrictions(Membership membership) {
+    Set<MachineId> devices = new HashSet<>(admittedDevices);
+    getDevices().forEach(device -> devices.add(device.getId()));
+    for (MachineId device : devices) {
+      if (membership.isRemoved(device)
+          || membership.isUnconfirmed(device)
+          || demotedMemberIds.contains(membership.getMemberId(device))) {
+        restrictedDevices.add(device);
+      }
+    }
+  }
+
+  /** After the loss of a disk, stops requiring the writes of which no copy is left. */
+  void discardDestroyedWrites() {
+    BitSet survivors = new BitSet();
+    getReplicas().forEach(replica -> survivors.or(replica.getDeliverableWrites()));
+    BitSet destroyed = ledger.retainSurvivors(survivors);
+    if (!destroyed.isEmpty()) {
+      world.trace.logEvent("the last copy of " + destroyed + nameSuffix + " is destroyed");
+      world.trace.countState(RareState.LAST_COPY_DESTROYED);
+    }
+  }
+}

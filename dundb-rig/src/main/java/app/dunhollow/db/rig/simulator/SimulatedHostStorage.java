@@ -1,0 +1,72 @@
+package app.dunhollow.db.rig.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.server.host.HostStorage;
+import app.dunhollow.db.server.proto.GroupSummary;
+import com.google.protobuf.ByteString;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * The replicas of a {@link SimulatedHost} as its process sees them, with the faults of its disk.
+ */
+record SimulatedHostStorage(SimulatedHost host) implements HostStorage {
+  @Override
+  public GroupStore getStore(GroupId groupId) {
+    HostReplica replica = getReplica(groupId);
+    return new FaultyStore(replica.getStore(), replica);
+  }
+
+  @Override
+  public long getGroupCount() {
+    return listSummaries(ByteString.EMPTY, Integer.MAX_VALUE).size();
+  }
+
+  @Override
+  public List<GroupSummary> listSummaries(ByteString afterGroupId, int limit) {
+    return host.world.groups.stream()
+        .map(group -> group.getId().bytes())
+        .filter(
+            id -> Bytes.ORDER.compare(id, afterGroupId) > 0 && findDigest(new GroupId(id)) != null)
+        .sorted(Bytes.ORDER)
+        .limit(limit)
+        .map(
+            id ->
+                GroupSummary.newBuilder()
+                    .setGroupId(id)
+                    .setDigest(requireNonNull(findDigest(new GroupId(id))))
+                    .build())
+        .toList();
+  }
+
+  @Override
+  public void eraseGroup(GroupId groupId) {
+    HostReplica replica = getReplica(groupId);
+    World world = host.world;
+    BitSet lastCopies = replica.getHeldWrites();
+    replica.eraseStore();
+    world.trace.logEvent(replica + " erases its replica");
+    world.trace.countState(RareState.REPLICA_ERASED_BY_HOST);
+    if (world.hostDiskLossCount > 0) {
+      // An owner may have lost its disk after it had confirmed the handover.
+      replica.group.discardDestroyedWrites();
+    } else {
+      world.hosts.forEach(
+          other -> lastCopies.andNot(other.getReplica(replica.group).getHeldWrites()));
+      Invariant.OWNERS_STORE_GROUP.check(
+          lastCopies.isEmpty() || replica.group.deleted,
+          () -> replica + " erased the writes " + lastCopies + ", which no other host holds");
+    }
+  }
+
+  @Override
+  public void close() {}
+
+  private HostReplica getReplica(GroupId groupId) {
+    return host.getReplica(host.world.getGroup(groupId));
+  }
+}

@@ -1,0 +1,64 @@
+package app.dunhollow.db.rig.simulator;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.proto.GateRecord;
+import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.replication.store.RecordType;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Parser;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** What one machine stores of one group. It outlives the machine's processes. */
+abstract class SimulatedReplica {
+  final SimulatedMachine machine;
+  final SimulatedGroup group;
+
+  /** The records that the product reads with a flipped bit until it overwrites them. */
+  final Set<ByteString> corruptKeys = new LinkedHashSet<>();
+
+  SimulatedReplica(SimulatedMachine machine, SimulatedGroup group) {
+    this.machine = machine;
+    this.group = group;
+  }
+
+  /** Returns the store of the latest process, without faults; an empty one before it is opened. */
+  abstract GroupStore getStore();
+
+  /** Returns the writes that this replica is known to hold; none for a joiner. */
+  abstract BitSet getHeldWrites();
+
+  /** Returns the held writes that other machines must accept from this one. */
+  BitSet getDeliverableWrites() {
+    return getHeldWrites();
+  }
+
+  /** Requires {@link #hasFounding}. */
+  abstract Membership getMembership();
+
+  /** Returns whether the machine runs and holds the founding record. */
+  final boolean hasFounding() {
+    return machine.isRunning()
+        && !new RecordStore(getStore())
+            .getMessageOrEmpty(RecordType.GATE.createKey(), GateRecord.parser())
+            .getFounding()
+            .isEmpty();
+  }
+
+  final <T> List<T> readRecords(RecordType type, Parser<T> parser) {
+    return new RecordStore(getStore()).readMessages(type, 0, Long.MAX_VALUE, parser);
+  }
+
+  final MachineId getId() {
+    return machine.getId();
+  }
+
+  @Override
+  public final String toString() {
+    return machine + group.nameSuffix;
+  }
+}
