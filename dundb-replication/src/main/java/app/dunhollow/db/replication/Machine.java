@@ -8,11 +8,21 @@ import app.dunhollow.db.replication.link.PeerNetwork;
  * What all replicas of one process share.
  *
  * @param startedAtMillis the wall time since which the process has owned its disk
+ * @param diskCreatedAtMillis on a host, the wall time at which its disk was empty
  */
 public record Machine(
-    Identity identity, Environment environment, PeerNetwork network, long startedAtMillis) {
-  /** Describes a process that starts now. */
+    Identity identity,
+    Environment environment,
+    PeerNetwork network,
+    long startedAtMillis,
+    long diskCreatedAtMillis) {
+  /** Describes a process that starts now, on a disk of unknown age. */
   public Machine(Identity identity, Environment environment, PeerNetwork network) {
-    this(identity, environment, network, environment.clock().getWallMillis());
+    this(identity, environment, network, environment.clock().getWallMillis(), Long.MIN_VALUE);
+  }
+
+  public Machine withDiskCreatedAt(long wallMillis) {
+    return new Machine(
+        identity, environment, network, Math.max(startedAtMillis, wallMillis), wallMillis);
   }
 }

@@ -28,6 +28,7 @@ public final class TestDisk implements GroupStore, ReplicatedState {
   private Set<String> committedRows = new TreeSet<>();
   private Set<String> rows = new TreeSet<>();
   public boolean full;
+  public long createdAtMillis = Long.MAX_VALUE;
   public boolean buildsInvalidSnapshots;
   public int commitCount;
   public int installedSnapshotCount;
@@ -36,6 +37,7 @@ public final class TestDisk implements GroupStore, ReplicatedState {
   public TestDisk copy() {
     TestDisk copy = new TestDisk();
     copy.records = records.copy();
+    copy.createdAtMillis = createdAtMillis;
     copy.committedRows.addAll(committedRows);
     copy.rollback();
     return copy;

@@ -37,6 +37,10 @@ public final class TestMachine {
   public void start() {
     network = new MultiplexedNetwork(transport, group.environment);
     Machine machine = new Machine(identity, group.environment, network);
+    if (host) {
+      disk.createdAtMillis = Math.min(disk.createdAtMillis, machine.startedAtMillis());
+      machine = machine.withDiskCreatedAt(disk.createdAtMillis);
+    }
     ReplicaListener listener = new ReplicaListener() {};
     replica =
         host

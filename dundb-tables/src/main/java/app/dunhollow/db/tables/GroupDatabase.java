@@ -227,11 +227,27 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   }
 
   @Override
+  public List<ByteString> listEffectiveDrops() {
+    return store.listEffectiveDrops();
+  }
+
+  @Override
+  public void restrictDrops(Set<ByteString> authorizedIds) {
+    uncommitted |= store.restrictDrops(authorizedIds);
+  }
+
+  @Override
   public void clear() {
+    clearForReplay();
+    eraser.deleteProperties(IDEMPOTENCY_PREFIX);
+  }
+
+  @Override
+  public void clearForReplay() {
     uncommitted = true;
     snapshotMerger = null;
     installedTableNames = Set.of();
-    eraser.clearTables();
+    eraser.clearTables(IDEMPOTENCY_PREFIX);
   }
 
   @Override

@@ -252,10 +252,7 @@ public final class GroupEngine {
     lock.runExclusively(
         () -> {
           replica.flush();
-          if (isDeleted(getStatus()) && !replica.getStatus().replicated()) {
-            throw new InvalidRequestException(
-                "The group's deletion is not yet replicated; wait, or set discardUnreplicated");
-          }
+
           long commitCount = replica.getStatus().unreplicatedCommitCount();
           if (commitCount > 0) {
             throw new InvalidRequestException(

@@ -3,6 +3,8 @@ package app.dunhollow.db.core.state;
 import app.dunhollow.db.core.id.MachineId;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +34,29 @@ public interface ReplicatedState {
    */
   SnapshotInstaller beginSnapshot(ByteString headerChunk, BigInteger commitCount);
 
-  /** Removes all tables. Called only on a joiner that abandons a partly installed snapshot. */
+  /** Removes all tables. */
   void clear();
+
+  /**
+   * Like {@link #clear}, but keeps the idempotency records, which no replay of the log restores.
+   */
+  default void clearForReplay() {
+    clear();
+  }
+
+  /**
+   * Returns the ids of the drops of tables, indexes and views that are in effect, those of an open
+   * local transaction included.
+   */
+  default List<ByteString> listEffectiveDrops() {
+    return List.of();
+  }
+
+  /**
+   * Gives effect to exactly those merged drops that {@code authorizedIds} names. A drop that is
+   * merged later has effect until the next call. Must be quick if nothing changes.
+   */
+  default void restrictDrops(Set<ByteString> authorizedIds) {}
 
   /**
    * Pins the committed state for a snapshot, or returns null if it cannot build one. Called

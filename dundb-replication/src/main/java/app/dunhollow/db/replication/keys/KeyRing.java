@@ -99,7 +99,7 @@ public final class KeyRing {
   /** Returns a key that no removed device can derive, or null if the caller must rotate first. */
   public @Nullable ByteString getEncryptionKeyId() {
     if (selectionVersion != access.getVersion()) {
-      Set<MachineId> entitled = access.getEntitledRecipients(true);
+      Set<MachineId> entitled = access.getEntitledHolders();
       entitled.add(self);
       KeyHolders holders = createHolders();
       encryptionKeyId =
@@ -120,7 +120,7 @@ public final class KeyRing {
 
   /** Returns a control record that introduces a new key. Needs a member. */
   public ByteString createRotationRecord(Random random) {
-    Set<MachineId> recipients = access.getEntitledRecipients(false);
+    Set<MachineId> recipients = access.getRecipients();
     recipients.add(self);
     return editor.createKeyRecord(
         List.of(ContentKey.generate(random).createShares(recipients, getHeadKeys(), random)));
@@ -153,7 +153,7 @@ public final class KeyRing {
     KeyHolders holders = createHolders();
     int shareCount = 0;
     List<ContentKey> headKeys = holders.getHeadKeys();
-    for (MachineId recipient : access.getEntitledRecipients(false)) {
+    for (MachineId recipient : access.getRecipients()) {
       List<MachineId> publicKeys = access.getPublicKeys(recipient);
       for (ContentKey key : headKeys) {
         if (shareCount < MAX_SHARES_PER_GRANT

@@ -57,22 +57,27 @@ public final class AdmissionRequest {
     return limit != null && checkPreconditions() == null ? limit : null;
   }
 
-  /** Returns the invitation's creation time if this request would take one of its limited uses. */
-  public @Nullable Long findLimitedCreationMillis() {
+  /** Returns null unless this request would take a use of a limited invitation. */
+  public @Nullable LimitedUse findLimitedUse() {
     InvitationGrant invitation = findInvitation();
     return invitation != null && invitation.isLimited() && checkPreconditions() == null
-        ? invitation.terms.getCreatedAtMillis()
+        ? new LimitedUse(
+            invitation.terms.getCreatedAtMillis(),
+            membership.getGraph().limitedInvitations.lastIndexOf(invitation),
+            invitation.getAdmitters().size() == 1)
         : null;
   }
 
   /** Admits a joiner to whom the admitters have assigned a use. */
   public AdmissionDecision createAdmission() {
+    InvitationGrant invitation = requireNonNull(findInvitation());
     return new AdmissionDecision.Admit(
         membership
             .createRecordBuilder(membership.isHost(donor) ? null : findDonorAuthority())
             .setAdmission(
                 AdmissionRecord.newBuilder()
-                    .setInvitationRecord(requireNonNull(findInvitation()).source.id)
+                    .setInvitationRecord(invitation.source.id)
+                    .setAdmittedAtMillis(invitation.isLimited() ? wallMillis : 0)
                     .setDevice(joiner.id().bytes())
                     .setProof(proof.getSignature())
                     .addAllAddresses(AddressBook.encodeAddresses(joiner.addresses())))
@@ -101,6 +106,13 @@ public final class AdmissionRequest {
       return new AdmissionDecision.Reject(
           "INVITATION_REVOKED",
           "The invitation was revoked, directly or by the removal of a device");
+    }
+    if (membership.getGraph().getGrants(joiner.id()).stream()
+        .anyMatch(
+            grant ->
+                grant.invitation == invitation
+                    && membership.getResolution().surplusGrants.contains(grant))) {
+      return AdmissionDecision.Reject.forExhaustion(invitation.terms.getMaxUses());
     }
     if (membership.getGraph().getGrants(joiner.id()).stream()
         .anyMatch(grant -> grant.invitation == invitation && !lacksOnlyAdmission(grant))) {

@@ -44,6 +44,13 @@ final class AuthorityGraph {
   final List<RecordNode> confirmations = new ArrayList<>();
 
   final List<KeyNode> keys = new ArrayList<>();
+  final List<RecordNode> drops = new ArrayList<>(0);
+
+  /** In arrival order. */
+  final List<InvitationGrant> limitedInvitations = new ArrayList<>(0);
+
+  /** Keyed by the record id of the resignation. */
+  final Map<ByteString, List<RecordNode>> attestations = new HashMap<>();
 
   /** For each device with a key request: the invitations that it presented. */
   final Map<MachineId, Set<ByteString>> presentedInvitationIds = new HashMap<>();
@@ -53,8 +60,10 @@ final class AuthorityGraph {
 
   final AddressBook addresses = new AddressBook();
 
-  /** No revocation reverses a deletion, because machines have erased their data by then. */
-  boolean deleted;
+  final List<RecordNode> deletions = new ArrayList<>(0);
+
+  /** For each deletion's record id: the machines that have acknowledged it. */
+  final Map<ByteString, Set<MachineId>> deletionReceipts = new HashMap<>();
 
   AuthorityGraph(Founding founding) {
     groupId = founding.getGroupId();
@@ -121,6 +130,9 @@ final class AuthorityGraph {
 
   void addInvitation(InvitationGrant invitation) {
     invitationsByRecord.put(invitation.source.id, invitation);
+    if (invitation.isLimited()) {
+      limitedInvitations.add(invitation);
+    }
     invitationsById.merge(
         invitation.getInvitationId(),
         invitation,

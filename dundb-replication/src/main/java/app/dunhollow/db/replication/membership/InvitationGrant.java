@@ -39,6 +39,10 @@ final class InvitationGrant {
     return isLimited() && admitted.size() >= terms.getMaxUses();
   }
 
+  boolean exceedsLimit() {
+    return isLimited() && admitted.size() > terms.getMaxUses();
+  }
+
   /** Returns null unless several admitters must agree on each use. */
   @Nullable UseLimit findUseLimit() {
     if (!isLimited() || terms.getAdmittersCount() < 2) {

@@ -52,12 +52,32 @@ public final class KeyAccess {
   }
 
   /**
-   * Returns the public keys to which new keys may be sealed: those of confirmed present devices,
-   * and of unrevoked invitations that no removed device wrote or redeemed.
-   *
-   * @param includeExhausted whether to include invitations that can admit no further device
+   * Returns the public keys that may hold a key in use: those of confirmed present devices, and of
+   * unrevoked invitations that no removed device wrote or redeemed.
    */
-  public Set<MachineId> getEntitledRecipients(boolean includeExhausted) {
+  public Set<MachineId> getEntitledHolders() {
+    return listEntitled(true);
+  }
+
+  /**
+   * Returns the entitled holders to which this device seals keys. That excludes exhausted
+   * invitations, and the targets of a revocation that awaits its attestations.
+   */
+  public Set<MachineId> getRecipients() {
+    Set<MachineId> recipients = listEntitled(false);
+    Resolution resolution = membership.getResolution();
+    for (Revocation revocation : Attestations.listOmittedRevocations(graph, resolution)) {
+      revocation.invitations().forEach(invitation -> recipients.remove(invitation.publicKey));
+      for (DeviceGrant grant : revocation.devices()) {
+        if (resolution.isActive(grant) && !resolution.isProtected(grant, revocation.author())) {
+          recipients.remove(grant.device);
+        }
+      }
+    }
+    return recipients;
+  }
+
+  private Set<MachineId> listEntitled(boolean includeExhausted) {
     Resolution resolution = membership.getResolution();
     Set<MachineId> recipients = new LinkedHashSet<>();
     for (MachineId device : graph.grantsByDevice.keySet()) {

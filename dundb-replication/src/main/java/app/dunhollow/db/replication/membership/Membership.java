@@ -10,6 +10,7 @@ import app.dunhollow.db.replication.fleet.GroupHosting;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.membership.wire.AddressRecord;
 import app.dunhollow.db.replication.membership.wire.ControlRecord;
+import app.dunhollow.db.replication.membership.wire.DropRecord;
 import app.dunhollow.db.replication.membership.wire.HostListRecord;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import com.google.protobuf.ByteString;
@@ -50,10 +51,15 @@ public final class Membership {
   /** Returns an independent membership with the same records, in time linear in their number. */
   public Membership copy() {
     Membership copy = new Membership(founding);
-    records
-        .values()
-        .forEach(record -> copy.addNode(new RecordNode(record.id, record.author, record.content)));
+    copy.addRecordsOf(this);
     return copy;
+  }
+
+  public void addRecordsOf(Membership other) {
+    other
+        .records
+        .values()
+        .forEach(record -> addNode(new RecordNode(record.id, record.author, record.content)));
   }
 
   /**
@@ -147,8 +153,10 @@ public final class Membership {
     return grant != null && getResolution().isValid(grant);
   }
 
+  /** Returns whether a deletion is in effect. The removal of its author can still void it. */
   public boolean isDeleted() {
-    return graph.deleted;
+    return !graph.deletions.isEmpty()
+        && graph.deletions.stream().anyMatch(getResolution()::isValid);
   }
 
   /** Returns the present hosts, best rank first. */
@@ -204,6 +212,18 @@ public final class Membership {
   /** Returns every invitation, oldest first. */
   public List<InvitationView> getInvitations() {
     return MembershipViews.listInvitations(graph, getResolution());
+  }
+
+  public int countLimitedInvitations() {
+    return graph.limitedInvitations.size();
+  }
+
+  /** Returns the authorizations of drops that no removal or demotion has made void. */
+  public List<DropRecord> getValidDrops() {
+    return graph.drops.stream()
+        .filter(getResolution()::isValid)
+        .map(record -> record.content.getDrop())
+        .collect(toList());
   }
 
   public static boolean isInvitationRecord(ByteString payload) {
@@ -305,12 +325,13 @@ public final class Membership {
 
   private void addNode(RecordNode record) {
     if (records.putIfAbsent(record.id, record) == null) {
+      record.arrivalIndex = records.size();
       linker.addRecord(record);
     }
   }
 
   private void includeRecord(RecordNode record) {
-    if (record.content.hasAddresses()) {
+    if (record.content.hasAddresses() || record.content.hasDeletionReceipt()) {
       return;
     }
     if (resolution != null && !resolution.tryInclude(record)) {

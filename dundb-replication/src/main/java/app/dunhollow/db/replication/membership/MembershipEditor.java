@@ -13,6 +13,7 @@ import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.membership.wire.AdmissionRecord;
 import app.dunhollow.db.replication.membership.wire.ConfirmationRecord;
 import app.dunhollow.db.replication.membership.wire.DeletionRecord;
+import app.dunhollow.db.replication.membership.wire.DropRecord;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.membership.wire.KeyRecord;
 import app.dunhollow.db.replication.membership.wire.KeyShares;
@@ -90,7 +91,10 @@ public final class MembershipEditor {
       addOpenInvitations(
           revocation,
           invitation ->
-              !invitation.terms.getLinkDevice() && isWrittenBy(invitation, member.devices));
+              !invitation.terms.getLinkDevice()
+                  && (isWrittenBy(invitation, member.devices)
+                      || (member != authority.device().member
+                          && wouldUndoDemotion(invitation, member, role))));
     }
     return buildRevocation(authority, revocation);
   }
@@ -139,6 +143,15 @@ public final class MembershipEditor {
     return membership
         .createRecordBuilder(authority)
         .setConfirmation(confirmation)
+        .build()
+        .toByteString();
+  }
+
+  /** Needs an admin. */
+  public ByteString createDropAuthorization(DropRecord drop) {
+    return membership
+        .createRecordBuilder(getAuthority(Role.ADMIN, "Dropping"))
+        .setDrop(drop)
         .build()
         .toByteString();
   }
@@ -219,6 +232,13 @@ public final class MembershipEditor {
         addInvitation(revocation, invitation);
       }
     }
+  }
+
+  /** The member still holds the invitation that it redeemed, and could join with another key. */
+  private static boolean wouldUndoDemotion(
+      InvitationGrant invitation, MemberGrants member, Role newRole) {
+    return member.devices.get(0).invitation == invitation
+        && Role.fromCode(invitation.terms.getRole()).compareTo(newRole) < 0;
   }
 
   private static boolean isWrittenBy(InvitationGrant invitation, List<DeviceGrant> devices) {

@@ -63,7 +63,7 @@ final class MembershipViews {
             : Role.fromCode(terms.getRole()),
         terms.getExpiresAtMillis(),
         terms.getMaxUses(),
-        invitation.admitted.size(),
+        invitation.exceedsLimit() ? terms.getMaxUses() : invitation.admitted.size(),
         terms.getLinkDevice(),
         revoked);
   }

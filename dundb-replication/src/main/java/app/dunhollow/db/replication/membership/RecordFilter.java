@@ -23,7 +23,7 @@ final class RecordFilter {
   boolean acceptsRecord(MachineId author, ControlRecord content, @Nullable MachineId forwarder) {
     try {
       return isAuthentic(author, content)
-          && (forwarder == null || acceptsForwarder(author, content, forwarder));
+          && (forwarder == null || acceptsForwarder(content, forwarder));
     } catch (IllegalArgumentException e) {
       return false;
     }
@@ -60,21 +60,17 @@ final class RecordFilter {
   }
 
   /**
-   * A late record under a revoked grant has no effect, so any member may forward it. The exceptions
-   * are a deletion, and a second resignation, with which a former admin could disown its grants.
+   * A late record under a revoked grant has no effect, so any member may forward it. The exception
+   * is a second resignation, with which a former admin could disown its grants.
    */
-  private boolean acceptsForwarder(MachineId author, ControlRecord content, MachineId forwarder) {
+  private boolean acceptsForwarder(ControlRecord content, MachineId forwarder) {
 
     DeviceGrant device = graph.deviceGrants.get(content.getDeviceGrant());
     RoleGrant role = graph.roleGrants.get(RecordLinker.getRoleGrantId(content));
     if (device == null || role == null) {
-      return !content.hasDeletion();
+      return true;
     }
-    if (content.hasDeletion()) {
-      return membership.getRole(author) == Role.ADMIN
-          || membership.getRole(forwarder) == Role.ADMIN
-          || membership.isHost(forwarder);
-    }
+
     RevocationRecord revocation = content.getRevocation();
     boolean resigns =
         revocation.getDeviceGrantsList().contains(device.id)

@@ -4,6 +4,7 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.fleet.GroupHosting;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.membership.wire.AdmissionRecord;
+import app.dunhollow.db.replication.membership.wire.AttestationRecord;
 import app.dunhollow.db.replication.membership.wire.ControlRecord;
 import app.dunhollow.db.replication.membership.wire.HostListRecord;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
@@ -18,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,6 +87,11 @@ final class RecordLinker {
         attachRecord(record, findAuthority(record, Role.ADMIN));
         graph.confirmations.add(record);
       }
+      case ATTESTATION -> linkAttestation(record, content.getAttestation());
+      case DROP -> {
+        attachRecord(record, findAuthority(record, Role.ADMIN));
+        graph.drops.add(record);
+      }
       case KEY_REQUEST ->
           graph
               .presentedInvitationIds
@@ -109,8 +116,18 @@ final class RecordLinker {
       case HOST_LIST -> linkHostList(record, content.getHostList());
       case DELETION -> {
         attachRecord(record, findAuthority(record, Role.ADMIN));
-        graph.deleted = true;
+        graph.deletions.add(record);
       }
+      case DELETION_RECEIPT ->
+          content
+              .getDeletionReceipt()
+              .getDeletionRecordsList()
+              .forEach(
+                  id ->
+                      graph
+                          .deletionReceipts
+                          .computeIfAbsent(id, unused -> new HashSet<>())
+                          .add(record.author));
       case ACTION_NOT_SET -> throw new IllegalArgumentException("unknown action");
     }
   }
@@ -193,13 +210,27 @@ final class RecordLinker {
     List<RoleGrant> roles = findAllById(graph.roleGrants, content.getRoleGrantsList());
     List<InvitationGrant> invitations =
         findAllById(graph.invitationsByRecord, content.getInvitationRecordsList());
+    // Nothing voids a resignation but a senior admin, so it must not affect other members.
+    boolean mayAffectOthers =
+        author.isAdmin() && !devices.contains(author.device()) && !roles.contains(author.role());
+    Set<MachineId> ownDevices = new HashSet<>();
+    devices.stream()
+        .filter(device -> device.member == ownMember)
+        .forEach(device -> ownDevices.add(device.device));
+    checkRule(
+        mayAffectOthers || roles.stream().allMatch(role -> role.member == ownMember),
+        "role of another member");
     for (DeviceGrant device : devices) {
-      checkRule(author.isAdmin() || device.member == ownMember, "device of another member");
+      checkRule(
+          mayAffectOthers
+              || device.member == ownMember
+              || (author.isAdmin() && ownDevices.contains(device.device)),
+          "device of another member");
     }
     for (InvitationGrant invitation : invitations) {
       Authority inviter = invitation.source.authority;
       checkRule(
-          inviter != null && (author.isAdmin() || inviter.device().member == ownMember),
+          inviter != null && (mayAffectOthers || inviter.device().member == ownMember),
           "invitation of another member");
     }
     if (changesRole) {
@@ -217,6 +248,18 @@ final class RecordLinker {
     graph.revocations.add(
         new Revocation(
             record, author, devices, roles, invitations, new HashSet<>(content.getSeenList())));
+  }
+
+  /** A host names no grant; {@link Attestations} counts its record towards a majority. */
+  private void linkAttestation(RecordNode record, AttestationRecord content)
+      throws UnknownIdException {
+    if (!record.content.getDeviceGrant().isEmpty()) {
+      attachRecord(record, findAuthority(record, Role.ADMIN));
+    }
+    graph
+        .attestations
+        .computeIfAbsent(content.getResignationRecord(), id -> new ArrayList<>())
+        .add(record);
   }
 
   private void linkHostList(RecordNode record, HostListRecord content) throws UnknownIdException {

@@ -13,6 +13,9 @@ final class RecordNode extends Node {
   final MachineId author;
   final ControlRecord content;
 
+  /** The order in which this machine stored the record. No resolution depends on it. */
+  int arrivalIndex;
+
   /** Set when the record is linked. Null for a host's record and a self-certifying record. */
   @Nullable Authority authority;
 

@@ -21,6 +21,9 @@ final class Resolution {
   /** Grants issued concurrently with the revocation of their invitation, until confirmed. */
   final Set<DeviceGrant> unconfirmedGrants = new HashSet<>();
 
+  /** The excluded grants past a use limit. */
+  final Set<DeviceGrant> surplusGrants = new HashSet<>();
+
   /** Changes take effect at the next {@link #recomputeValidity}. */
   final Set<Node> excludedNodes = new HashSet<>();
 
@@ -45,7 +48,7 @@ final class Resolution {
    */
   boolean tryInclude(RecordNode record) {
     ControlRecord content = record.content;
-    if (content.hasRevocation() || content.hasConfirmation()) {
+    if (content.hasRevocation() || content.hasConfirmation() || content.hasAttestation()) {
       return false;
     }
     for (Node dependency : record.dependencies) {
@@ -58,7 +61,8 @@ final class Resolution {
         return false;
       }
       if (dependent instanceof DeviceGrant grant) {
-        if (!graph.revocations.isEmpty() && canAffectRevocations(grant)) {
+        if ((grant.invitation != null && grant.invitation.exceedsLimit())
+            || (!graph.revocations.isEmpty() && canAffectRevocations(grant))) {
           return false;
         }
         if (grant.linkDepth == 0) {

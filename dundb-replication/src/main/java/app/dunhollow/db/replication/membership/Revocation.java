@@ -1,6 +1,7 @@
 package app.dunhollow.db.replication.membership;
 
 import com.google.protobuf.ByteString;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -12,6 +13,12 @@ record Revocation(
     List<RoleGrant> roles,
     List<InvitationGrant> invitations,
     Set<ByteString> seenIds) {
+
+  Revocation withSeenIds(Set<ByteString> addedIds) {
+    Set<ByteString> ids = new HashSet<>(seenIds);
+    ids.addAll(addedIds);
+    return new Revocation(source, author, devices, roles, invitations, ids);
+  }
 
   /** Returns whether the author revokes one of the grants under which it acts. */
   boolean isResignation() {

@@ -33,20 +33,28 @@ final class RevocationResolver {
   private final Set<Node> pinnedNodes = new HashSet<>();
   private final List<Revocation> adminResignations = new ArrayList<>();
 
-  private RevocationResolver(AuthorityGraph graph, Set<ByteString> confirmationIds) {
+  private RevocationResolver(
+      AuthorityGraph graph, Set<ByteString> confirmationIds, Set<DeviceGrant> surplusGrants) {
     this.graph = graph;
     this.confirmationIds = confirmationIds;
     resolution = new Resolution(graph);
+    if (resolution.surplusGrants.addAll(surplusGrants)) {
+      resolution.excludedNodes.addAll(surplusGrants);
+      resolution.recomputeValidity(pinnedNodes);
+    }
   }
 
   static Resolution resolve(AuthorityGraph graph) {
     List<Revocation> revocations = new ArrayList<>(graph.revocations);
     revocations.sort(APPLICATION_ORDER);
     Set<ByteString> confirmationIds = new HashSet<>();
+    Set<DeviceGrant> surplusGrants = new HashSet<>();
     while (true) {
-      RevocationResolver pass = new RevocationResolver(graph, confirmationIds);
+      RevocationResolver pass = new RevocationResolver(graph, confirmationIds, surplusGrants);
       pass.applyRevocations(revocations);
-      if (pass.collectConfirmations()) {
+      if (pass.collectConfirmations()
+          || pass.collectAttestations(revocations)
+          || surplusGrants.addAll(SurplusAdmissions.findGrants(graph, pass.resolution))) {
         continue;
       }
       if (pass.adminResignations.isEmpty()
@@ -74,13 +82,35 @@ final class RevocationResolver {
     return changed;
   }
 
+  /** Adds the attested ids to what each resignation has seen, and returns whether any was new. */
+  private boolean collectAttestations(List<Revocation> revocations) {
+    boolean changed = false;
+    for (int index = 0; index < revocations.size() && !graph.attestations.isEmpty(); index++) {
+      Revocation revocation = revocations.get(index);
+      Set<ByteString> ids = Attestations.findAttestedIds(graph, resolution, revocation);
+      if (revocation.isResignation() && !revocation.seenIds().containsAll(ids)) {
+        revocations.set(index, revocation.withSeenIds(ids));
+        changed = true;
+      }
+    }
+    return changed;
+  }
+
   /**
    * Seniority protects only admins. The revocations of other members therefore do not invalidate
    * each other: else a stolen device could undo its removal by removing its owner's newer device.
+   * Nor do the resignations of one admin: else a backdated one could restore its authority.
    */
   private void applyRevocations(List<Revocation> revocations) {
+    Set<Authority> resignedAdmins = new HashSet<>();
     for (Revocation revocation : revocations) {
-      if (revocation.author().isAdmin() && resolution.isValid(revocation.source())) {
+      boolean repeatsResignation =
+          revocation.isResignation() && resignedAdmins.contains(revocation.author());
+      if (repeatsResignation
+          || (revocation.author().isAdmin() && resolution.isValid(revocation.source()))) {
+        if (revocation.isResignation()) {
+          resignedAdmins.add(revocation.author());
+        }
         applyRevocation(revocation);
       }
     }

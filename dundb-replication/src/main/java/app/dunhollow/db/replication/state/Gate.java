@@ -112,6 +112,26 @@ public final class Gate {
     return record.getRebuilding();
   }
 
+  int getRollbackInvitationCount() {
+    return record.getRollbackInvitationCount();
+  }
+
+  long getRollbackMillis() {
+    return record.hasRollbackMillis() ? record.getRollbackMillis() : Long.MIN_VALUE;
+  }
+
+  /** See {@link RollbackDetector}. */
+  void recordRollback(int invitationCount, long startedAtMillis) {
+    if (invitationCount > 0
+        && (invitationCount != getRollbackInvitationCount()
+            || startedAtMillis != getRollbackMillis())) {
+      saveRecord(
+          record.toBuilder()
+              .setRollbackInvitationCount(invitationCount)
+              .setRollbackMillis(startedAtMillis));
+    }
+  }
+
   public void markRebuilt() {
     saveRecord(record.toBuilder().setRebuilding(false));
   }

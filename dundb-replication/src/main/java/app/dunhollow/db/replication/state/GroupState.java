@@ -21,9 +21,14 @@ import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.membership.Attestations;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.membership.wire.DropRecord;
+import app.dunhollow.db.replication.proto.DeletionState;
+import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.proto.SignedEntry;
 import app.dunhollow.db.replication.snapshot.Manifest;
@@ -46,14 +51,19 @@ public final class GroupState {
   private final GroupId groupId;
   private final RecordStore store;
   private final Gate gate;
+  private final DeletionProgress deletion;
+  private final RollbackDetector rollbacks;
   private final EntryLog log;
   private final SnapshotStore snapshots;
   private final @Nullable LogApplier applier;
   private @Nullable Membership membership;
+  private @Nullable Attestations attestations;
   private @Nullable KeyRing keyRing;
   private long commitBytesAtEarlyRotation = -1;
   private long membershipVersion;
-  private List<ByteString> refusedHashes = List.of();
+
+  /** Null unless {@link #requestErasure} was called. */
+  private @Nullable List<ByteString> refusedHashes;
 
   /** Loads the group from {@code groupStore}. A host has no {@code tables}. */
   public GroupState(
@@ -62,15 +72,19 @@ public final class GroupState {
     this.groupId = groupId;
     store = new RecordStore(groupStore);
     gate = new Gate(store);
+    deletion = new DeletionProgress(store);
+    rollbacks = new RollbackDetector(machine, gate);
     log = new EntryLog(store);
     snapshots = new SnapshotStore(groupId, store);
     applier =
         tables == null
             ? null
-            : new LogApplier(groupId, machine.identity().getId(), log, store, snapshots, tables);
+            : new LogApplier(
+                groupId, machine.identity().getId(), log, store, snapshots, deletion, tables);
     if (!gate.getFounding().isEmpty()) {
       initializeMembership(Founding.parseTrusted(gate.getFounding()));
       log.readControlItems().forEach(item -> addControlItem(getMembership(), item));
+      attestations = new Attestations(getMembership());
     }
   }
 
@@ -97,6 +111,14 @@ public final class GroupState {
 
   public Gate getGate() {
     return gate;
+  }
+
+  public DeletionProgress getDeletion() {
+    return deletion;
+  }
+
+  public RollbackDetector getRollbacks() {
+    return rollbacks;
   }
 
   public EntryLog getLog() {
@@ -171,7 +193,21 @@ public final class GroupState {
   public LocalCommit appendControl(ByteString record) {
     ByteString payload = InviterCommits.addToInvitation(this, record);
     checkSize("Control record", payload, Entry.MAX_CONTROL_BYTES);
-    return appendOwnEntry(Entry.KIND_CONTROL, ByteString.EMPTY, payload);
+    int invitationCount = getMembership().countLimitedInvitations();
+    LocalCommit appended = appendOwnEntry(Entry.KIND_CONTROL, ByteString.EMPTY, payload);
+    if (getMembership().countLimitedInvitations() > invitationCount) {
+      rollbacks.recordCreatedInvitation(invitationCount);
+    }
+    return appended;
+  }
+
+  /** Attests what new resignations omit. A joiner knows only its donor's order, so it does not. */
+  public void attestResignations() {
+    List<ByteString> records =
+        requireNonNull(attestations).createRecords(machine.identity().getId());
+    if (gate.getPhase() != GateRecord.Phase.JOINING) {
+      records.forEach(this::appendControl);
+    }
   }
 
   /**
@@ -196,6 +232,15 @@ public final class GroupState {
       appendControl(getKeyRing().createRotationRecord(random));
     }
     ByteString keyId = requireNonNull(getKeyRing().getEncryptionKeyId());
+    DropRecord drop =
+        needsAdmin
+            ? requireNonNull(applier).getDrops().createRecord(getKeyRing(), keyId, random)
+            : null;
+    if (drop != null) {
+      appendControl(
+          new MembershipEditor(getMembership(), machine.identity().getId())
+              .createDropAuthorization(drop));
+    }
     ByteString ciphertext =
         requireNonNull(getKeyRing().findKey(keyId)).encrypt(payload, groupId.bytes(), random);
     return appendOwnEntry(
@@ -208,6 +253,7 @@ public final class GroupState {
       applier.discardEarlyInstall();
     }
     appendEntry(entry, false);
+    rollbacks.inspectReceivedEntry(entry.getAuthor(), getMembership());
     if (applier != null && !entry.isControl()) {
       applier.applyCommit(entry, log.getEnd(), getKeyRing());
     }
@@ -222,6 +268,7 @@ public final class GroupState {
     for (Entry entry : controls.getEntries()) {
       if (!getAncestry().containsEntry(entry.getId())) {
         appendEntry(entry, staged);
+        rollbacks.inspectReceivedEntry(entry.getAuthor(), getMembership());
       }
     }
   }
@@ -250,6 +297,8 @@ public final class GroupState {
     }
     List<EntryId> unknownTips = findUnknownCommits(snapshot.getManifest());
     appendControls(controls, !unknownTips.isEmpty());
+    unknownTips.forEach(
+        tip -> rollbacks.inspectReceivedEntry(tip.chain().author(), getMembership()));
     if (!unknownTips.isEmpty()) {
       log.appendSnapshot(snapshot.getSlot(), snapshot.getManifest().getId(), unknownTips);
       snapshot.saveState(snapshot.getState().toBuilder().setInLog(true));
@@ -260,19 +309,40 @@ public final class GroupState {
     snapshots.markComplete(snapshot, log);
   }
 
-  /** Asks a reader's replica to discard its commits, some of which no other member accepts. */
+  /** Erases the tables of a deleted group. Its log stays, and continues to sync. */
+  public void beginDeletion() {
+    deletion.beginRetention(machine.environment().clock().getWallMillis());
+    if (applier != null) {
+      applier.clearTablesForReplay();
+    }
+  }
+
+  /** Restores a group whose deletion is void. */
+  public void reverseDeletion() {
+    if (deletion.getStage() == DeletionState.Stage.ERASED) {
+      // The cursors cover commits that were discarded on arrival, and an erasure resets them.
+      requestErasure(List.of());
+      return;
+    }
+    deletion.markVoid();
+    if (applier != null) {
+      applier.authorizeDrops(getMembership(), getKeyRing());
+      applier.replayLog(getKeyRing());
+    }
+  }
+
+  /**
+   * Asks the replica to discard its commits.
+   *
+   * @param hashes the entries of a reader that no other member accepts; empty for a deletion
+   */
   public void requestErasure(List<ByteString> hashes) {
     refusedHashes = hashes;
   }
 
-  /** Returns whether {@link #eraseCommits} was requested, or a deleted group still has data. */
+  /** Returns whether {@link #eraseCommits} was requested. */
   public boolean isErasureDue() {
-    return !refusedHashes.isEmpty()
-        || (membership != null
-            && membership.isDeleted()
-            && (log.getLastItem().getTotalCommitBytes() > 0
-                || snapshots.getCurrent() != null
-                || snapshots.getPartial() != null));
+    return refusedHashes != null;
   }
 
   /**
@@ -294,13 +364,17 @@ public final class GroupState {
     if (applier != null) {
       applier.clearTables();
     }
-    gate.recordErasure(refusedHashes);
+    if (getMembership().isDeleted()) {
+      deletion.markErased();
+    }
+    gate.recordErasure(requireNonNull(refusedHashes));
     store.commit();
   }
 
-  /** Applies the items whose keys have arrived. */
+  /** Applies the items whose keys have arrived, and the drops that are now authorized. */
   public void retryUnapplied() {
     if (applier != null) {
+      applier.authorizeDrops(getMembership(), getKeyRing());
       applier.retryUnapplied(getKeyRing());
     }
   }
@@ -314,6 +388,7 @@ public final class GroupState {
 
   private void initializeMembership(Founding founding) {
     membership = new Membership(founding);
+    attestations = new Attestations(membership);
     membershipVersion++;
   }
 

@@ -10,6 +10,8 @@ import app.dunhollow.db.replication.keys.KeyRing;
 import app.dunhollow.db.replication.log.Coverage;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.proto.DeletionState;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
@@ -37,7 +39,9 @@ public final class LogApplier {
   private final EntryLog log;
   private final RecordStore store;
   private final SnapshotStore snapshots;
+  private final DeletionProgress deletion;
   private final ReplicatedState tables;
+  private final DropAuthorizations drops;
 
   /** Log position to the missing key's id, which is empty if the entry waits for no key. */
   private final Map<Long, ByteString> unappliedItems = new TreeMap<>();
@@ -54,13 +58,16 @@ public final class LogApplier {
       EntryLog log,
       RecordStore store,
       SnapshotStore snapshots,
+      DeletionProgress deletion,
       ReplicatedState tables) {
     this.groupId = groupId;
     this.self = self;
     this.log = log;
     this.store = store;
     this.snapshots = snapshots;
+    this.deletion = deletion;
     this.tables = tables;
+    drops = new DropAuthorizations(groupId, tables);
     store.scanBytes(
         RecordType.UNAPPLIED,
         0,
@@ -75,7 +82,7 @@ public final class LogApplier {
 
   /** Returns a view of the tables, or null if they do not hold every item of the log. */
   public @Nullable SnapshotSource openSnapshot() {
-    return unappliedItems.isEmpty() ? tables.openSnapshot() : null;
+    return unappliedItems.isEmpty() && !isSuspended() ? tables.openSnapshot() : null;
   }
 
   /**
@@ -103,6 +110,7 @@ public final class LogApplier {
     if (!valid) {
       discardEarlyInstall();
     }
+    drops.restrictTables();
     return valid;
   }
 
@@ -116,11 +124,26 @@ public final class LogApplier {
     }
   }
 
+  DropAuthorizations getDrops() {
+    return drops;
+  }
+
+  void authorizeDrops(Membership membership, KeyRing keyRing) {
+    drops.readRecords(membership, keyRing);
+  }
+
   void clearTables() {
     tables.clear();
   }
 
+  void clearTablesForReplay() {
+    tables.clearForReplay();
+  }
+
   void applyCommit(Entry entry, long position, KeyRing keyRing) {
+    if (isSuspended()) {
+      return;
+    }
     boolean byAdmin = entry.getKind() == Entry.KIND_ADMIN_COMMIT;
     boolean knownKind = byAdmin || entry.getKind() == Entry.KIND_COMMIT;
     SymmetricKey key = knownKind ? keyRing.findKey(entry.getKeyId()) : null;
@@ -138,6 +161,9 @@ public final class LogApplier {
     }
     markApplied(position);
     tables.applyCommit(entry.getAuthor(), payload, byAdmin);
+    if (byAdmin) {
+      drops.restrictTables();
+    }
   }
 
   /** Applies the commits that waited for the present commit count. */
@@ -148,6 +174,9 @@ public final class LogApplier {
   }
 
   void applySnapshot(StoredSnapshot snapshot, long position, KeyRing keyRing) {
+    if (isSuspended()) {
+      return;
+    }
     SymmetricKey key = keyRing.findKey(snapshot.getManifest().getKeyId());
     if (key == null) {
       deferItem(position, snapshot.getManifest().getKeyId());
@@ -163,6 +192,7 @@ public final class LogApplier {
       LOG.warn(
           "Invalid snapshot: groupId={}, author={}", groupId, snapshot.getManifest().getAuthor());
     }
+    drops.restrictTables();
   }
 
   /** Applies the deferred items that have become applicable. */
@@ -170,14 +200,33 @@ public final class LogApplier {
     awaitedCommitCount = null;
     for (Map.Entry<Long, ByteString> unapplied : new TreeMap<>(unappliedItems).entrySet()) {
       if (unapplied.getValue().isEmpty() || keyRing.findKey(unapplied.getValue()) != null) {
-        LogItem item = log.getItem(unapplied.getKey());
-        if (item.getSnapshotSlot() == 0) {
-          applyCommit(Entry.parse(groupId, item.getEntry()), unapplied.getKey(), keyRing);
-        } else {
-          applySnapshot(snapshots.getBySlot(item.getSnapshotSlot()), unapplied.getKey(), keyRing);
-        }
+        applyItem(unapplied.getKey(), keyRing);
       }
     }
+  }
+
+  /** Rebuilds the cleared tables from every item of the log. */
+  void replayLog(KeyRing keyRing) {
+    for (long position = 1; position <= log.getEnd(); position++) {
+      applyItem(position, keyRing);
+    }
+  }
+
+  private void applyItem(long position, KeyRing keyRing) {
+    LogItem item = log.getItem(position);
+    if (item.getSnapshotSlot() != 0) {
+      applySnapshot(snapshots.getBySlot(item.getSnapshotSlot()), position, keyRing);
+      return;
+    }
+    Entry entry = Entry.parse(groupId, item.getEntry());
+    if (!entry.isControl()) {
+      applyCommit(entry, position, keyRing);
+    }
+  }
+
+  /** The tables of a deleted group stay empty, whatever its log receives. */
+  private boolean isSuspended() {
+    return deletion.getStage() != DeletionState.Stage.NONE;
   }
 
   private void deferItem(long position, ByteString keyId) {

@@ -23,17 +23,28 @@ public final class StagedControls {
   private final Ancestry ancestry;
   private final Membership membership;
   private final Map<EntryId, Entry> entries = new LinkedHashMap<>();
+  private final GroupState state;
   private long byteCount;
+  private long membershipVersion;
 
   /** Stages records on top of {@code membership}, which this object modifies. */
   public StagedControls(GroupState state, MachineId forwarder, Membership membership) {
     this.validator = new EntryValidator(state, forwarder);
     this.ancestry = state.getAncestry();
     this.membership = membership;
+    this.state = state;
+    membershipVersion = state.getMembershipVersion();
   }
 
-  /** Returns the membership that includes the staged records. */
+  /**
+   * Returns the membership that includes the staged records. It also includes what the log has
+   * gained meanwhile, so that a peer cannot outlast its demotion by staging early.
+   */
   public Membership getMembership() {
+    if (membershipVersion != state.getMembershipVersion() && state.hasFounding()) {
+      membershipVersion = state.getMembershipVersion();
+      membership.addRecordsOf(state.getMembership());
+    }
     return membership;
   }
 

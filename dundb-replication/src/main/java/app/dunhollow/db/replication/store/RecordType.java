@@ -10,6 +10,8 @@ public enum RecordType {
   BRANCH('B'),
   /** Log position to a second copy of the {@code LogItem} of a control record. */
   CONTROL('C'),
+  /** The only {@code DeletionState}, if the group is deleted. */
+  DELETION('D'),
   /** The only {@code GateRecord}. */
   GATE('G'),
   /** Branch index and sequence to {@code IndexRecord}. */

@@ -8,6 +8,7 @@ import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.CommitsRefused;
+import app.dunhollow.db.replication.proto.DeletionState;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.state.EntryValidator;
@@ -62,7 +63,7 @@ final class CommitFilter {
       boolean needsAdmin,
       long byteCount,
       Membership membership) {
-    if (state.getMembership().isDeleted()) {
+    if (state.getDeletion().getStage() == DeletionState.Stage.ERASED) {
       return false;
     }
     EntryValidator.checkAccepted(membership.couldCommit(author, needsAdmin), author);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.membership.AdmissionDecision;
 import app.dunhollow.db.replication.membership.AdmissionRequest;
+import app.dunhollow.db.replication.membership.LimitedUse;
 import app.dunhollow.db.replication.membership.UseLimit;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.uselimit.UseAgreement;
@@ -49,11 +50,12 @@ final class LimitedAdmissions {
   AdmissionDecision decideRequest(Channel channel, AdmissionRequest newRequest) {
     PendingJoin pending = pendingJoins.get(channel);
     AdmissionRequest request = pending == null ? newRequest : pending.request();
-    Long createdAtMillis = request.findLimitedCreationMillis();
-    if (pending == null
-        && createdAtMillis != null
-        && !recoveryWindow.allowsDecision(createdAtMillis)) {
+    LimitedUse use = request.findLimitedUse();
+    if (pending == null && use != null && !recoveryWindow.allowsDecision(use.createdAtMillis())) {
       return new AdmissionDecision.Park();
+    }
+    if (use != null && use.hasSoleAdmitter() && context.state.getRollbacks().hasLostCount(use)) {
+      return AdmissionDecision.Reject.USE_COUNT_LOST;
     }
     UseLimit limit = request.findUseLimit();
     AdmissionDecision decision =
@@ -159,6 +161,9 @@ final class LimitedAdmissions {
     if (agreement.isExhausted()) {
       return AdmissionDecision.Reject.forExhaustion(limit.maxUses());
     }
+    if (agreement.isCountLost()) {
+      return AdmissionDecision.Reject.USE_COUNT_LOST;
+    }
     return agreement.canDecide(context.state.getMembership()::isHost)
         ? null
         : new AdmissionDecision.Reject(
@@ -169,6 +174,11 @@ final class LimitedAdmissions {
   private UseAgreement getAgreement(UseLimit limit) {
     return agreements.computeIfAbsent(
         limit.invitationRecordId(),
-        unused -> new UseAgreement(limit, context.state.getStore(), context.machine));
+        unused ->
+            new UseAgreement(
+                limit,
+                context.state.getStore(),
+                context.machine,
+                context.state.getRollbacks()::getLossMillis));
   }
 }

@@ -133,6 +133,7 @@ public final class SyncEngine {
       handleMembershipChange();
     }
     state.applyWaitingCommits();
+    DeletionDuties.updateStage(context);
     duties.grantKeysIfDue();
     context.limitedAdmissions.proposeClaims();
     if (joiner != null
@@ -222,6 +223,7 @@ public final class SyncEngine {
   private void handleMembershipChange() {
     membershipVersion = state.getMembershipVersion();
     context.topologyChanged = true;
+    state.attestResignations();
     state.retryUnapplied();
     if (context.hostPolicy != null) {
       ByteString record =

@@ -11,16 +11,20 @@ import app.dunhollow.db.replication.uselimit.wire.UseMessage;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One host's Paxos acceptor for the list of devices that hold the uses of one invitation.
  *
- * <p>A host cannot tell whether its disk was restored or erased while it was stopped. So it votes
- * on an invitation that is older than its process only after it has merged the states of all other
+ * <p>A host cannot always tell whether its disk was restored while it was stopped. So it votes on
+ * an invitation that is older than its process only after it has merged the states of all other
  * admitters. An inviter whose clock is ahead could make an old invitation look new; a vote that is
  * cast before the creation time is therefore marked as early, and counts only if all admitters
  * vote.
+ *
+ * <p>That recovery finds every decided use only if less than a majority has lost its votes. A host
+ * that knows of such a loss says so, and if a majority does, none of them votes again.
  */
 final class UseAcceptor {
   private final RecordStore store;
@@ -28,9 +32,16 @@ final class UseAcceptor {
   private final Machine machine;
   private final long createdAtMillis;
   private final Set<MachineId> unrecoveredPeers = new LinkedHashSet<>();
+  private final LongSupplier lossMillis;
+  private final int admitterCount;
   private AcceptorState state;
+  private boolean corrupt;
+  private int peerLossCount;
+  private boolean countLost;
 
-  UseAcceptor(UseLimit limit, RecordStore store, Machine machine) {
+  UseAcceptor(UseLimit limit, RecordStore store, Machine machine, LongSupplier lossMillis) {
+    this.lossMillis = lossMillis;
+    admitterCount = limit.admitters().size();
     this.store = store;
     this.machine = machine;
     key = RecordType.USE_VOTE.createKey().concat(limit.invitationRecordId());
@@ -45,6 +56,7 @@ final class UseAcceptor {
     } catch (CorruptRecordException e) {
       state = AcceptorState.getDefaultInstance();
       current = false;
+      corrupt = true;
     }
     if (!current) {
       unrecoveredPeers.addAll(limit.admitters());
@@ -61,7 +73,13 @@ final class UseAcceptor {
   UseMessage.@Nullable Builder answerRequest(UseMessage request) {
     UseMessage.Builder reply = UseMessage.newBuilder();
     if (request.getKind() == UseMessage.Kind.RECOVERY_REQUEST) {
-      return reply.setKind(UseMessage.Kind.RECOVERY_REPLY).setState(state);
+      return reply
+          .setKind(UseMessage.Kind.RECOVERY_REPLY)
+          .setState(state)
+          .setVotesLost(hasLostVotes());
+    }
+    if (countLost) {
+      return reply.setKind(UseMessage.Kind.COUNT_LOST);
     }
     if (!unrecoveredPeers.isEmpty()) {
       return null;
@@ -86,22 +104,43 @@ final class UseAcceptor {
     return reply.setKind(UseMessage.Kind.ACCEPTED);
   }
 
-  void mergeRecoveredState(MachineId peer, AcceptorState peerState) {
+  boolean isCountLost() {
+    return countLost;
+  }
+
+  void mergeRecoveryReply(MachineId peer, UseMessage reply) {
     if (!unrecoveredPeers.remove(peer)) {
       return;
     }
+    AcceptorState peerState = reply.getState();
+    peerLossCount += reply.getVotesLost() ? 1 : 0;
     long promisedBallot = Math.max(state.getPromisedBallot(), peerState.getPromisedBallot());
     AcceptorState latest =
         peerState.getAcceptedBallot() > state.getAcceptedBallot() ? peerState : state;
     state =
-        latest.toBuilder().setPromisedBallot(promisedBallot).clearRecoveredStartMillis().build();
-    if (unrecoveredPeers.isEmpty()) {
+        state.toBuilder()
+            .setPromisedBallot(promisedBallot)
+            .setAcceptedBallot(latest.getAcceptedBallot())
+            .clearClaimants()
+            .addAllClaimants(latest.getClaimantsList())
+            .build();
+    countLost |= peerLossCount + (hasLostVotes() ? 1 : 0) > admitterCount / 2;
+    if (unrecoveredPeers.isEmpty() && !countLost) {
+      corrupt = false;
       saveState(state.toBuilder().setRecoveredStartMillis(machine.startedAtMillis()).build());
     }
   }
 
   long getPromisedBallot() {
     return state.getPromisedBallot();
+  }
+
+  /** Returns whether a known loss of data followed both the invitation and the latest recovery. */
+  private boolean hasLostVotes() {
+    long millis = lossMillis.getAsLong();
+    return corrupt
+        || (millis > createdAtMillis
+            && (!state.hasRecoveredStartMillis() || millis > state.getRecoveredStartMillis()));
   }
 
   private void saveState(AcceptorState next) {

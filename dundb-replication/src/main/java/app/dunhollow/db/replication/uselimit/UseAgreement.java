@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -38,12 +39,14 @@ public final class UseAgreement {
   private long roundStartMillis;
   private long nextRoundMillis = Long.MIN_VALUE;
   private long greatestPeerBallot;
+  private boolean lossReported;
 
-  public UseAgreement(UseLimit limit, RecordStore store, Machine machine) {
+  /** {@code lossMillis} supplies the time before which {@code store} is known to have lost data. */
+  public UseAgreement(UseLimit limit, RecordStore store, Machine machine, LongSupplier lossMillis) {
     this.limit = limit;
     this.machine = machine;
     self = machine.identity().getId();
-    acceptor = new UseAcceptor(limit, store, machine);
+    acceptor = new UseAcceptor(limit, store, machine, lossMillis);
   }
 
   public List<MachineId> getAdmitters() {
@@ -56,6 +59,11 @@ public final class UseAgreement {
 
   public boolean isExhausted() {
     return decidedClaimants.size() >= limit.maxUses();
+  }
+
+  /** Returns whether a majority has lost its votes, so that a decided use may be unknown to all. */
+  public boolean isCountLost() {
+    return lossReported || acceptor.isCountLost();
   }
 
   /** Returns whether this host can decide without the admitters that are no longer hosts. */
@@ -86,7 +94,8 @@ public final class UseAgreement {
           abortRound();
         }
       }
-      case RECOVERY_REPLY -> acceptor.mergeRecoveredState(peer, message.getState());
+      case RECOVERY_REPLY -> acceptor.mergeRecoveryReply(peer, message);
+      case COUNT_LOST -> lossReported = true;
       default -> {
         // A kind from a later release.
       }
@@ -104,6 +113,7 @@ public final class UseAgreement {
         && acceptor.getUnrecoveredPeers().isEmpty()
         && getNowMillis() >= nextRoundMillis
         && !isExhausted()
+        && !isCountLost()
         && !joiners.stream().allMatch(this::hasClaim)) {
       startRound();
     }

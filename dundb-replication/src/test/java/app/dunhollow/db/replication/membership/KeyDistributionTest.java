@@ -74,7 +74,7 @@ class KeyDistributionTest {
     KeyShares.Builder shares =
         ContentKey.generate(group.random)
             .createShares(
-                new KeyAccess(writer.replica.getMembership()).getEntitledRecipients(false),
+                new KeyAccess(writer.replica.getMembership()).getRecipients(),
                 writer.replica.getKeyRing().getHeadKeys(),
                 group.random)
             .toBuilder();

@@ -433,7 +433,7 @@ class MembershipProtocolTest {
     group.waitUntilQuiet();
   }
 
-  private static ByteString readStoredBytes(TestDisk disk) {
+  static ByteString readStoredBytes(TestDisk disk) {
     List<ByteString> values = new ArrayList<>();
     disk.scan(ByteString.EMPTY, ByteString.fromHex("ff"), (key, value) -> values.add(value));
     return ByteString.copyFrom(values);

@@ -124,7 +124,7 @@ class ModifiedPeerTest {
   }
 
   @Test
-  void deletionByAFormerAdminIsRefused() {
+  void deletionByAFormerAdminHasNoEffect() {
     MembershipProtocolTest.applyEdit(
         group.founder, editor -> editor.createRoleChange(memberId, Role.ADMIN));
     ByteString deletion =
@@ -134,7 +134,12 @@ class ModifiedPeerTest {
         group.founder, editor -> editor.createRoleChange(memberId, Role.WRITER));
     group.waitUntilQuiet();
 
-    assertRefused(signControl(deletion), "PERMISSION_DENIED");
+    sendEntry(signControl(deletion));
+    group.waitUntilQuiet();
+
+    assertThat(target.replica.getMembership().isDeleted()).isFalse();
+    assertThat(group.founder.isWritable()).isTrue();
+    assertThat(group.founder.disk.getRows()).containsExactly("catalog");
   }
 
   @Test

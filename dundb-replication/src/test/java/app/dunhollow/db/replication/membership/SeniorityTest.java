@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.PermissionDeniedException;
 import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.wire.ControlRecord;
 import app.dunhollow.db.replication.membership.wire.DeletionRecord;
 import app.dunhollow.db.replication.membership.wire.RevocationRecord;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -129,6 +131,68 @@ class SeniorityTest {
     assertThat(membership.getRole(senior.getId())).isEqualTo(Role.ADMIN);
     assertThat(membership.acceptsRecord(founder.getId(), secondResignation, founder.getId()))
         .isFalse();
+  }
+
+  @Test
+  void backdatedSecondResignationRestoresNoAuthority() {
+    ControlReplica backup = new ControlReplica(senior.identity, group.founding, group.environment);
+    backup.syncFrom(senior);
+    senior.applyEdit(MembershipEditor::createLeave);
+    ControlReplica late = group.addMember(backup, Role.ADMIN);
+    ControlRecord second =
+        RefusedInputException.parseInput(
+            ControlRecord.parser(),
+            new MembershipEditor(backup.membership, senior.getId()).createLeave());
+    backup.appendRecord(second.toBuilder().setSequence(0).build().toByteString());
+
+    founder.syncFrom(senior, backup);
+
+    assertThat(membership.isRemoved(late.getId())).isTrue();
+  }
+
+  @Test
+  void resignationCannotRemoveAnotherMember() {
+    ControlRecord.Builder record = senior.createUncheckedRecord();
+    record.setRevocation(
+        RevocationRecord.newBuilder()
+            .addDeviceGrants(record.getDeviceGrant())
+            .addDeviceGrants(writer.createUncheckedRecord().getDeviceGrant()));
+    senior.applyEdit(MembershipEditor::createLeave);
+    senior.appendRecord(record.setSequence(0).build().toByteString());
+
+    founder.syncFrom(senior);
+
+    assertThat(membership.getRole(writer.getId())).isEqualTo(Role.WRITER);
+  }
+
+  @Test
+  void oneOfThreeHostsCannotAttestALateInvitation() {
+    ByteString departure = new MembershipEditor(senior.membership, senior.getId()).createLeave();
+    ControlReplica late = group.addMember(senior, Role.ADMIN);
+    senior.appendRecord(departure);
+    List<Boolean> removed = new ArrayList<>();
+
+    for (ControlReplica host : group.hosts) {
+      Attestations attestations = new Attestations(host.membership);
+      host.syncFrom(senior);
+      attestations.createRecords(host.getId()).forEach(host::appendRecord);
+      founder.syncFrom(host);
+      removed.add(membership.isRemoved(late.getId()));
+    }
+
+    assertThat(removed).containsExactly(true, false, false);
+  }
+
+  @Test
+  void demotionRevokesTheInvitationThatGrantsTheFormerRole() {
+    Invitation invitation = founder.createInvitation(Role.ADMIN);
+    ControlReplica demoted = group.admitDevice(invitation, founder);
+
+    founder.applyEdit(
+        editor -> editor.createRoleChange(membership.getMemberId(demoted.getId()), Role.WRITER));
+
+    assertThat(group.createDevice().redeemInvitation(invitation, founder))
+        .isInstanceOf(AdmissionDecision.Reject.class);
   }
 
   @Test

@@ -12,6 +12,7 @@ import app.dunhollow.db.replication.TestMachine;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.invitation.IssuedInvitation;
+import app.dunhollow.db.replication.keys.KeyRing;
 import app.dunhollow.db.replication.membership.Role;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,6 +121,94 @@ class UseLimitTest {
     assertThat(second.getStatus().lastError().code()).isEqualTo("INVITATION_EXHAUSTED");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0", "2"})
+  void twoErasedHostsRefuseAlthoughNoMachineKnowsOfTheUse(int donorIndex) {
+    TestGroup group = new TestGroup(3, 50);
+    Invitation invitation = createInvitation(group, 1);
+    group.founder.powerOff();
+    group.network.isolateMachine(group.hosts.get(2).transport);
+    TestMachine first = group.startJoin(invitation);
+    group.partition(List.of(first), group.hosts.subList(2, 3));
+    group.assertWithin(20_000, first::isWritable);
+    first.powerOff();
+
+    group.hosts.subList(0, 2).forEach(host -> host.restartWith(new TestDisk()));
+    group.network.healAllLinks();
+    group.founder.start();
+    TestMachine second = group.startJoin(invitation);
+    group.partition(List.of(second), List.of(group.hosts.get(1), group.hosts.get(2 - donorIndex)));
+
+    assertRejectedAsUncounted(group, second);
+    group.assertWithin(20_000, group.startJoin(createInvitation(group, 1))::isWritable);
+  }
+
+  @Test
+  void erasedSoleHostRefuses() {
+    TestGroup group = new TestGroup(1, 50);
+    Invitation invitation = createInvitation(group, 1);
+    group.founder.powerOff();
+    joinAndPowerOff(group, invitation);
+
+    group.hosts.get(0).restartWith(new TestDisk());
+    group.founder.start();
+
+    assertRejectedAsUncounted(group, group.startJoin(invitation));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void inviterThatFindsItsDiskErasedOrRestoredRefuses(boolean erased) {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine member = group.addMember();
+    Invitation unlimited = group.founder.createInvitation();
+    Invitation invitation = createInvitation(group, 1);
+    TestDisk backup = group.founder.disk.copy();
+    group.founder.writeRow("after the backup");
+    group.waitUntilQuiet();
+    member.powerOff();
+    joinAndPowerOff(group, invitation);
+
+    group.founder.restartWith(erased ? new TestDisk() : backup);
+    group.founder.replica.join(unlimited);
+    member.start();
+    group.waitUntilQuiet();
+    group.founder.restartWith(group.founder.disk.copy());
+
+    assertRejectedAsUncounted(group, group.startJoin(invitation));
+    group.assertWithin(20_000, group.startJoin(createInvitation(group, 1))::isWritable);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "1", "3"})
+  void admissionAfterAnUndetectableRestoreIsVoidOnceTheRecordsMeet(int hostCount) {
+    TestGroup group = new TestGroup(hostCount, 50);
+    Invitation invitation = createInvitation(group, 1);
+    List<TestMachine> machines = new ArrayList<>(group.hosts);
+    machines.add(group.founder);
+    List<TestDisk> backups = machines.stream().map(machine -> machine.disk.copy()).toList();
+    TestMachine first = joinAndPowerOff(group, invitation);
+    machines.forEach(machine -> machine.restartWith(backups.get(machines.indexOf(machine))));
+    TestMachine second = group.startJoin(invitation);
+    group.assertWithin(30_000, second::isWritable);
+
+    first.start();
+    group.waitUntilQuiet();
+    group.founder.writeRow("after the records met");
+
+    group.assertConvergence(10_000, List.of(group.founder, first));
+    assertThat(second.getStatus().state()).isEqualTo(JoinState.REMOVED);
+    assertThat(machines)
+        .allMatch(machine -> machine.replica.getMembership().getMembers().size() == 2);
+    KeyRing surplusKeys =
+        new KeyRing(group.founder.replica.getMembership(), second.identity, List.of(invitation));
+    assertThat(surplusKeys.findKey(group.founder.replica.getKeyRing().getEncryptionKeyId()))
+        .isNull();
+    second.replica.join(invitation);
+    group.assertWithin(20_000, () -> hasFinished(second));
+    assertThat(second.getStatus().lastError().code()).isEqualTo("INVITATION_EXHAUSTED");
+  }
+
   @Test
   void restartedInviterDelaysOnlyAnOlderLimitedInvitation() {
     TestGroup group = new TestGroup(0, 50);
@@ -183,6 +272,19 @@ class UseLimitTest {
             new InvitationOptions(Role.WRITER, 3_600_000, maxUses, false));
     group.waitUntilQuiet();
     return invitation;
+  }
+
+  private static TestMachine joinAndPowerOff(TestGroup group, Invitation invitation) {
+    TestMachine joiner = group.startJoin(invitation);
+    group.assertWithin(20_000, joiner::isWritable);
+    joiner.powerOff();
+    return joiner;
+  }
+
+  private static void assertRejectedAsUncounted(TestGroup group, TestMachine joiner) {
+    group.assertWithin(30_000, () -> hasFinished(joiner));
+    assertThat(joiner.getStatus().state()).isEqualTo(JoinState.REJECTED);
+    assertThat(joiner.getStatus().lastError().message()).contains("can no longer be counted");
   }
 
   private static boolean hasFinished(TestMachine joiner) {

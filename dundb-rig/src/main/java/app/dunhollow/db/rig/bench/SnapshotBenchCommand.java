@@ -1,6 +1,5 @@
 package app.dunhollow.db.rig.bench;
 
-import java.math.BigInteger;
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.Bytes;
@@ -22,6 +21,7 @@ import app.dunhollow.db.tables.storage.RowCursor;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -16,6 +16,7 @@ import app.dunhollow.db.transport.NettyTransport;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -50,7 +51,9 @@ public final class Host implements MeterBinder, AutoCloseable {
       closeActions.push(directory::close);
       HostList hostList = listFiles.readNewestList(options.hostList());
       listFiles.saveList(hostList);
-      HostStorage storage = new RocksDbEngine(directory.getPath().resolve("groups"));
+      Path storageDirectory = directory.getPath().resolve("groups");
+      long createdAtMillis = CreationTimeFile.readOrCreate(storageDirectory);
+      HostStorage storage = new RocksDbEngine(storageDirectory);
       closeActions.push(storage::close);
       scheduler = new ThreadPoolScheduler(WORKER_COUNT);
       closeActions.push(scheduler::close);
@@ -60,7 +63,7 @@ public final class Host implements MeterBinder, AutoCloseable {
       MultiplexedNetwork network = new MultiplexedNetwork(transport, environment);
       service =
           new HostService(
-              new Machine(options.key(), environment, network),
+              new Machine(options.key(), environment, network).withDiskCreatedAt(createdAtMillis),
               hostList,
               storage,
               listFiles::saveList);

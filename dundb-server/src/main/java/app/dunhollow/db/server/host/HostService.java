@@ -47,7 +47,14 @@ public final class HostService implements MeterBinder {
     maintenance =
         new Maintenance(
             new MaintenanceContext(
-                self, policy, storage, groups, peers, executor, shedder::isUnderLoad));
+                self,
+                machine.environment().clock(),
+                policy,
+                storage,
+                groups,
+                peers,
+                executor,
+                shedder::isUnderLoad));
     callServer = new FleetCallServer(maintenance, machine.environment().random().nextLong());
     maintenance.startTasks();
     machine.network().acceptStreams(this::acceptStream);

@@ -189,11 +189,7 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
 
   private HostedGroup createGroup(GroupId groupId) {
     Long erasedMillis = erasedAtMillis.get(groupId);
-    Machine groupMachine =
-        erasedMillis == null
-            ? machine
-            : new Machine(
-                machine.identity(), machine.environment(), machine.network(), erasedMillis);
+    Machine groupMachine = erasedMillis == null ? machine : machine.withDiskCreatedAt(erasedMillis);
     return new HostedGroup(this, groupMachine, groupId, getStore.apply(groupId), policy);
   }
 }

@@ -1,6 +1,7 @@
 package app.dunhollow.db.server.host;
 
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.SerialExecutor;
 import java.util.function.BooleanSupplier;
 
@@ -12,6 +13,7 @@ import java.util.function.BooleanSupplier;
  */
 record MaintenanceContext(
     MachineId self,
+    Clock clock,
     FleetPolicy policy,
     HostStorage storage,
     HostedGroups groups,

@@ -4,6 +4,7 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.replication.state.DeletionProgress;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.server.proto.FleetRequest;
 import app.dunhollow.db.server.proto.GroupSummary;
@@ -64,11 +65,23 @@ final class Scrubber {
               groupId,
               corruptKeys -> {
                 repairRecords(groupId, corruptKeys);
+                if (corruptKeys.isEmpty()) {
+                  finishDeletion(groupId);
+                }
                 afterScan.run();
               })
           .run();
     } else {
       afterScan.run();
+    }
+  }
+
+  /** An idle group has no timer, so this pass loads a deleted one whose retention has ended. */
+  private void finishDeletion(GroupId groupId) {
+    DeletionProgress deletion =
+        new DeletionProgress(new RecordStore(context.storage().getStore(groupId)));
+    if (deletion.getRetentionEndMillis() <= context.clock().getWallMillis()) {
+      var unused = context.groups().syncGroup(groupId, host -> true, List.of());
     }
   }
 

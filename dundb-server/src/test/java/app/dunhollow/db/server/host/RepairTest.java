@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.state.DeletionProgress;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
@@ -52,6 +53,24 @@ class RepairTest {
     fleet.awaitSettled(founders);
     assertThat(fleet.hosts.get(1).readGauge("dundb.groups.under.replicated")).isZero();
     fleet.hosts.forEach(each -> assertThat(countCommitBytes(each, founders.get(1))).isZero());
+  }
+
+  @Test
+  void idleHostsEraseADeletedGroupAfterItsRetentionPeriod() {
+    VirtualDevice founder = VirtualDevice.found(fleet, fleet.credential, "first");
+    founder.startJoiner().awaitWritable().stop();
+    founder.deleteGroup();
+    founder.awaitReplicated();
+    founder.stop();
+    fleet.awaitSettled(List.of(founder));
+    assertThat(countCommitBytes(host, founder)).isPositive();
+
+    fleet.hosts.forEach(each -> each.kill());
+    fleet.scheduler.advanceTime(DeletionProgress.RETENTION_MILLIS);
+    fleet.hosts.forEach(each -> each.start());
+    fleet.scheduler.advanceTime(Scrubber.FIRST_PASS_DELAY_MILLIS + 10_000);
+
+    fleet.hosts.forEach(each -> assertThat(countCommitBytes(each, founder)).isZero());
   }
 
   @Test

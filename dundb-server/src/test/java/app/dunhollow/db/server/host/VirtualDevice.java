@@ -1,6 +1,5 @@
 package app.dunhollow.db.server.host;
 
-import java.math.BigInteger;
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
@@ -20,6 +19,7 @@ import app.dunhollow.db.replication.invitation.IssuedInvitation;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import com.google.protobuf.ByteString;
+import java.math.BigInteger;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -40,31 +40,47 @@ public final class Catalog {
   private final Map<String, Definition> indexesAndViews = new LinkedHashMap<>();
   private final List<CatalogTable> droppedTables = new ArrayList<>();
   private final Set<String> droppedNames = new HashSet<>();
+  private final List<ByteString> dropIds = new ArrayList<>();
 
   /** The dropped tables whose tombstones are still arriving. */
   private final Set<ByteString> incompleteDropIds = new HashSet<>();
 
-  /** {@code hasRows} tells whether the dropped table with an id has rows, and so stays visible. */
+  /**
+   * Merges {@code allChanges}.
+   *
+   * @param voidDropIds the drops that no admin has authorized, which have no effect
+   * @param hasRows whether the dropped table with an id has rows, and so stays visible
+   */
   public Catalog(
-      GroupId groupId, Collection<SchemaChange> allChanges, Predicate<ByteString> hasRows) {
+      GroupId groupId,
+      Collection<SchemaChange> allChanges,
+      Set<ByteString> voidDropIds,
+      Predicate<ByteString> hasRows) {
     changes = new ArrayList<>(allChanges);
     changes.sort(CHANGE_ORDER);
     for (SchemaChange change : changes) {
       String name = Names.normalize(change.definition().name());
-      if (change.dropped()) {
+      boolean dropped = change.dropped();
+      if (dropped) {
+        ByteString dropId = change.computeDropId();
+        dropIds.add(dropId);
+        dropped = !voidDropIds.contains(dropId);
+      }
+      if (dropped) {
         droppedNames.add(name);
       }
       if (change.definition() instanceof Definition.Table table) {
         ByteString id = CatalogTable.deriveGenesis(groupId, table, change.generation());
         tablesById.merge(
             id,
-            new CatalogTable(id, table.name(), table, change.generation(), change.dropped()),
+            new CatalogTable(id, table.name(), table, change.generation(), dropped),
             Catalog::mergeTables);
-        if (change.action() == SchemaChange.Action.BEGIN_DROP
+        if (dropped
+            && change.action() == SchemaChange.Action.BEGIN_DROP
             && !changes.contains(change.withAction(SchemaChange.Action.DROP))) {
           incompleteDropIds.add(id);
         }
-      } else {
+      } else if (dropped == change.dropped()) {
         indexesAndViews.compute(
             name, (unused, previous) -> change.dropped() ? null : change.definition());
       }
@@ -88,6 +104,11 @@ public final class Catalog {
   /** Returns the changes in version order. */
   public List<SchemaChange> getChanges() {
     return changes;
+  }
+
+  /** Returns the ids of all drops, void ones included. */
+  public List<ByteString> getDropIds() {
+    return dropIds;
   }
 
   public Version getHighestVersion() {

@@ -1,5 +1,6 @@
 package app.dunhollow.db.tables.schema;
 
+import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.tables.Limits;
@@ -7,6 +8,7 @@ import app.dunhollow.db.tables.row.BinaryReader;
 import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.row.Version;
+import com.google.protobuf.ByteString;
 import java.util.List;
 
 /**
@@ -54,6 +56,13 @@ public record SchemaChange(Version version, Definition definition, int generatio
 
   public SchemaChange withAction(Action newAction) {
     return new SchemaChange(version, definition, generation, newAction);
+  }
+
+  /** Returns the hash by which a control record authorizes this change, if it is a drop. */
+  public ByteString computeDropId() {
+    BinaryWriter writer = new BinaryWriter();
+    withAction(Action.DROP).writeTo(writer);
+    return Hashes.computeHash("dundb/drop/1", version.author().bytes(), writer.toByteString());
   }
 
   /** Writes this change without its author. */

@@ -16,8 +16,11 @@ public final class DataEraser {
     connection = store.getConnection();
   }
 
-  /** Deletes all views, tables and their metadata in the open transaction. */
-  public void clearTables() {
+  /**
+   * Deletes all views, tables and their metadata in the open transaction, except the properties
+   * whose names start with {@code keptPrefix}.
+   */
+  public void clearTables(String keptPrefix) {
     for (List<Object> view :
         connection.queryRows("SELECT name FROM sqlite_master WHERE type = 'view'")) {
       connection.execute("DROP VIEW " + Names.quote((String) view.get(0)));
@@ -26,11 +29,17 @@ public final class DataEraser {
         .getCatalog()
         .getAllTables()
         .forEach(table -> connection.execute("DROP TABLE " + Names.quote(table.getName())));
-    List.of("visible", "hidden", "losses", "schema", "ids", "conflicts", "properties")
+    List.of("visible", "hidden", "losses", "schema", "ids", "conflicts")
         .forEach(table -> connection.execute("DELETE FROM " + Names.INTERNAL_PREFIX + table));
+    connection.execute("DELETE FROM _dundb_properties WHERE instr(name, ?) <> 1", keptPrefix);
     store.reload();
     store.writeProperty(ERASURE_PROPERTY, 1L);
     erasurePending = true;
+  }
+
+  /** Deletes the properties that {@link #clearTables} has kept. */
+  public void deleteProperties(String prefix) {
+    connection.execute("DELETE FROM _dundb_properties WHERE instr(name, ?) = 1", prefix);
   }
 
   /** Call after each commit. Rewrites the file if the commit included {@link #clearTables}. */

@@ -1,5 +1,6 @@
 package app.dunhollow.db.tables.storage;
 
+import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.error.StorageException;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The catalog and the rows as one connection sees them, with the caches that a rollback voids. */
 public final class TableStore {
+  private static final String VOID_DROPS_PROPERTY = "void drops";
+
   private final GroupId groupId;
   private final SqlConnection connection;
   private final Map<ByteString, TableRows> rowsByTable = new HashMap<>();
@@ -32,6 +36,7 @@ public final class TableStore {
 
   private IdDictionary ids;
   private Catalog catalog;
+  private Set<ByteString> voidDropIds;
 
   public TableStore(GroupId groupId, SqlConnection connection) {
     this.groupId = groupId;
@@ -131,6 +136,28 @@ public final class TableStore {
     }
   }
 
+  /** See {@code ReplicatedState.listEffectiveDrops}. */
+  public List<ByteString> listEffectiveDrops() {
+    List<ByteString> dropIds = new ArrayList<>(catalog.getDropIds());
+    dropIds.removeAll(voidDropIds);
+    return dropIds;
+  }
+
+  /**
+   * Voids the drops that {@code authorizedIds} lacks, and returns whether that changed anything.
+   */
+  public boolean restrictDrops(Set<ByteString> authorizedIds) {
+    Set<ByteString> newVoidIds = new LinkedHashSet<>(catalog.getDropIds());
+    newVoidIds.removeAll(authorizedIds);
+    if (newVoidIds.equals(voidDropIds)) {
+      return false;
+    }
+    voidDropIds = newVoidIds;
+    writeProperty(VOID_DROPS_PROPERTY, ByteString.copyFrom(voidDropIds));
+    replaceCatalog(catalog.getChanges());
+    return true;
+  }
+
   /** Shows each dropped table that has rows, and hides each that has none. */
   public void updateDroppedTables() {
     if (catalog.getDroppedTables().stream()
@@ -210,19 +237,31 @@ public final class TableStore {
           SchemaChange.readFrom(
               new BinaryReader((ByteString) row.get(1)), new MachineId((ByteString) row.get(0))));
     }
+    voidDropIds = readVoidDropIds();
     catalog =
         new Catalog(
             groupId,
             changes,
+            voidDropIds,
             id ->
                 connection.queryValue(
                         "SELECT 1 FROM sqlite_master WHERE name = ?", Catalog.getHiddenName(id))
                     == null);
   }
 
+  private Set<ByteString> readVoidDropIds() {
+    Set<ByteString> dropIds = new HashSet<>();
+    if (readProperty(VOID_DROPS_PROPERTY) instanceof ByteString stored) {
+      for (int start = 0; start < stored.size(); start += Hashes.LENGTH) {
+        dropIds.add(stored.substring(start, start + Hashes.LENGTH));
+      }
+    }
+    return dropIds;
+  }
+
   private void replaceCatalog(Collection<SchemaChange> changes) {
     Catalog oldCatalog = catalog;
-    catalog = new Catalog(groupId, changes, this::hasRows);
+    catalog = new Catalog(groupId, changes, voidDropIds, this::hasRows);
     rowsByTable.clear();
     if (!triggeredTables.isEmpty()) {
       dropTriggers();

@@ -1,0 +1,171 @@
+package app.dunhollow.db.replication.membership;
+
+import static app.dunhollow.db.replication.membership.MembershipProtocolTest.applyEdit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.TestDisk;
+import app.dunhollow.db.replication.TestGroup;
+import app.dunhollow.db.replication.TestMachine;
+import app.dunhollow.db.replication.state.DeletionProgress;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Deletions by an admin and by a former admin, with and without hosts. */
+@ParameterizedClass
+@ValueSource(ints = {0, 3})
+class DeletionTest {
+  private static final int ROW_BYTES = 2_000;
+  private static final int ROW_COUNT = 50;
+
+  private final TestGroup group;
+  private final TestMachine admin;
+  private final TestMachine writer;
+  private final List<TestMachine> machines = new ArrayList<>();
+
+  DeletionTest(int hostCount) {
+    group = new TestGroup(hostCount, 50);
+    group.founder.writeRows("row", ROW_COUNT, ROW_BYTES);
+    group.waitUntilQuiet();
+    admin = group.addMember();
+    writer = group.addMember();
+    applyEdit(
+        group.founder, editor -> editor.createRoleChange(admin.getStatus().memberId(), Role.ADMIN));
+    group.waitUntilQuiet();
+    machines.addAll(List.of(group.founder, admin, writer));
+    machines.addAll(group.hosts);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formerAdminsDeletionThroughAStaleDeviceLosesNothing(boolean demoted) {
+    assertThat(writer.disk.installedSnapshotCount).isPositive();
+    group.partition(List.of(admin, writer), group.hosts);
+    group.partition(List.of(admin, writer), List.of(group.founder));
+    applyEdit(
+        group.founder,
+        editor ->
+            demoted
+                ? editor.createRoleChange(admin.getStatus().memberId(), Role.WRITER)
+                : editor.createDeviceRemoval(admin.identity.getId()));
+    writer.writeRow("offline");
+    applyEdit(admin, MembershipEditor::createDeletion);
+    group.assertWithin(20_000, () -> writer.disk.getRows().isEmpty());
+    writer.restartWith(writer.disk.copy());
+    admin.powerOff();
+
+    group.network.healAllLinks();
+
+    assertThat(group.scheduler.runUntil(() -> !group.founder.isWritable(), 30_000)).isFalse();
+    assertRestored("offline");
+  }
+
+  @Test
+  void removalThatArrivesAfterEveryOtherMachineAcceptedTheDeletionRestoresTheGroup() {
+    deleteWhileRemoverIsOffline();
+
+    group.network.healAllLinks();
+    group.waitUntilQuiet();
+
+    assertRestored("while the founder was offline");
+    group.assertWithin(10_000, group.startJoin(group.founder.createInvitation())::isWritable);
+  }
+
+  @Test
+  void formerAdminCannotForceAnErasureByRemovingTheOthers() {
+    group.network.isolateMachine(admin.transport);
+    TestDisk backup = group.founder.disk.copy();
+    group.network.isolateMachine(group.founder.transport);
+    applyEdit(group.founder, MembershipEditor::createLeave);
+    group.network.healLinks(group.founder.transport, admin.transport);
+    group.waitUntilQuiet();
+    writer.writeRow("last");
+    group.founder.restartWith(backup);
+    group.network.healAllLinks();
+    group.network.isolateMachine(admin.transport);
+    applyEdit(group.founder, editor -> editor.createDeviceRemoval(admin.identity.getId()));
+    applyEdit(group.founder, MembershipEditor::createDeletion);
+    group.waitUntilQuiet();
+
+    assertThat(writer.disk.getRows()).isEmpty();
+    assertThat(machines).noneMatch(DeletionTest::isErased);
+  }
+
+  @Test
+  void removalAfterTheRetentionPeriodRefillsTheErasedMachines() {
+    TestMachine second = group.addMember();
+    machines.add(second);
+    deleteWhileRemoverIsOffline();
+    passRetentionPeriod();
+    assertThat(List.of(writer, second)).allMatch(DeletionTest::isErased);
+
+    group.network.healAllLinks();
+    group.waitUntilQuiet();
+
+    assertRestored("catalog");
+  }
+
+  @Test
+  void deviceThatReachedOnlyTheDeleterKeepsItsCommitsPastTheRetentionPeriod() {
+    group.partition(List.of(admin, writer), group.hosts);
+    group.partition(List.of(admin, writer), List.of(group.founder));
+    deleteWhileRemoverIsOffline();
+    passRetentionPeriod();
+    admin.powerOff();
+
+    group.network.healAllLinks();
+    group.waitUntilQuiet();
+
+    assertRestored("while the founder was offline");
+  }
+
+  @Test
+  void absentDeviceDelaysOnlyTheErasureOfTheLog() {
+    machines.remove(writer);
+    writer.powerOff();
+    applyEdit(admin, MembershipEditor::createDeletion);
+    group.waitUntilQuiet();
+    assertThat(machines).allMatch(machine -> machine.disk.getRows().isEmpty());
+    assertThat(machines).noneMatch(DeletionTest::isErased);
+
+    passRetentionPeriod();
+    assertThat(machines).allMatch(DeletionTest::isErased);
+
+    writer.start();
+    group.waitUntilQuiet();
+    assertThat(isErased(writer)).isTrue();
+    assertThat(machines).allMatch(DeletionTest::isErased);
+  }
+
+  private void deleteWhileRemoverIsOffline() {
+    group.network.isolateMachine(group.founder.transport);
+    applyEdit(group.founder, editor -> editor.createDeviceRemoval(admin.identity.getId()));
+    writer.writeRow("while the founder was offline");
+    applyEdit(admin, MembershipEditor::createDeletion);
+    group.waitUntilQuiet();
+    assertThat(writer.getStatus().lastError()).isEqualTo(ReplicaError.GROUP_DELETED);
+  }
+
+  private void passRetentionPeriod() {
+    machines.forEach(TestMachine::powerOff);
+    group.scheduler.advanceTime(DeletionProgress.RETENTION_MILLIS);
+    machines.forEach(TestMachine::start);
+    group.waitUntilQuiet();
+  }
+
+  private void assertRestored(String expectedRow) {
+    writer.writeRow("restored");
+    group.assertConvergence(10_000, List.of(group.founder, writer));
+    assertThat(writer.disk.getRows()).contains(expectedRow).hasSizeGreaterThan(ROW_COUNT);
+    assertThat(writer.getStatus().lastError()).isNull();
+    assertThat(group.hosts).noneMatch(DeletionTest::isErased);
+  }
+
+  private static boolean isErased(TestMachine machine) {
+    return MembershipProtocolTest.readStoredBytes(machine.disk).size() < ROW_COUNT * ROW_BYTES / 4;
+  }
+}
