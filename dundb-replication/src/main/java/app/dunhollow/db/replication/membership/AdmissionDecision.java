@@ -17,10 +17,14 @@ public sealed interface AdmissionDecision {
   record Reject(String code, String message) implements AdmissionDecision {
     public static final Reject GROUP_DELETED =
         new Reject("GROUP_DELETED", "An admin has deleted the group");
+    public static final Reject ADMITTERS_REPLACED =
+        new Reject(
+            "INVITATION_EXPIRED",
+            "The machines that count the uses of this invitation have been replaced; ask for a new invitation");
     public static final Reject USE_COUNT_LOST =
         new Reject(
             "INVITATION_EXPIRED",
-            "The uses of this invitation can no longer be counted, because a disk was erased, restored or cloned; ask for a new invitation");
+            "The uses of this invitation can no longer be counted, because a machine that counted them was replaced, erased, restored or cloned; ask for a new invitation");
 
     public static Reject forExhaustion(int maxUses) {
       return new Reject(

@@ -11,6 +11,7 @@ import app.dunhollow.db.replication.membership.wire.KeyRequestRecord;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One join request at one donor. Each call evaluates it against the present membership. */
@@ -130,6 +131,9 @@ public final class AdmissionRequest {
       return new AdmissionDecision.Reject(
           "LIMIT_EXCEEDED", "The group has reached its limit of " + MAX_DEVICE_COUNT + " devices");
     }
+    if (invitation.isLimited() && !hasAdmitterMajority(invitation)) {
+      return AdmissionDecision.Reject.ADMITTERS_REPLACED;
+    }
     if (!canAdmit(invitation)) {
       return new AdmissionDecision.Park();
     }
@@ -165,6 +169,16 @@ public final class AdmissionRequest {
         && !resolution.excludedNodes.contains(grant)
         && membership.getGraph().revocations.stream()
             .noneMatch(revocation -> revocation.devices().contains(grant));
+  }
+
+  private boolean hasAdmitterMajority(InvitationGrant invitation) {
+    List<MachineId> admitters = invitation.getAdmitters();
+    return admitters.stream()
+            .filter(
+                admitter ->
+                    membership.canVouch(admitter) || admitter.equals(invitation.source.author))
+            .count()
+        > admitters.size() / 2;
   }
 
   private boolean canAdmit(InvitationGrant invitation) {

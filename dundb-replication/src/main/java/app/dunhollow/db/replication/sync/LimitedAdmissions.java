@@ -82,10 +82,12 @@ final class LimitedAdmissions {
     UseAgreement agreement = getAgreement(limit);
     boolean requestsVote =
         message.getKind() == UseMessage.Kind.PREPARE || message.getKind() == UseMessage.Kind.ACCEPT;
-    UseMessage.Builder reply =
-        requestsVote && !recoveryWindow.allowsDecision(limit.createdAtMillis())
-            ? null
-            : agreement.handleMessage(channel.getPeer(), message);
+    UseMessage.Builder reply = null;
+    if (requestsVote && !agreement.canDecide(context.state.getMembership()::isHost)) {
+      reply = UseMessage.newBuilder().setKind(UseMessage.Kind.COUNT_LOST);
+    } else if (!requestsVote || recoveryWindow.allowsDecision(limit.createdAtMillis())) {
+      reply = agreement.handleMessage(channel.getPeer(), message);
+    }
     if (reply != null) {
       replies.add(
           new Reply(channel, reply.setInvitationRecord(limit.invitationRecordId()).build()));
@@ -166,9 +168,7 @@ final class LimitedAdmissions {
     }
     return agreement.canDecide(context.state.getMembership()::isHost)
         ? null
-        : new AdmissionDecision.Reject(
-            "INVITATION_EXPIRED",
-            "The hosts that count the uses of this invitation have been replaced");
+        : AdmissionDecision.Reject.ADMITTERS_REPLACED;
   }
 
   private UseAgreement getAgreement(UseLimit limit) {

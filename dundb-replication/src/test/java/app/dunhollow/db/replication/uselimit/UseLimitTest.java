@@ -13,6 +13,7 @@ import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.invitation.IssuedInvitation;
 import app.dunhollow.db.replication.keys.KeyRing;
+import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.membership.Role;
 import java.util.ArrayList;
 import java.util.List;
@@ -141,6 +142,23 @@ class UseLimitTest {
 
     assertRejectedAsUncounted(group, second);
     group.assertWithin(20_000, group.startJoin(createInvitation(group, 1))::isWritable);
+  }
+
+  @Test
+  void invitationExpiresWhenTheGroupMovesToAnotherFleet() {
+    TestGroup group = new TestGroup(3, 50);
+    Invitation invitation = createInvitation(group, 1);
+    Replica inviter = group.founder.replica;
+    inviter.appendControl(
+        new MembershipEditor(inviter.getMembership(), group.founder.identity.getId())
+            .createFleetChange(group.startSecondFleet()));
+    inviter.flush();
+    group.waitUntilQuiet();
+
+    TestMachine joiner = group.startJoin(invitation);
+
+    group.assertWithin(20_000, () -> hasFinished(joiner));
+    assertThat(joiner.getStatus().lastError().code()).isEqualTo("INVITATION_EXPIRED");
   }
 
   @Test
