@@ -39,9 +39,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [groups]
+                required: [groups, unreadable_group_ids]
                 properties:
                   groups: {type: array, items: {$ref: '#/components/schemas/Status'}}
+                  unreadable_group_ids: {type: array, items: {type: string}}
         default: {$ref: '#/components/responses/Error'}
   /v1/joins:
     post:

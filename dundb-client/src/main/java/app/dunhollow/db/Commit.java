@@ -10,8 +10,8 @@ public interface Commit {
   @Nullable String getId();
 
   /**
-   * Returns one result per statement of {@link Group#execute} or {@link Group#executeBatch}. The
-   * list is empty for other transactions and for a duplicate.
+   * Returns one result per statement of {@link Group#execute} or {@link Group#executeBatch}. A
+   * duplicate has the results of the earlier call. The list is empty for other transactions.
    */
   List<QueryResult> getResults();
 

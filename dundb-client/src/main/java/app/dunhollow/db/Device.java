@@ -70,6 +70,18 @@ public interface Device extends AutoCloseable {
   Group getGroup(String groupId);
 
   /**
+   * Returns the ids of the groups whose files could not be opened; {@link #getGroup} throws the
+   * reason. If the file is damaged, {@link #joinGroup} with a new invitation restores the group.
+   */
+  List<String> getUnreadableGroupIds();
+
+  /**
+   * Removes one of {@link #getUnreadableGroupIds} from this device, so that it can be joined again.
+   * Its file moves to {@code groups/unreadable}, because it may hold writes that were never sent.
+   */
+  void forgetUnreadableGroup(String groupId);
+
+  /**
    * Switches between foreground mode, the default, which redials about once a second, and
    * background mode, which backs off to save the battery.
    */

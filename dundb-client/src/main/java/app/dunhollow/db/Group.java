@@ -1,5 +1,6 @@
 package app.dunhollow.db;
 
+import app.dunhollow.db.error.DunDbException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * One replicated SQL database. All methods are thread-safe, work offline, and report failure as a
@@ -83,7 +85,18 @@ public interface Group {
    * Runs {@code statements} as one transaction; see {@link #runTransaction(String, Consumer)}. A
    * retry must have the same statements and parameters; any other reuse of the key is refused.
    */
-  Commit executeBatch(@Nullable String idempotencyKey, List<SqlStatement> statements);
+  default Commit executeBatch(@Nullable String idempotencyKey, List<SqlStatement> statements) {
+    return executeBatch(idempotencyKey, statements, CompletableFuture.completedFuture(null));
+  }
+
+  /**
+   * Like {@link #executeBatch(String, List)}, for a server that sends the results to a slow client.
+   * They count toward the process's result memory until {@code resultsConsumed} completes.
+   */
+  Commit executeBatch(
+      @Nullable String idempotencyKey,
+      List<SqlStatement> statements,
+      CompletableFuture<?> resultsConsumed);
 
   /**
    * Adds the tables, columns, indexes and views of {@code schema} that are missing, and writes
@@ -119,10 +132,25 @@ public interface Group {
   }
 
   /**
+   * Like {@link #watchQuery(SqlStatement, Consumer, Consumer)}. Without an error listener, a
+   * failure of the query is logged.
+   */
+  default Subscription watchQuery(SqlStatement query, Consumer<QueryResult> listener) {
+    return watchQuery(
+        query,
+        listener,
+        failure -> LoggerFactory.getLogger(Group.class).warn("A live query failed", failure));
+  }
+
+  /**
    * Passes the result of {@code query} to {@code listener} now and whenever it changes. If a table
    * of the query does not exist yet, the first call follows its creation or arrival.
+   *
+   * @param errorListener gets the failure of a later run, such as an oversized result or a dropped
+   *     table. The query runs again at the next change, and its next result is always reported.
    */
-  Subscription watchQuery(SqlStatement query, Consumer<QueryResult> listener);
+  Subscription watchQuery(
+      SqlStatement query, Consumer<QueryResult> listener, Consumer<DunDbException> errorListener);
 
   /** Tells {@code listener} what has changed after each local or remote commit. */
   Subscription watchChanges(Consumer<ChangeEvent> listener);

@@ -12,6 +12,7 @@ import app.dunhollow.db.error.UnsupportedSchemaException;
 import app.dunhollow.db.internal.files.FileKeyStore;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.BufferedReader;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,10 +83,7 @@ class DeviceLifecycleTest {
   @Test
   void unreadableGroupIsKeptAndDoesNotBlockOtherGroups() throws Exception {
     String damagedId = devices.foundGroup().getId();
-    Path damagedFile;
-    try (Stream<Path> files = Files.list(devices.getDirectory("founder").resolve("groups"))) {
-      damagedFile = files.filter(file -> file.toString().endsWith(".db")).findAny().orElseThrow();
-    }
+    Path damagedFile = findDatabaseFile(devices.getDirectory("founder").resolve("groups"));
     String intactId = devices.getDevice("founder").createGroup("Crew", SCHEMA).getId();
     devices.getDevice("founder").close();
     Files.writeString(damagedFile, "x".repeat(4096));
@@ -95,6 +93,33 @@ class DeviceLifecycleTest {
         .isInstanceOf(StorageException.class)
         .hasMessageContaining(damagedFile.getFileName().toString());
     assertThat(damagedFile).hasContent("x".repeat(4096));
+
+    assertThat(devices.getDevice("founder").getUnreadableGroupIds()).containsExactly(damagedId);
+    devices.getDevice("founder").forgetUnreadableGroup(damagedId);
+    assertThat(devices.openDevice("founder").getUnreadableGroupIds()).isEmpty();
+    assertThat(findDatabaseFile(damagedFile.resolveSibling("unreadable")))
+        .hasContent("x".repeat(4096));
+  }
+
+  @Test
+  void invitationRestoresAGroupWhoseFileIsDamaged() throws Exception {
+    Group founder = devices.foundGroup();
+    devices.joinGroup("joiner", founder.createInvitation()).execute(INSERT_CHORE, "Cook");
+    TestDevices.waitForTitles(founder, "Cook");
+    devices.getDevice("joiner").close();
+    Files.writeString(
+        findDatabaseFile(devices.getDirectory("joiner").resolve("groups")), "x".repeat(4096));
+
+    devices.joinGroup("joiner", founder.createInvitation()).execute(INSERT_CHORE, "Sweep");
+
+    TestDevices.waitForTitles(founder, "Cook", "Sweep");
+    TestDevices.waitForTitles(devices.restartDevice("joiner"), "Cook", "Sweep");
+  }
+
+  private static Path findDatabaseFile(Path directory) throws IOException {
+    try (Stream<Path> files = Files.walk(directory)) {
+      return files.filter(file -> file.toString().endsWith(".db")).findAny().orElseThrow();
+    }
   }
 
   @Test

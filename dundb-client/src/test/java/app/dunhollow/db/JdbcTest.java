@@ -93,6 +93,49 @@ class JdbcTest {
   }
 
   @Test
+  void rollbackToASavepointUndoesRowsAndSchemaOnEveryDevice() throws Exception {
+    Group founder = devices.foundGroup();
+    Group joiner = devices.joinGroup("joiner", founder.createInvitation());
+    Jdbi.create(joiner.getDataSource())
+        .useTransaction(
+            handle -> {
+              handle.execute(INSERT_CHORE, "Cook");
+              handle.savepoint("outer");
+              handle.execute("UPDATE chores SET title = 'Undone'");
+              handle.execute("CREATE TABLE undone (id TEXT PRIMARY KEY)");
+              handle.savepoint("inner");
+              handle.execute("INSERT INTO undone VALUES ('a')");
+              handle.rollbackToSavepoint("outer");
+              assertThatThrownBy(() -> handle.releaseSavepoint("inner"))
+                  .rootCause()
+                  .hasMessageContaining("has ended");
+              handle.execute("UPDATE chores SET title = title || 'ed'");
+            });
+    DSL.using(joiner.getDataSource(), SQLDialect.SQLITE)
+        .transaction(
+            outer -> {
+              outer.dsl().transaction(kept -> kept.dsl().execute(INSERT_CHORE, "Sweep"));
+              assertThatThrownBy(
+                      () ->
+                          outer
+                              .dsl()
+                              .transaction(
+                                  failing -> {
+                                    failing.dsl().execute("DELETE FROM chores");
+                                    failing
+                                        .dsl()
+                                        .execute("INSERT INTO chores (title) VALUES (NULL)");
+                                  }))
+                  .hasMessageContaining("NOT NULL");
+            });
+
+    for (Group group : List.of(joiner, founder)) {
+      waitForTitles(group, "Cooked", "Sweep");
+      assertThat(group.getTableNames()).containsExactly("chores");
+    }
+  }
+
+  @Test
   void jooqDetectsTheDialectAndRunsItsSql() throws SQLException {
     try (Connection connection = devices.foundGroup().getDataSource().getConnection()) {
       DSLContext sql = DSL.using(connection);

@@ -55,6 +55,23 @@ class ListenerTest {
   }
 
   @Test
+  void liveQueryReportsFailuresAndRecovers() throws Exception {
+    Group group = devices.foundGroup();
+    group.watchQuery(
+        SqlStatement.of("SELECT json(title) FROM chores"),
+        result -> events.add(getFirstColumn(result)),
+        failure -> events.add(failure.getMessage()));
+    assertThat(takeEvent()).isEqualTo(List.of());
+
+    group.execute(INSERT_CHORE, "{");
+    assertThat(takeEvent()).isEqualTo("malformed JSON");
+    group.execute("DELETE FROM chores");
+    assertThat(takeEvent()).isEqualTo(List.of());
+    group.execute("DROP TABLE chores");
+    assertThat(takeEvent()).isEqualTo("no such table: chores");
+  }
+
+  @Test
   void blockedAndThrowingListenersDelayNothingEvenOnADirectExecutor() throws Exception {
     Group founder =
         devices

@@ -85,7 +85,8 @@ class TransactionTest {
 
   @Test
   void idempotencyKeySurvivesARestart() {
-    List<SqlStatement> statements = List.of(SqlStatement.of(INSERT_CHORE, "Cook"));
+    List<SqlStatement> statements =
+        List.of(SqlStatement.of(INSERT_CHORE + " RETURNING *, x'00', 0.5, NULL", "Cook"));
     Commit first = devices.foundGroup().executeBatch("key", statements);
     assertThat(first.getResults().get(0).changedRowCount()).isEqualTo(1);
 
@@ -95,6 +96,7 @@ class TransactionTest {
     assertThat(first.isDuplicate()).isFalse();
     assertThat(second.isDuplicate()).isTrue();
     assertThat(second.getId()).isEqualTo(first.getId());
+    assertThat(second.getResults()).isEqualTo(first.getResults());
     assertThat(queryColumn(group, SELECT_TITLES)).containsExactly("Cook");
   }
 

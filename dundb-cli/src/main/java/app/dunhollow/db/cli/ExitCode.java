@@ -22,7 +22,7 @@ public enum ExitCode {
 
   public static ExitCode forErrorCode(ErrorCode code) {
     return switch (code) {
-      case NOT_YET_SYNCED, STORAGE_FULL -> RETRYABLE;
+      case NOT_YET_SYNCED, BUSY, STORAGE_FULL -> RETRYABLE;
       case INVALID_REQUEST, INVALID_SQL, UNSUPPORTED_SCHEMA, INVALID_INVITATION, LIMIT_EXCEEDED ->
           INVALID_INPUT;
       case NOT_FOUND -> NOT_FOUND;

@@ -16,17 +16,14 @@ import org.jspecify.annotations.Nullable;
 /** An acknowledged transaction. */
 final class DefaultCommit implements Commit {
   private final CommitReceipt receipt;
-  private final List<QueryResult> results;
+
   private final Replica replica;
   private final StatusPublisher statusPublisher;
 
-  DefaultCommit(
-      CommitReceipt receipt,
-      List<QueryResult> results,
-      Replica replica,
-      StatusPublisher statusPublisher) {
+  DefaultCommit(CommitReceipt receipt, Replica replica, StatusPublisher statusPublisher) {
+
     this.receipt = receipt;
-    this.results = Collections.unmodifiableList(results);
+
     this.replica = replica;
     this.statusPublisher = statusPublisher;
   }
@@ -38,7 +35,7 @@ final class DefaultCommit implements Commit {
 
   @Override
   public List<QueryResult> getResults() {
-    return results;
+    return Collections.unmodifiableList(receipt.results());
   }
 
   @Override

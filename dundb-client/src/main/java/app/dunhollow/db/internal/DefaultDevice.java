@@ -138,6 +138,16 @@ public final class DefaultDevice implements Device {
   }
 
   @Override
+  public List<String> getUnreadableGroupIds() {
+    return registry.getUnreadableGroupIds();
+  }
+
+  @Override
+  public void forgetUnreadableGroup(String groupId) {
+    registry.forgetUnreadableGroup(groupId);
+  }
+
+  @Override
   public void setForeground(boolean foreground) {
     network.setForeground(foreground);
   }

@@ -18,6 +18,7 @@ import app.dunhollow.db.SqlStatement;
 import app.dunhollow.db.Subscription;
 import app.dunhollow.db.Transaction;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.NotFoundException;
 import app.dunhollow.db.error.NotYetSyncedException;
@@ -35,9 +36,9 @@ import app.dunhollow.db.jdbc.GroupDataSource;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.membership.MembershipEditor;
+import app.dunhollow.db.tables.storage.MemoryBudget;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -127,29 +128,37 @@ final class DefaultGroup implements Group {
 
   @Override
   public Commit runTransaction(@Nullable String idempotencyKey, Consumer<Transaction> body) {
-    return awaitCommit(engine.runTransaction(idempotencyKey, body), List.of());
+    return awaitCommit(engine.runTransaction(idempotencyKey, body));
   }
 
   @Override
-  public Commit executeBatch(@Nullable String idempotencyKey, List<SqlStatement> statements) {
-    List<QueryResult> results = new ArrayList<>(statements.size());
-    return awaitCommit(
-        engine.runTransaction(
-            idempotencyKey,
-            statements,
-            transaction -> results.addAll(transaction.executeBatch(statements))),
-        results);
+  public Commit executeBatch(
+      @Nullable String idempotencyKey,
+      List<SqlStatement> statements,
+      CompletableFuture<?> resultsConsumed) {
+    MemoryBudget.Reservation memory = MemoryBudget.RESULTS.createReservation();
+    try {
+      return awaitCommit(
+          engine.runTransaction(
+              idempotencyKey,
+              statements,
+              transaction -> transaction.executeBatch(statements, memory)));
+    } catch (RuntimeException | Error e) {
+      memory.close();
+      throw e;
+    } finally {
+      var unused = resultsConsumed.whenComplete((value, failure) -> memory.close());
+    }
   }
 
   @Override
   public Commit ensureSchema(List<String> schema) {
-    return awaitCommit(engine.runSetup(transaction -> transaction.ensureSchema(schema)), List.of());
+    return awaitCommit(engine.runSetup(transaction -> transaction.ensureSchema(schema)));
   }
 
   @Override
   public Commit seed(List<SqlStatement> inserts) {
-    return awaitCommit(
-        engine.runSetup(transaction -> inserts.forEach(transaction::seedRows)), List.of());
+    return awaitCommit(engine.runSetup(transaction -> inserts.forEach(transaction::seedRows)));
   }
 
   @Override
@@ -173,8 +182,9 @@ final class DefaultGroup implements Group {
   }
 
   @Override
-  public Subscription watchQuery(SqlStatement query, Consumer<QueryResult> listener) {
-    return changePublisher.addLiveQuery(new LiveQuery(reader, query), listener);
+  public Subscription watchQuery(
+      SqlStatement query, Consumer<QueryResult> listener, Consumer<DunDbException> errorListener) {
+    return changePublisher.addLiveQuery(new LiveQuery(reader, query), listener, errorListener);
   }
 
   @Override
@@ -306,9 +316,9 @@ final class DefaultGroup implements Group {
     }
   }
 
-  private Commit awaitCommit(CompletableFuture<CommitReceipt> receipt, List<QueryResult> results) {
+  private Commit awaitCommit(CompletableFuture<CommitReceipt> receipt) {
     return new DefaultCommit(
-        CommitReceipt.awaitReceipt(receipt), results, engine.getReplica(), statusPublisher);
+        CommitReceipt.awaitReceipt(receipt), engine.getReplica(), statusPublisher);
   }
 
   private static boolean endsWritableWait(GroupStatus status) {

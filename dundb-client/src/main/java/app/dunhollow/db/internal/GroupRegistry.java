@@ -3,6 +3,7 @@ package app.dunhollow.db.internal;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.error.NotFoundException;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.internal.engine.GroupEngine;
 import app.dunhollow.db.internal.events.CallbackExecutors;
@@ -12,10 +13,15 @@ import app.dunhollow.db.replication.Replica;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.membership.Founding;
+import app.dunhollow.db.replication.store.CorruptRecordException;
+import app.dunhollow.db.tables.row.MalformedDataException;
+import app.dunhollow.db.tables.storage.SqlErrors;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +60,8 @@ final class GroupRegistry {
     for (GroupId groupId : groupIds) {
       try {
         resumeGroup(groupId);
-      } catch (DunDbException e) {
+        openFailures.remove(groupId);
+      } catch (DunDbException | MalformedDataException e) {
         String message = "Cannot open " + files.getDatabaseFile(groupId) + ": " + e.getMessage();
         LOG.error(message);
         openFailures.put(groupId, StorageException.forFailure(message, e));
@@ -90,6 +97,7 @@ final class GroupRegistry {
     DefaultGroup group;
     synchronized (this) {
       checkOpen();
+      prepareRejoin(invitation.getGroupId());
       group = findGroup(invitation.getGroupId());
       if (group == null) {
         return addGroup(invitation.getGroupId(), engine -> engine.joinGroup(invitation));
@@ -111,6 +119,21 @@ final class GroupRegistry {
         files.deleteGroup(groupId);
       }
     }
+  }
+
+  List<String> getUnreadableGroupIds() {
+    Set<String> groupIds = new TreeSet<>();
+    openFailures.keySet().forEach(groupId -> groupIds.add(groupId.toString()));
+    return List.copyOf(groupIds);
+  }
+
+  synchronized void forgetUnreadableGroup(String groupId) {
+    checkOpen();
+    if (!getUnreadableGroupIds().contains(groupId)) {
+      throw new NotFoundException("groupId is not the id of an unreadable group");
+    }
+    files.moveAside(GroupId.parse(groupId));
+    openFailures.remove(GroupId.parse(groupId));
   }
 
   List<DefaultGroup> getGroups() {
@@ -146,6 +169,24 @@ final class GroupRegistry {
         group.close();
       } catch (StorageException e) {
         LOG.warn("Cannot close {}", group, e);
+      }
+    }
+  }
+
+  /**
+   * Opens an unreadable group again, and makes way for a join if its file is damaged. After any
+   * other failure the file may still yield unreplicated writes, so only the app may give it up.
+   */
+  private void prepareRejoin(GroupId groupId) {
+    if (openFailures.containsKey(groupId)) {
+      resumeGroups(List.of(groupId));
+    }
+    for (Throwable cause = openFailures.get(groupId); cause != null; cause = cause.getCause()) {
+      if (SqlErrors.isCorruption(cause)
+          || cause instanceof CorruptRecordException
+          || cause instanceof MalformedDataException) {
+        forgetUnreadableGroup(groupId.toString());
+        return;
       }
     }
   }

@@ -7,6 +7,7 @@ import app.dunhollow.db.internal.engine.CommitReceipt;
 import app.dunhollow.db.internal.engine.EngineTransaction;
 import app.dunhollow.db.internal.engine.GroupEngine;
 import app.dunhollow.db.replication.JoinState;
+import app.dunhollow.db.tables.capture.SavepointStack;
 import app.dunhollow.db.tables.sql.Names;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
@@ -15,6 +16,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.sql.SQLWarning;
+import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +37,7 @@ final class JdbcConnection extends JdbcObject<Connection> {
   private @Nullable EngineTransaction transaction;
   private boolean autoCommit = true;
   private boolean readOnly;
+  private int savepointCount;
 
   JdbcConnection(GroupEngine engine) {
     super(Connection.class);
@@ -100,6 +103,24 @@ final class JdbcConnection extends JdbcObject<Connection> {
     if (ending != null) {
       ending.close();
     }
+  }
+
+  public void rollback(Savepoint savepoint) throws SQLException {
+    useSavepoints(savepoints -> savepoints.rollBackTo(savepoint));
+  }
+
+  public Savepoint setSavepoint() throws SQLException {
+    return setSavepoint(null);
+  }
+
+  public Savepoint setSavepoint(@Nullable String name) throws SQLException {
+    Savepoint savepoint = new JdbcSavepoint(++savepointCount, name);
+    useSavepoints(savepoints -> savepoints.addSavepoint(savepoint));
+    return savepoint;
+  }
+
+  public void releaseSavepoint(Savepoint savepoint) throws SQLException {
+    useSavepoints(savepoints -> savepoints.releaseSavepoint(savepoint));
   }
 
   public boolean isReadOnly() {
@@ -172,10 +193,7 @@ final class JdbcConnection extends JdbcObject<Connection> {
       CommitReceipt.awaitReceipt(engine.runTransaction(null, body));
       return;
     }
-    if (transaction == null) {
-      transaction = engine.beginTransaction();
-    }
-    body.accept(transaction);
+    body.accept(ensureTransaction());
   }
 
   void unregisterStatement(JdbcStatement<?> statement) {
@@ -188,6 +206,23 @@ final class JdbcConnection extends JdbcObject<Connection> {
       rollback();
     } finally {
       new ArrayList<>(openStatements).forEach(JdbcStatement::close);
+    }
+  }
+
+  private EngineTransaction ensureTransaction() {
+    if (transaction == null) {
+      transaction = engine.beginTransaction();
+    }
+    return transaction;
+  }
+
+  /** A connection that cannot write has nothing to undo, so its savepoints have no effect. */
+  private void useSavepoints(Consumer<SavepointStack> action) throws SQLException {
+    if (autoCommit) {
+      throw new SQLException("A savepoint needs a transaction; turn auto-commit off");
+    }
+    if (transaction != null || canWrite()) {
+      ensureTransaction().useSavepoints(action);
     }
   }
 

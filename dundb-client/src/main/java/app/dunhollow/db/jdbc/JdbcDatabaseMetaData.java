@@ -105,7 +105,7 @@ final class JdbcDatabaseMetaData extends JdbcObject<DatabaseMetaData> {
   }
 
   public boolean supportsSavepoints() {
-    return false;
+    return true;
   }
 
   public ResultSet getTables(

@@ -21,7 +21,9 @@ public abstract class DunDbException extends RuntimeException {
 
   /** Returns whether nothing was changed and the same call can succeed later. */
   public boolean isRetryable() {
-    return code == ErrorCode.NOT_YET_SYNCED || code == ErrorCode.STORAGE_FULL;
+    return code == ErrorCode.NOT_YET_SYNCED
+        || code == ErrorCode.BUSY
+        || code == ErrorCode.STORAGE_FULL;
   }
 
   @Override

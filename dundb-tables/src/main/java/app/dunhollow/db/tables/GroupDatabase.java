@@ -116,7 +116,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
 
   /** Starts a read-only query on the committed state. Thread-safe. */
   public RowCursor openCursor(String sql, List<? extends @Nullable Object> parameters) {
-    return readers.openCursor(parseStatement(sql), parameters);
+    return readers.openCursor(parseStatement(sql), parameters, committedCatalog);
   }
 
   /** Returns the committed schema. Thread-safe. */

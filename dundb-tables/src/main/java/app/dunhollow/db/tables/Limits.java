@@ -19,7 +19,14 @@ public final class Limits {
   /** For a result that is held in memory; a cursor has no limit. */
   public static final int MAX_RESULT_BYTES = 64 * 1024 * 1024;
 
-  public static final int MAX_RESULT_ROW_BYTES = 32 * 1024 * 1024;
+  public static final int MAX_RESULT_ROW_BYTES = 16 * 1024 * 1024;
+
+  /** For the results that are kept with an idempotency key. */
+  public static final int MAX_STORED_RESULT_BYTES = 8 * 1024 * 1024;
+
+  /** For the values that one statement holds in SQLite's native memory at once. */
+  public static final int MAX_STATEMENT_VALUE_BYTES = 512 * 1024 * 1024;
+
   public static final long MAX_STATEMENT_MILLIS = 30_000;
 
   private Limits() {}

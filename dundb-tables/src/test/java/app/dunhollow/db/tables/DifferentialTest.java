@@ -28,6 +28,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class DifferentialTest {
   private static final String FAILURE = "constraint violation";
 
+  private final Random savepointRandom = new Random(1);
   private Connection sqlite;
 
   @BeforeEach
@@ -67,15 +68,35 @@ class DifferentialTest {
     try {
       device.runTransaction(
           transaction -> {
+            List<String> savepoints = new ArrayList<>();
             do {
               statements.add(new RandomSql(random).createStatement());
               compareStatement(transaction, statements.get(statements.size() - 1));
+              changeSavepoints(transaction, savepoints, savepointRandom);
             } while (random.nextBoolean());
           });
       assertThat(runOnSqlite("COMMIT")).as("%s", statements).isNotEqualTo(FAILURE);
     } catch (ConstraintViolationException e) {
       assertThat(runOnSqlite("COMMIT")).as("%s", statements).isEqualTo(FAILURE);
       runOnSqlite("ROLLBACK");
+    }
+  }
+
+  private void changeSavepoints(LocalTransaction transaction, List<String> names, Random random) {
+    int index = random.nextInt(names.size() + 1);
+    String name = "savepoint" + index;
+    if (index == names.size()) {
+      names.add(name);
+      transaction.getSavepoints().addSavepoint(name);
+      runOnSqlite("SAVEPOINT " + name);
+    } else if (random.nextBoolean()) {
+      names.subList(index + 1, names.size()).clear();
+      transaction.getSavepoints().rollBackTo(name);
+      runOnSqlite("ROLLBACK TO " + name);
+    } else {
+      names.subList(index, names.size()).clear();
+      transaction.getSavepoints().releaseSavepoint(name);
+      runOnSqlite("RELEASE " + name);
     }
   }
 

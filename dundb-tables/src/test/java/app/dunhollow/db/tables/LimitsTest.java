@@ -5,8 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import app.dunhollow.db.error.LimitExceededException;
 import app.dunhollow.db.tables.sql.ParsedStatement;
+import app.dunhollow.db.tables.storage.RowCursor;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -55,9 +61,54 @@ class LimitsTest extends TwoDeviceFixture {
   void oversizedResultsAreRefused() {
     assertRefused(withNumbers(-1) + "SELECT n FROM numbers", Limits.MAX_RESULT_BYTES);
     assertRefused("SELECT zeroblob(9e8)", Limits.MAX_RESULT_ROW_BYTES);
-    assertThatThrownBy(() -> first.query("SELECT 1" + ", zeroblob(2e7)".repeat(20)))
+    assertThatThrownBy(() -> first.query("SELECT 1" + ", zeroblob(1e7)".repeat(20)))
         .isInstanceOf(LimitExceededException.class)
         .hasMessageContaining("" + Limits.MAX_RESULT_ROW_BYTES);
+  }
+
+  @Test
+  void statementCannotHoldGigabytesOfNativeMemory() {
+    first.execute("CREATE VIEW hidden AS SELECT 1");
+    assertThat(first.query("SELECT * FROM hidden")).isEqualTo("[[1]]");
+    String values = "length(max(x''" + ", randomblob(8e6)".repeat(99) + "))";
+    first.execute("DROP VIEW hidden", "CREATE VIEW hidden AS SELECT " + values);
+
+    assertThatThrownBy(() -> first.query("SELECT * FROM hidden"))
+        .hasMessageContaining("" + Limits.MAX_STATEMENT_VALUE_BYTES);
+    assertRefused(
+        "INSERT INTO items (id, a) VALUES ('a', " + values + ")", Limits.MAX_STATEMENT_VALUE_BYTES);
+    assertRefused(
+        "WITH big(v) AS MATERIALIZED (SELECT randomblob(8e6)) SELECT 1"
+            + ", v".repeat(500)
+            + " FROM big",
+        Limits.MAX_STATEMENT_VALUE_BYTES);
+  }
+
+  @Test
+  void concurrentQueriesOfLargeRowsShareTheHeap() throws Exception {
+    first.execute(
+        withNumbers(4)
+            + "INSERT INTO items (id, a) SELECT n, printf('漢%.*c', 5e6, 'x') FROM numbers");
+    Callable<Long> countCharacters =
+        () -> {
+          long characterCount = 0;
+          try (RowCursor cursor = first.database.openCursor("SELECT a FROM items", List.of())) {
+            for (int index = 0; index < 4; index++) {
+              String text = (String) cursor.readRow()[0];
+              Thread.sleep(20);
+              characterCount += text.length();
+            }
+          }
+          return characterCount;
+        };
+    ExecutorService threads = Executors.newCachedThreadPool();
+    try {
+      for (Future<Long> count : threads.invokeAll(Collections.nCopies(32, countCharacters))) {
+        assertThat(count.get()).isEqualTo(20_000_004);
+      }
+    } finally {
+      threads.shutdown();
+    }
   }
 
   @Test
@@ -105,6 +156,8 @@ class LimitsTest extends TwoDeviceFixture {
             + "x".repeat(3 * MIB)
             + "', zeroblob(5e6))");
     first.execute("UPDATE wide SET c200 = 7");
+    assertThat(first.query("SELECT * FROM (SELECT * FROM wide LIMIT 2) ORDER BY c200"))
+        .contains(", 7, ");
     assertSyncedRows("SELECT length(c1), c200, length(c399) FROM wide", "[[3145728, 7, 5000000]]");
   }
 

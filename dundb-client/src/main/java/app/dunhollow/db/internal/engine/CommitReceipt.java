@@ -1,6 +1,8 @@
 package app.dunhollow.db.internal.engine;
 
+import app.dunhollow.db.QueryResult;
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
@@ -10,8 +12,10 @@ import java.util.concurrent.CompletionException;
  * @param hash the id of its log entry; empty if it changed nothing
  * @param position see {@link ReplicaStatus#replicatedPosition}; the maximum if it is unknown
  * @param duplicate whether {@code hash} is that of an earlier commit with the same idempotency key
+ * @param results those of the transaction's batch, if it has one
  */
-public record CommitReceipt(ByteString hash, long position, boolean duplicate) {
+public record CommitReceipt(
+    ByteString hash, long position, boolean duplicate, List<QueryResult> results) {
   /** Blocks until the flush has ended, also if interrupted, so that the outcome is known. */
   public static CommitReceipt awaitReceipt(CompletableFuture<CommitReceipt> future) {
     try {

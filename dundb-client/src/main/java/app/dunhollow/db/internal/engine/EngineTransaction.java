@@ -1,7 +1,6 @@
 package app.dunhollow.db.internal.engine;
 
 import app.dunhollow.db.QueryResult;
-import app.dunhollow.db.Row;
 import app.dunhollow.db.SqlStatement;
 import app.dunhollow.db.Transaction;
 import app.dunhollow.db.error.InvalidRequestException;
@@ -12,12 +11,14 @@ import app.dunhollow.db.replication.Replica;
 import app.dunhollow.db.tables.GroupDatabase;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.capture.LocalTransaction;
-import app.dunhollow.db.tables.query.StatementResult;
+import app.dunhollow.db.tables.capture.SavepointStack;
+import app.dunhollow.db.tables.storage.MemoryBudget;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A write transaction on its caller's thread. It owns the group's executor until it ends. */
@@ -30,6 +31,8 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
   private final LocalTransaction transaction;
   private @Nullable String idempotencyKey;
   private @Nullable ByteString earlierHash;
+  private List<QueryResult> results = List.of();
+  private boolean hasLargeResults;
   private ByteString requestHash = ByteString.EMPTY;
   private boolean ended;
 
@@ -53,20 +56,30 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
 
   /** Runs {@code statements}. The limit on the size of a result applies to the sum of theirs. */
   public List<QueryResult> executeBatch(List<SqlStatement> statements) {
-    List<QueryResult> results = new ArrayList<>(statements.size());
-    long byteCount = 0;
-    for (SqlStatement statement : statements) {
-      QueryResult result = execute(statement);
-      if (!result.columns().isEmpty()) {
-        byteCount += StatementResult.estimateRowBytes(result.columns());
-      }
-      for (Row row : result.rows()) {
-        byteCount += StatementResult.estimateRowBytes(row.getValues());
-      }
-      Limits.checkLimit("Size of the batch's results in bytes", byteCount, Limits.MAX_RESULT_BYTES);
-      results.add(result);
+    try (MemoryBudget.Reservation memory = MemoryBudget.RESULTS.createReservation()) {
+      return executeBatch(statements, memory);
     }
+  }
+
+  /** Runs {@code statements}, whose results count toward {@code memory} and go into the receipt. */
+  public synchronized List<QueryResult> executeBatch(
+      List<SqlStatement> statements, MemoryBudget.Reservation memory) {
+    checkNotEnded();
+    results = new ArrayList<>(statements.size());
+    for (SqlStatement statement : statements) {
+      results.add(
+          GroupReader.toQueryResult(
+              transaction.execute(
+                  database.parseStatement(statement.sql()), statement.parameters(), memory)));
+    }
+    hasLargeResults = memory.isLarge();
     return results;
+  }
+
+  /** Calls {@code action} with the savepoints of this transaction. */
+  public synchronized void useSavepoints(Consumer<SavepointStack> action) {
+    checkNotEnded();
+    action.accept(transaction.getSavepoints());
   }
 
   public synchronized void ensureSchema(List<String> schema) {
@@ -129,6 +142,7 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
           "The idempotency key belongs to a commit with other statements or parameters");
     }
     earlierHash = earlier.commitHash();
+    results = earlier.decodeResults();
     return false;
   }
 
@@ -141,7 +155,8 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
     checkNotEnded();
     try {
       CommitReceipt receipt = appendToLog();
-      if (replica.getExecutor().hasWaitingThreads()) {
+      // The next writer could be waiting for the memory of large results.
+      if (replica.getExecutor().hasWaitingThreads() && !hasLargeResults) {
         return replica.whenFlushed().thenApply(flushed -> receipt);
       }
       replica.flush();
@@ -154,18 +169,21 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
   private CommitReceipt appendToLog() {
     if (earlierHash != null) {
       transaction.rollback();
-      return new CommitReceipt(earlierHash, Long.MAX_VALUE, true);
+      return new CommitReceipt(earlierHash, Long.MAX_VALUE, true, results);
     }
+    ByteString encodedResults =
+        idempotencyKey == null ? ByteString.EMPTY : IdempotencyRecord.encodeResults(results);
     LocalTransaction.Output output = transaction.finish();
     try {
       LocalCommit commit =
           output == null ? new LocalCommit(ByteString.EMPTY, 0) : appendEntries(output);
       if (idempotencyKey != null) {
         database.saveIdempotencyRecord(
-            idempotencyKey, new IdempotencyRecord(requestHash, commit.hash()).toByteString());
+            idempotencyKey,
+            new IdempotencyRecord(requestHash, commit.hash(), encodedResults).toByteString());
       }
       transaction.release();
-      return new CommitReceipt(commit.hash(), commit.position(), false);
+      return new CommitReceipt(commit.hash(), commit.position(), false, results);
     } catch (PermissionDeniedException e) {
       // Refused before anything was appended.
       throw e;

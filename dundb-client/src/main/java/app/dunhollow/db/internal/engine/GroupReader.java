@@ -19,7 +19,7 @@ import app.dunhollow.db.tables.query.StatementResult;
 import app.dunhollow.db.tables.row.Values;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.Catalog;
-import app.dunhollow.db.tables.sql.ParsedStatement;
+import app.dunhollow.db.tables.storage.MemoryBudget;
 import app.dunhollow.db.tables.storage.RowCursor;
 import app.dunhollow.db.tables.storage.TableStore;
 import java.time.Instant;
@@ -69,6 +69,11 @@ public final class GroupReader {
     return toQueryResult(StatementResult.readFrom(startQuery(query), false));
   }
 
+  /** Runs {@code query}, whose result counts toward {@code memory}. */
+  public QueryResult runQuery(SqlStatement query, MemoryBudget.Reservation memory) {
+    return toQueryResult(StatementResult.readFrom(startQuery(query), false, memory));
+  }
+
   public Cursor openCursor(SqlStatement query) {
     OpenCursor cursor = new OpenCursor(startQuery(query));
     openCursors.add(cursor);
@@ -76,7 +81,7 @@ public final class GroupReader {
   }
 
   public boolean isQuery(String sql) {
-    return database.parseStatement(sql).kind() == ParsedStatement.Kind.QUERY;
+    return database.parseStatement(sql).isQuery();
   }
 
   public Catalog getCatalog() {

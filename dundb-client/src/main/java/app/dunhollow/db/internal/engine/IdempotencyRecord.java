@@ -1,11 +1,15 @@
 package app.dunhollow.db.internal.engine;
 
+import app.dunhollow.db.QueryResult;
 import app.dunhollow.db.SqlStatement;
 import app.dunhollow.db.core.crypto.Hashes;
+import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.row.BinaryReader;
 import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.sql.Parameters;
 import com.google.protobuf.ByteString;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -14,7 +18,7 @@ import java.util.List;
  * @param requestHash distinguishes a retry from another request that reuses the key
  * @param commitHash empty if the transaction changed nothing
  */
-record IdempotencyRecord(ByteString requestHash, ByteString commitHash) {
+record IdempotencyRecord(ByteString requestHash, ByteString commitHash, ByteString encodedResults) {
   static ByteString hashStatements(List<SqlStatement> statements) {
     MessageDigest digest = Hashes.createDigest();
     BinaryWriter writer = new BinaryWriter();
@@ -27,11 +31,38 @@ record IdempotencyRecord(ByteString requestHash, ByteString commitHash) {
     return ByteString.copyFrom(digest.digest());
   }
 
+  static ByteString encodeResults(List<QueryResult> results) {
+    BinaryWriter writer = new BinaryWriter();
+    Runnable checkSize =
+        () ->
+            Limits.checkLimit(
+                "Size of the results to keep with the idempotency key in bytes",
+                writer.getSize(),
+                Limits.MAX_STORED_RESULT_BYTES);
+    for (QueryResult result : results) {
+      ResultCodec.writeResult(writer, result, checkSize);
+      checkSize.run();
+    }
+    return writer.takeBytes();
+  }
+
   static IdempotencyRecord parse(ByteString bytes) {
-    return new IdempotencyRecord(bytes.substring(0, Hashes.LENGTH), bytes.substring(Hashes.LENGTH));
+    BinaryReader reader = new BinaryReader(bytes);
+    return new IdempotencyRecord(reader.readBytes(), reader.readBytes(), reader.readRemainder());
+  }
+
+  List<QueryResult> decodeResults() {
+    List<QueryResult> results = new ArrayList<>();
+    for (BinaryReader reader = new BinaryReader(encodedResults); reader.hasRemaining(); ) {
+      results.add(ResultCodec.readResult(reader));
+    }
+    return results;
   }
 
   ByteString toByteString() {
-    return requestHash.concat(commitHash);
+    BinaryWriter writer = new BinaryWriter();
+    writer.writeBytes(requestHash);
+    writer.writeBytes(commitHash);
+    return writer.takeBytes().concat(encodedResults);
   }
 }

@@ -3,15 +3,33 @@ package app.dunhollow.db.internal.events;
 import app.dunhollow.db.ChangeEvent;
 import app.dunhollow.db.QueryResult;
 import app.dunhollow.db.Subscription;
+import app.dunhollow.db.error.DunDbException;
+import app.dunhollow.db.tables.storage.MemoryBudget;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.function.Consumer;
 
 /** Passes the committed changes of one group to change listeners and live queries. */
 public final class ChangePublisher {
+  /** A pending call of a live query's listener, whose result counts toward {@code memory}. */
+  private record Delivery(Runnable call, MemoryBudget.Reservation memory) {
+    void callListener() {
+      try (memory) {
+        call.run();
+      }
+    }
+
+    void releaseMemory() {
+      memory.close();
+    }
+  }
+
   private final CallbackExecutors executors;
   private final Set<MergingQueue<ChangeEvent>> queues = new CopyOnWriteArraySet<>();
+
+  private volatile boolean closed;
 
   public ChangePublisher(CallbackExecutors executors) {
     this.executors = executors;
@@ -25,13 +43,18 @@ public final class ChangePublisher {
   /**
    * Runs {@code query} now and after each relevant change, and passes on the results that differ.
    */
-  public Subscription addLiveQuery(LiveQuery query, Consumer<QueryResult> listener) {
-    MergingQueue<QueryResult> results = MergingQueue.keepLatest(executors.listeners(), listener);
+  public Subscription addLiveQuery(
+      LiveQuery query, Consumer<QueryResult> listener, Consumer<DunDbException> errorListener) {
+    MergingQueue<Delivery> results =
+        MergingQueue.keepLatest(
+            executors.listeners(), Delivery::callListener, Delivery::releaseMemory);
     MergingQueue<ChangeEvent> changes =
         new MergingQueue<>(
             executors.background(),
             ChangePublisher::mergeEvents,
-            event -> query.refreshResult(event).ifPresent(results::publishEvent));
+            event ->
+                refreshQuery(query, event, listener, errorListener)
+                    .ifPresent(results::publishEvent));
     Subscription subscription = addQueue(changes);
     changes.publishEvent(new ChangeEvent(Set.of(), true, false, false));
     return () -> {
@@ -46,8 +69,33 @@ public final class ChangePublisher {
   }
 
   public void close() {
+    closed = true;
     queues.forEach(MergingQueue::close);
     queues.clear();
+  }
+
+  private Optional<Delivery> refreshQuery(
+      LiveQuery query,
+      ChangeEvent event,
+      Consumer<QueryResult> listener,
+      Consumer<DunDbException> errorListener) {
+    MemoryBudget.Reservation memory = MemoryBudget.RESULTS.createReservation();
+    Optional<Delivery> delivery = Optional.empty();
+    try {
+      delivery =
+          query
+              .refreshResult(event, memory)
+              .map(result -> new Delivery(() -> listener.accept(result), memory));
+      return delivery;
+    } catch (DunDbException e) {
+      return closed
+          ? Optional.empty()
+          : Optional.of(new Delivery(() -> errorListener.accept(e), memory));
+    } finally {
+      if (!delivery.isPresent()) {
+        memory.close();
+      }
+    }
   }
 
   private Subscription addQueue(MergingQueue<ChangeEvent> queue) {

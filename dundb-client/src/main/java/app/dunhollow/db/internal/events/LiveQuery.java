@@ -7,18 +7,24 @@ import app.dunhollow.db.SqlStatement;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.error.NotYetSyncedException;
 import app.dunhollow.db.internal.engine.GroupReader;
+import app.dunhollow.db.internal.engine.ResultCodec;
 import app.dunhollow.db.tables.sql.Names;
+import app.dunhollow.db.tables.storage.MemoryBudget;
+import com.google.protobuf.ByteString;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A query and its latest result. One thread uses it at a time. */
+/** A query and the hash of its latest result. One thread uses it at a time. */
 public final class LiveQuery {
   private final GroupReader reader;
   private final SqlStatement query;
   private final String searchText;
-  private @Nullable QueryResult latestResult;
+
+  /** Null before the first result, and empty after a failure. */
+  private @Nullable ByteString latestHash;
 
   /** Throws if {@code query} is invalid for a reason that no later commit can remove. */
   public LiveQuery(GroupReader reader, SqlStatement query) {
@@ -29,14 +35,17 @@ public final class LiveQuery {
   }
 
   /** Returns the result after {@code event}, if there is one and it differs from the latest. */
-  Optional<QueryResult> refreshResult(ChangeEvent event) {
+  Optional<QueryResult> refreshResult(ChangeEvent event, MemoryBudget.Reservation memory) {
     if (!event.schemaChanged() && !mayReadAny(event.tables())) {
       return Optional.empty();
     }
+    ByteString previousHash = latestHash;
+    Supplier<QueryResult> runQuery = () -> reader.runQuery(query, memory);
+    latestHash = previousHash == null ? null : ByteString.EMPTY;
     Optional<QueryResult> result =
-        readIfDefined(() -> reader.runQuery(query)).filter(rows -> !rows.equals(latestResult));
-    latestResult = result.orElse(latestResult);
-    return result;
+        previousHash == null ? readIfDefined(runQuery) : Optional.of(runQuery.get());
+    result.ifPresent(rows -> latestHash = ResultCodec.hashResult(rows));
+    return Objects.equals(latestHash, previousHash) ? Optional.empty() : result;
   }
 
   /** A query can read only the tables that it names, unless it names a view. */

@@ -17,11 +17,18 @@ final class MergingQueue<T> {
   private final Executor executor;
   private final BinaryOperator<T> merger;
   private final Consumer<T> listener;
+  private final Consumer<T> discardEvent;
   private @Nullable T pendingEvent;
   private boolean scheduled;
   private volatile boolean closed;
 
   MergingQueue(Executor executor, BinaryOperator<T> merger, Consumer<T> listener) {
+    this(executor, merger, listener, event -> {});
+  }
+
+  private MergingQueue(
+      Executor executor, BinaryOperator<T> merger, Consumer<T> listener, Consumer<T> discardEvent) {
+    this.discardEvent = discardEvent;
     this.executor = executor;
     this.merger = merger;
     this.listener = listener;
@@ -29,13 +36,28 @@ final class MergingQueue<T> {
 
   /** Creates a queue in which a new event replaces the pending one. */
   static <T> MergingQueue<T> keepLatest(Executor executor, Consumer<T> listener) {
-    return new MergingQueue<>(executor, (older, newer) -> newer, listener);
+    return keepLatest(executor, listener, event -> {});
+  }
+
+  /** Also passes each event that {@code listener} will not get to {@code discardEvent}. */
+  static <T> MergingQueue<T> keepLatest(
+      Executor executor, Consumer<T> listener, Consumer<T> discardEvent) {
+    BinaryOperator<T> replaceEvent =
+        (older, newer) -> {
+          discardEvent.accept(older);
+          return newer;
+        };
+    return new MergingQueue<>(executor, replaceEvent, listener, discardEvent);
   }
 
   void publishEvent(T event) {
     synchronized (this) {
+      if (closed) {
+        discardEvent.accept(event);
+        return;
+      }
       pendingEvent = pendingEvent == null ? event : merger.apply(pendingEvent, event);
-      if (scheduled || closed) {
+      if (scheduled) {
         return;
       }
       scheduled = true;
@@ -45,6 +67,10 @@ final class MergingQueue<T> {
 
   synchronized void close() {
     closed = true;
+    if (pendingEvent != null) {
+      discardEvent.accept(pendingEvent);
+      pendingEvent = null;
+    }
   }
 
   private void deliverEvent() {
@@ -65,7 +91,7 @@ final class MergingQueue<T> {
   }
 
   private synchronized @Nullable T takeEvent() {
-    T event = closed ? null : pendingEvent;
+    T event = pendingEvent;
     pendingEvent = null;
     return event;
   }

@@ -22,6 +22,7 @@ import org.bouncycastle.util.encoders.Hex;
 public final class GroupFiles {
   private static final Pattern FILE_NAME = Pattern.compile("([0-9a-f]{64})\\..*");
   private static final String DATABASE = ".db";
+  private static final String UNREADABLE_DIRECTORY = "unreadable";
   private static final String MARKER = ".incomplete";
 
   /** A crash after any prefix of these deletions leaves files that the next start deletes. */
@@ -84,6 +85,24 @@ public final class GroupFiles {
           for (String suffix : DELETION_ORDER) {
             Files.deleteIfExists(getFile(groupId, suffix));
           }
+        });
+  }
+
+  /** Moves the group's files to a new directory under {@code unreadable}. */
+  public void moveAside(GroupId groupId) {
+    changeDirectory(
+        () -> {
+          Path parent = directory.resolve(UNREADABLE_DIRECTORY);
+          PrivateFiles.createDirectories(parent);
+          Path target = Files.createTempDirectory(parent, "group-");
+          // The database goes last, because a start would delete a WAL that has none.
+          for (String suffix : List.of(".db-wal", ".db-shm", DATABASE)) {
+            Path file = getFile(groupId, suffix);
+            if (Files.exists(file)) {
+              Files.move(file, target.resolve(file.getFileName()));
+            }
+          }
+          PrivateFiles.syncDirectory(target);
         });
   }
 

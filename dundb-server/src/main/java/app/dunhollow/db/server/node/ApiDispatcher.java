@@ -94,7 +94,14 @@ final class ApiDispatcher implements RequestHandler {
     List<String> path = Router.splitPath(url.path().substring(prefixLength));
     Router.Route route = router.getRoute(head.method().name(), path);
     return new ApiRequest(
-        device, route, path, url.parameters(), body, pools.getExecutor(route.pool()), finished);
+        device,
+        route,
+        path,
+        url.parameters(),
+        body,
+        pools.getExecutor(route.pool()),
+        pools.getExecutor(WorkerPools.Kind.STREAM),
+        finished);
   }
 
   private static CompletableFuture<Response> runRoute(ApiRequest request) {

@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
  *
  * @param path the segments that matched {@code route}
  * @param executor the pool of {@code route}
+ * @param streamExecutor encodes the later chunks of a result
  * @param finished completes when the response has been sent or the client has disconnected
  */
 record ApiRequest(
@@ -26,6 +27,7 @@ record ApiRequest(
     Map<String, List<String>> queryParameters,
     InputStream body,
     Executor executor,
+    Executor streamExecutor,
     CompletableFuture<Void> finished) {
   static final String GROUP_PATH = "/v1/groups/{group_id}";
 

@@ -52,7 +52,8 @@ final class EventRoutes {
             .getGroup()
             .watchQuery(
                 request.parseBody("sql", "params").toStatement(),
-                result -> events.offerEvent("result", () -> result));
+                result -> events.sendEvent("result", result),
+                failure -> events.sendEvent("error", Responses.createErrorBody(failure, null)));
     request.runWhenFinished(results::close);
     return events.startResponse();
   }

@@ -30,6 +30,8 @@ final class EventStream implements BodyStream {
   private final Map<String, Supplier<Object>> unsentEvents = new LinkedHashMap<>();
   private volatile @Nullable JsonChunker partlySentEvent;
   private CompletableFuture<Void> eventOffered = new CompletableFuture<>();
+  private CompletableFuture<Void> allEventsSent = new CompletableFuture<>();
+  private boolean closed;
 
   EventStream(Executor executor) {
     this.executor = executor;
@@ -45,6 +47,22 @@ final class EventStream implements BodyStream {
     eventOffered.complete(null);
   }
 
+  /**
+   * Returns once {@code data} has been sent or the client has gone. A live query's listener blocks
+   * here, so that its result counts toward the result memory for as long as it is held.
+   */
+  void sendEvent(String name, Object data) {
+    CompletableFuture<Void> sent = new CompletableFuture<>();
+    synchronized (this) {
+      if (closed) {
+        return;
+      }
+      allEventsSent = sent;
+      offerEvent(name, () -> data);
+    }
+    sent.join();
+  }
+
   @Override
   public synchronized CompletableFuture<byte[]> readChunk() {
     JsonChunker event = partlySentEvent;
@@ -52,6 +70,7 @@ final class EventStream implements BodyStream {
       return CompletableFuture.supplyAsync(() -> encodeChunk(event), executor);
     }
     if (unsentEvents.isEmpty()) {
+      allEventsSent.complete(null);
       eventOffered =
           new CompletableFuture<Void>()
               .completeOnTimeout(null, HEARTBEAT_INTERVAL_SECONDS, TimeUnit.SECONDS);
@@ -61,6 +80,8 @@ final class EventStream implements BodyStream {
 
   @Override
   public synchronized void close() {
+    closed = true;
+    allEventsSent.complete(null);
     eventOffered.complete(null);
   }
 

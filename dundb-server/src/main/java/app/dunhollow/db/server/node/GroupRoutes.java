@@ -63,7 +63,11 @@ final class GroupRoutes {
 
   private static Response listGroups(ApiRequest request) {
     return Responses.createOk(
-        Map.of("groups", request.device().getGroups().stream().map(NamedStatus::of).toList()));
+        Map.of(
+            "groups",
+            request.device().getGroups().stream().map(NamedStatus::of).toList(),
+            "unreadable_group_ids",
+            request.device().getUnreadableGroupIds()));
   }
 
   private static CompletableFuture<Response> awaitStatus(ApiRequest request) {
@@ -100,7 +104,13 @@ final class GroupRoutes {
   }
 
   private static Response forgetGroup(ApiRequest request) {
-    request.getGroup().forget("true".equals(request.getQueryParameter("discard_unreplicated")));
+    boolean discards = "true".equals(request.getQueryParameter("discard_unreplicated"));
+    String groupId = request.getPathParameter("group_id");
+    if (discards && request.device().getUnreadableGroupIds().contains(groupId)) {
+      request.device().forgetUnreadableGroup(groupId);
+    } else {
+      request.getGroup().forget(discards);
+    }
     return Response.ofNoContent();
   }
 

@@ -62,7 +62,7 @@ final class Responses {
 
   private static HttpResponseStatus getHttpStatus(ErrorCode code) {
     return switch (code) {
-      case NOT_YET_SYNCED -> HttpResponseStatus.SERVICE_UNAVAILABLE;
+      case NOT_YET_SYNCED, BUSY -> HttpResponseStatus.SERVICE_UNAVAILABLE;
       case INVALID_REQUEST, INVALID_SQL, UNSUPPORTED_SCHEMA, INVALID_INVITATION ->
           HttpResponseStatus.BAD_REQUEST;
       case PERMISSION_DENIED -> HttpResponseStatus.FORBIDDEN;

@@ -38,14 +38,15 @@ final class SqlRoutes {
     String idempotencyKey =
         body.hasField("idempotency_key") ? body.getString("idempotency_key") : null;
     return acknowledgeCommit(
-        request, group.executeBatch(idempotencyKey, body.getStatements("statements")));
+        request,
+        group.executeBatch(idempotencyKey, body.getStatements("statements"), request.finished()));
   }
 
   private static Response runQuery(ApiRequest request) {
     Group group = request.getGroup();
     SqlStatement query = request.parseBody("sql", "params").toStatement();
     return ResultStream.respondWithRows(
-        group.openCursor(query.sql(), query.parameters().toArray()), request.executor());
+        group.openCursor(query.sql(), query.parameters().toArray()), request.streamExecutor());
   }
 
   private static Response ensureSchema(ApiRequest request) {
@@ -68,7 +69,7 @@ final class SqlRoutes {
   }
 
   private static Response acknowledgeCommit(ApiRequest request, Commit commit) {
-    return ResultStream.respondWithCommit(commit, request.executor());
+    return ResultStream.respondWithCommit(commit, request.streamExecutor());
   }
 
   private static Response getLastChange(ApiRequest request) {

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
@@ -27,20 +28,25 @@ final class WorkerPools implements AutoCloseable {
     /** Runs SQL on a read connection. */
     QUERY,
     /** Waits for the group's write lock, and usually for an fsync. */
-    WRITE
+    WRITE,
+    /**
+     * Continues a result. It never queues, because the other calls may be waiting for its memory.
+     */
+    STREAM
   }
 
   private final Map<Kind, ThreadPoolExecutor> pools = new EnumMap<>(Kind.class);
 
   WorkerPools() {
     for (Kind kind : Kind.values()) {
+      boolean queues = kind != Kind.STREAM;
       ThreadPoolExecutor pool =
           new ThreadPoolExecutor(
-              MAX_THREADS_PER_POOL,
-              MAX_THREADS_PER_POOL,
+              queues ? MAX_THREADS_PER_POOL : 0,
+              queues ? MAX_THREADS_PER_POOL : Integer.MAX_VALUE,
               IDLE_TIMEOUT_SECONDS,
               TimeUnit.SECONDS,
-              new LinkedBlockingQueue<>(),
+              queues ? new LinkedBlockingQueue<>() : new SynchronousQueue<>(),
               new DefaultThreadFactory("dundb-api-" + kind.name().toLowerCase(Locale.ROOT), true),
               new ThreadPoolExecutor.DiscardPolicy());
       pool.allowCoreThreadTimeOut(true);

@@ -11,8 +11,10 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class StreamingTest extends ApiFixture {
@@ -77,6 +79,38 @@ class StreamingTest extends ApiFixture {
 
       assertThat(readEvent(events, "result").at("/rows/0/0").asText()).isEqualTo(text);
     }
+  }
+
+  @Test
+  void liveQueryReportsAFailure() throws IOException {
+    try (Socket socket = sendSql("live-query", "SELECT json(body) FROM notes")) {
+      BufferedReader events =
+          new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+      readEvent(events, "result");
+
+      group.execute("INSERT INTO notes VALUES ('a', '{')");
+
+      assertThat(readEvent(events, "error").path("code").asText()).isEqualTo("INVALID_SQL");
+    }
+  }
+
+  @Test
+  void valuesLargerThanAChunkArriveUnchanged() throws Exception {
+    String text = "\"🐈\0é".repeat(60_000);
+    byte[] blob = new byte[100_001];
+    new Random(1).nextBytes(blob);
+    group.execute("INSERT INTO notes VALUES ('a', ?), ('b', ?)", text, blob);
+
+    JsonNode rows =
+        sendRequest(
+                "POST",
+                groupPath + "/query",
+                Map.of("sql", "SELECT body, '', NULL, 1 FROM notes ORDER BY id"))
+            .body()
+            .path("rows");
+
+    assertThat(rows.get(0)).isEqualTo(JSON.valueToTree(Arrays.asList(text, "", null, 1)));
+    assertThat(rows.at("/1/0/base64").binaryValue()).isEqualTo(blob);
   }
 
   @Test

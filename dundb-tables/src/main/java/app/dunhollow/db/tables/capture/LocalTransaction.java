@@ -22,6 +22,7 @@ import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.schema.SchemaStatement;
 import app.dunhollow.db.tables.sql.Parameters;
 import app.dunhollow.db.tables.sql.ParsedStatement;
+import app.dunhollow.db.tables.storage.MemoryBudget;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import app.dunhollow.db.tables.storage.StoredRow;
 import app.dunhollow.db.tables.storage.TableRows;
@@ -62,6 +63,7 @@ public final class LocalTransaction {
   private final List<ByteString> continuations = new ArrayList<>();
   private final PayloadEncoder encoder;
   private final ReferenceChecks references;
+  private final SavepointStack savepoints;
   private @Nullable String groupName;
   private boolean ended;
 
@@ -74,17 +76,32 @@ public final class LocalTransaction {
     this.merger = merger;
     encoder = new PayloadEncoder(versions.getAuthor());
     references = new ReferenceChecks(connection);
+    savepoints = new SavepointStack(store, this::markState);
     savepoint = store.createOutermostSavepoint();
+  }
+
+  public SavepointStack getSavepoints() {
+    return savepoints;
   }
 
   /** Runs one query, row change or schema change. */
   public StatementResult execute(
       ParsedStatement statement, List<? extends @Nullable Object> parameters) {
-    if (statement.kind() == ParsedStatement.Kind.QUERY) {
-      return runStatement(statement, parameters);
+    try (MemoryBudget.Reservation memory = MemoryBudget.RESULTS.createReservation()) {
+      return execute(statement, parameters, memory);
+    }
+  }
+
+  /** Runs one statement, whose result counts toward {@code memory}. */
+  public StatementResult execute(
+      ParsedStatement statement,
+      List<? extends @Nullable Object> parameters,
+      MemoryBudget.Reservation memory) {
+    if (statement.isQuery()) {
+      return runStatement(statement, parameters, memory);
     }
     if (statement.kind() != ParsedStatement.Kind.SCHEMA_CHANGE) {
-      return changeRows(statement, parameters);
+      return changeRows(statement, parameters, memory);
     }
     SchemaStatement schemaStatement = SchemaStatement.parse(statement.sql());
     if (!parameters.isEmpty()) {
@@ -121,9 +138,9 @@ public final class LocalTransaction {
     CatalogTable table = store.getCatalog().getTable(statement.table());
     prepareTriggers(table).ensureSeedTrigger(table);
     TableStore.Savepoint trial = store.createSavepoint();
-    try {
+    try (MemoryBudget.Reservation memory = MemoryBudget.RESULTS.createReservation()) {
       recorder.recordStatement(
-          ChangeRecorder.MODE_SEED, events::add, () -> runStatement(statement, parameters));
+          ChangeRecorder.MODE_SEED, events::add, () -> runStatement(statement, parameters, memory));
     } finally {
       trial.rollback();
     }
@@ -136,7 +153,7 @@ public final class LocalTransaction {
         "Changed row count of the transaction",
         (long) encoder.getRowCount() + events.size(),
         Limits.MAX_COMMIT_ROWS);
-    runAtomically(() -> writeSeedRows(table, events)).forEach(encoder::addRow);
+    runAtomically(() -> writeSeedRows(statement, table, events)).forEach(encoder::addRow);
   }
 
   /** Sets the name of a new group, in the founder's first transaction. */
@@ -147,6 +164,7 @@ public final class LocalTransaction {
 
   /** Returns the payload, or null if nothing changed. After an exception, roll back. */
   public @Nullable Output finish() {
+    savepoints.releaseAll();
     references.runDeferredChecks();
     savePendingRows();
     store.updateDroppedTables();
@@ -163,6 +181,7 @@ public final class LocalTransaction {
   /** Keeps the changes for the store's next commit, once the payload is in the log. */
   public void release() {
     ended = true;
+    pendingChanges.releaseMemory();
     savepoint.release();
   }
 
@@ -170,15 +189,30 @@ public final class LocalTransaction {
   public void rollback() {
     if (!ended) {
       ended = true;
+      pendingChanges.releaseMemory();
       savepoint.rollback();
     }
   }
 
-  private List<RowUpdate> writeSeedRows(CatalogTable table, List<ChangeRecorder.Event> inserts) {
+  /** Returns an action that restores all that this transaction now holds outside of SQLite. */
+  private Runnable markState() {
+    int schemaChangeCount = schemaChanges.size();
+    int continuationCount = continuations.size();
+    List<Runnable> parts =
+        List.of(pendingChanges.markState(), encoder.markState(), references.markState());
+    return () -> {
+      schemaChanges.subList(schemaChangeCount, schemaChanges.size()).clear();
+      continuations.subList(continuationCount, continuations.size()).clear();
+      parts.forEach(Runnable::run);
+    };
+  }
+
+  private List<RowUpdate> writeSeedRows(
+      ParsedStatement statement, CatalogTable table, List<ChangeRecorder.Event> inserts) {
     Version version = versions.createVersion(Version.ZERO);
     List<RowUpdate> updates = new ArrayList<>();
     for (ChangeRecorder.Event event : inserts) {
-      RowEvent row = RowEvent.parse(table, event);
+      RowEvent row = RowEvent.parse(statement, table, event);
       ByteString key = row.key();
       TableRows rows = store.getRows(table.getId());
       if (rows.readState(key).isEmpty()) {
@@ -212,7 +246,9 @@ public final class LocalTransaction {
   }
 
   private StatementResult changeRows(
-      ParsedStatement statement, List<? extends @Nullable Object> parameters) {
+      ParsedStatement statement,
+      List<? extends @Nullable Object> parameters,
+      MemoryBudget.Reservation memory) {
     CatalogTable table = store.getCatalog().getTable(statement.table());
     CaptureTriggers triggers = prepareTriggers(table);
     triggers.checkConflictPolicy(statement, table);
@@ -223,8 +259,8 @@ public final class LocalTransaction {
           StatementResult result =
               recorder.recordStatement(
                   ChangeRecorder.MODE_WRITE,
-                  event -> stageEvent(triggers, event),
-                  () -> runStatement(statement, parameters));
+                  event -> stageEvent(statement, triggers, event),
+                  () -> runStatement(statement, parameters, memory));
           references.runStatementChecks();
           return result;
         };
@@ -234,7 +270,7 @@ public final class LocalTransaction {
           statement.returnsRows() || triggers.hasRelations(table)
               ? runAtomically(write)
               : write.get();
-      pendingChanges.addStagedEvents(statement);
+      pendingChanges.addStagedEvents();
       return result;
     } finally {
       pendingChanges.discardStagedEvents();
@@ -242,22 +278,27 @@ public final class LocalTransaction {
     }
   }
 
-  private void stageEvent(CaptureTriggers triggers, ChangeRecorder.Event event) {
+  private void stageEvent(
+      ParsedStatement statement, CaptureTriggers triggers, ChangeRecorder.Event event) {
     if (event.operation() == ChangeRecorder.REFERENCE_CHANGED) {
       references.stageCheck(triggers.getRelation(event.subject()), event.values());
     } else {
-      pendingChanges.stageEvent(triggers.getTable(event.subject()), event);
+      pendingChanges.stageEvent(statement, triggers.getTable(event.subject()), event);
     }
   }
 
   private StatementResult runStatement(
-      ParsedStatement statement, List<? extends @Nullable Object> parameters) {
-    boolean changesRows = statement.kind() != ParsedStatement.Kind.QUERY;
+      ParsedStatement statement,
+      List<? extends @Nullable Object> parameters,
+      MemoryBudget.Reservation memory) {
+    boolean changesRows = !statement.isQuery();
     // Concurrent updates can merge into a larger row, so the limit applies to local writes only.
-    connection.setLengthLimit(changesRows ? Limits.MAX_ROW_BYTES : Limits.MAX_RESULT_ROW_BYTES);
+    int maxValueBytes = changesRows ? Limits.MAX_ROW_BYTES : Limits.MAX_RESULT_ROW_BYTES;
     try {
       return StatementResult.readFrom(
-          connection.startUserStatement(statement.sql(), parameters), changesRows);
+          connection.startUserStatement(statement, parameters, store.getCatalog(), maxValueBytes),
+          changesRows,
+          memory);
     } finally {
       connection.setLengthLimit(Integer.MAX_VALUE);
     }

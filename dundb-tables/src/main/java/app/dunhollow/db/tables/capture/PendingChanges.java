@@ -7,6 +7,7 @@ import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
+import app.dunhollow.db.tables.storage.MemoryBudget;
 import app.dunhollow.db.tables.storage.TableRows;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
@@ -21,8 +22,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Folds the events of a transaction's statements into one change per row. */
 final class PendingChanges {
-  private final Map<CatalogTable, Map<ByteString, PendingRow>> rowsByTable = new LinkedHashMap<>();
+  /** The heap that a change takes until it is in the log: its copies, and the objects around it. */
+  private static final int COPY_COUNT = 3;
+
+  private static final int VALUE_OVERHEAD_BYTES = 48;
+  private static final int ROW_OVERHEAD_BYTES = 400;
+
+  /** The events of each statement. */
+  private List<List<RowEvent>> statements = new ArrayList<>();
+
   private final List<RowEvent> stagedEvents = new ArrayList<>();
+  private final MemoryBudget.Reservation memory = MemoryBudget.TRANSACTIONS.createReservation();
   private long rowCount;
   private long byteCount;
   private long valueCount;
@@ -30,16 +40,19 @@ final class PendingChanges {
   private long stagedValueCount;
 
   boolean isEmpty() {
-    return rowsByTable.isEmpty();
+    return statements.isEmpty();
   }
 
   /**
    * Holds {@code event} until its statement ends. Throws if the transaction would exceed a limit.
    */
-  void stageEvent(CatalogTable table, ChangeRecorder.Event event) {
-    stagedEvents.add(RowEvent.parse(table, event));
+  void stageEvent(ParsedStatement statement, CatalogTable table, ChangeRecorder.Event event) {
+    stagedEvents.add(RowEvent.parse(statement, table, event));
     List<@Nullable Object> values = event.values().subList(1, event.values().size());
-    stagedByteCount += Values.estimateSize(values);
+    long size = Values.estimateSize(values);
+    memory.addBytes(
+        COPY_COUNT * size + (long) VALUE_OVERHEAD_BYTES * values.size() + ROW_OVERHEAD_BYTES);
+    stagedByteCount += size;
     stagedValueCount += values.size();
     Limits.checkLimit(
         "Changed row count of the transaction (use several, or DROP TABLE)",
@@ -53,33 +66,41 @@ final class PendingChanges {
         Limits.MAX_COMMIT_VALUES);
   }
 
+  void releaseMemory() {
+    statements = new ArrayList<>();
+    memory.close();
+  }
+
   void discardStagedEvents() {
     stagedEvents.clear();
     stagedByteCount = 0;
     stagedValueCount = 0;
   }
 
-  /** Adds the staged events, now that {@code statement} has succeeded. */
-  void addStagedEvents(ParsedStatement statement) {
+  /** Adds the staged events, now that their statement has succeeded. */
+  void addStagedEvents() {
     rowCount += stagedEvents.size();
     byteCount += stagedByteCount;
     valueCount += stagedValueCount;
-    // REPLACE deletes a visible row and inserts it again, which replicates as an update.
-    Set<PendingRow> replacedRows = new LinkedHashSet<>();
-    for (RowEvent event : stagedEvents) {
-      PendingRow row =
-          rowsByTable
-              .computeIfAbsent(event.table(), table -> new LinkedHashMap<>())
-              .computeIfAbsent(event.key(), key -> new PendingRow(event));
-      if (event.operation() != ChangeRecorder.DELETED) {
-        addWrite(statement, event, row, !replacedRows.isEmpty() && replacedRows.remove(row));
-      } else if (statement.kind() == ParsedStatement.Kind.INSERT) {
-        replacedRows.add(row);
-      } else {
-        row.recordDelete();
-      }
+    if (!stagedEvents.isEmpty()) {
+      statements.add(List.copyOf(stagedEvents));
     }
-    replacedRows.forEach(PendingRow::recordDelete);
+  }
+
+  /** Returns an action that restores the present changes, also after {@link #saveChanges}. */
+  Runnable markState() {
+    List<List<RowEvent>> initialStatements = statements;
+    int statementCount = statements.size();
+    long initialRowCount = rowCount;
+    long initialByteCount = byteCount;
+    long initialValueCount = valueCount;
+    return () -> {
+      initialStatements.subList(statementCount, initialStatements.size()).clear();
+      statements = initialStatements;
+      rowCount = initialRowCount;
+      byteCount = initialByteCount;
+      valueCount = initialValueCount;
+    };
   }
 
   /**
@@ -88,9 +109,9 @@ final class PendingChanges {
    */
   void saveChanges(TableStore store, VersionSource versions, Consumer<RowUpdate> updates) {
     Map<TableRows, List<PendingRow>> tables = new LinkedHashMap<>();
-    rowsByTable.forEach(
-        (table, rows) -> tables.put(store.getRows(table.getId()), new ArrayList<>(rows.values())));
-    rowsByTable.clear();
+    takeRows()
+        .forEach(
+            (tableId, rows) -> tables.put(store.getRows(tableId), new ArrayList<>(rows.values())));
     Version highest = Version.ZERO;
     for (Map.Entry<TableRows, List<PendingRow>> table : tables.entrySet()) {
       highest = Version.max(highest, loadMetadata(table.getKey(), table.getValue()));
@@ -104,6 +125,34 @@ final class PendingChanges {
                   rows.forEach(row -> row.deleteMovedMetadata(writer));
                   rows.forEach(row -> updates.accept(row.saveChange(table, version, writer)));
                 }));
+  }
+
+  /** Removes the events, and returns their net effects by table id and key. */
+  private Map<ByteString, Map<ByteString, PendingRow>> takeRows() {
+    Map<ByteString, Map<ByteString, PendingRow>> rowsByTable = new LinkedHashMap<>();
+    // REPLACE deletes a visible row and inserts it again, which replicates as an update.
+    Set<PendingRow> replacedRows = new LinkedHashSet<>();
+    for (List<RowEvent> events : statements) {
+      for (RowEvent event : events) {
+        PendingRow row =
+            rowsByTable
+                .computeIfAbsent(event.table().getId(), tableId -> new LinkedHashMap<>())
+                .computeIfAbsent(event.key(), key -> new PendingRow(event));
+        if (event.operation() != ChangeRecorder.DELETED) {
+          addWrite(event, row, !replacedRows.isEmpty() && replacedRows.remove(row));
+        } else if (event.statement().kind() == ParsedStatement.Kind.INSERT) {
+          replacedRows.add(row);
+        } else {
+          row.recordDelete();
+        }
+      }
+      if (!replacedRows.isEmpty()) {
+        replacedRows.forEach(PendingRow::recordDelete);
+        replacedRows.clear();
+      }
+    }
+    statements = new ArrayList<>();
+    return rowsByTable;
   }
 
   /**
@@ -133,8 +182,8 @@ final class PendingChanges {
     return highest;
   }
 
-  private static void addWrite(
-      ParsedStatement statement, RowEvent event, PendingRow row, boolean replacesRow) {
+  private static void addWrite(RowEvent event, PendingRow row, boolean replacesRow) {
+    ParsedStatement statement = event.statement();
     CatalogTable table = event.table();
     List<String> columns = new ArrayList<>();
     if (!statement.assignedColumns().isEmpty()

@@ -31,7 +31,7 @@ final class ReferenceChecks {
 
   private final SqlConnection connection;
   private final Set<Check> stagedChecks = new LinkedHashSet<>();
-  private final Set<Check> deferredChecks = new LinkedHashSet<>();
+  private List<Check> deferredChecks = new ArrayList<>();
   private boolean enabled = true;
 
   ReferenceChecks(SqlConnection connection) {
@@ -66,8 +66,20 @@ final class ReferenceChecks {
   }
 
   void runDeferredChecks() {
-    deferredChecks.forEach(this::runCheck);
-    deferredChecks.clear();
+    if (!deferredChecks.isEmpty()) {
+      new LinkedHashSet<>(deferredChecks).forEach(this::runCheck);
+      deferredChecks = new ArrayList<>();
+    }
+  }
+
+  /** Returns an action that restores the present deferred checks. */
+  Runnable markState() {
+    List<Check> checks = deferredChecks;
+    int checkCount = checks.size();
+    return () -> {
+      checks.subList(checkCount, checks.size()).clear();
+      deferredChecks = checks;
+    };
   }
 
   private void runCheck(Check check) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.sql.ParsedStatement;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,12 +18,13 @@ import org.jspecify.annotations.Nullable;
  *     CaptureTriggers#listReferenceColumns}; empty for a delete
  */
 record RowEvent(
+    ParsedStatement statement,
     int operation,
     CatalogTable table,
     Long rowNumber,
     ByteString key,
     List<@Nullable Object> values) {
-  static RowEvent parse(CatalogTable table, ChangeRecorder.Event event) {
+  static RowEvent parse(ParsedStatement statement, CatalogTable table, ChangeRecorder.Event event) {
     List<@Nullable Object> arguments = event.values();
     int keyEnd = 1 + table.getKeyColumns().size();
     List<Object> keyValues = new ArrayList<>(keyEnd);
@@ -32,6 +34,7 @@ record RowEvent(
     ByteString key = RowKeys.encodeKey(keyValues);
     Limits.checkLimit("Primary key size in bytes", key.size(), Limits.MAX_KEY_BYTES);
     return new RowEvent(
+        statement,
         event.operation(),
         table,
         (Long) requireNonNull(arguments.get(0)),

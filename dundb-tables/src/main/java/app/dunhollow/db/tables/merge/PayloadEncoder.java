@@ -53,6 +53,24 @@ public final class PayloadEncoder {
     }
   }
 
+  /** Returns an action that removes the rows which are added from now on. */
+  public Runnable markState() {
+    int byteCount = writer.getSize();
+    int initialRowCount = rowCount;
+    long initialValueCount = valueCount;
+    int tableCount = tableIds.size();
+    int columnCount = columns.size();
+    int versionCount = versions.size();
+    return () -> {
+      writer.truncate(byteCount);
+      rowCount = initialRowCount;
+      valueCount = initialValueCount;
+      tableIds.values().removeIf(index -> index >= tableCount);
+      columns.values().removeIf(index -> index >= columnCount);
+      versions.values().removeIf(index -> index >= versionCount);
+    };
+  }
+
   /** Throws {@link LimitExceededException} for any commit that a peer would refuse as too large. */
   public ByteString finishPayload(@Nullable String groupName, List<SchemaChange> schemaChanges) {
     Limits.checkLimit(

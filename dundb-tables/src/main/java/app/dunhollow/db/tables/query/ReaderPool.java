@@ -3,6 +3,7 @@ package app.dunhollow.db.tables.query;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.storage.RowCursor;
 import app.dunhollow.db.tables.storage.SqlConnection;
@@ -30,13 +31,14 @@ public final class ReaderPool implements AutoCloseable {
 
   /** Starts a query on the committed state. */
   public RowCursor openCursor(
-      ParsedStatement statement, List<? extends @Nullable Object> parameters) {
-    if (statement.kind() != ParsedStatement.Kind.QUERY) {
+      ParsedStatement statement, List<? extends @Nullable Object> parameters, Catalog schema) {
+    if (!statement.isQuery()) {
       throw new InvalidSqlException("A query must be read-only; use execute for a write");
     }
     SqlConnection connection = borrowConnection();
     try {
-      RowCursor cursor = connection.startUserStatement(statement.sql(), parameters);
+      RowCursor cursor =
+          connection.startUserStatement(statement, parameters, schema, Limits.MAX_RESULT_ROW_BYTES);
       cursor.setCloseAction(() -> returnConnection(connection));
       return cursor;
     } catch (RuntimeException e) {
@@ -49,6 +51,7 @@ public final class ReaderPool implements AutoCloseable {
   public PinnedReader pinState() {
     SqlConnection connection = borrowConnection();
     try {
+      connection.setLengthLimit(Integer.MAX_VALUE);
       // SQLite keeps its read transaction while any statement of the connection is unfinished.
       RowCursor pin = connection.query("SELECT 1 FROM sqlite_master");
       pin.setCloseAction(() -> returnConnection(connection));
@@ -83,7 +86,6 @@ public final class ReaderPool implements AutoCloseable {
     SqlConnection connection = idleConnections.poll();
     if (connection == null) {
       connection = new SqlConnection(file, true, environment);
-      connection.setLengthLimit(Limits.MAX_RESULT_ROW_BYTES);
     }
     borrowedCount++;
     return connection;

@@ -2,9 +2,9 @@ package app.dunhollow.db.tables.query;
 
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.row.Values;
+import app.dunhollow.db.tables.storage.MemoryBudget;
 import app.dunhollow.db.tables.storage.RowCursor;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,18 +14,29 @@ public record StatementResult(
   public static final StatementResult EMPTY = new StatementResult(List.of(), List.of(), 0);
 
   /** About what a boxed value costs on the heap. */
-  private static final int VALUE_OVERHEAD_BYTES = 32;
+  private static final int VALUE_OVERHEAD_BYTES = 40;
 
   /** Reads and closes {@code cursor}; {@code changesRows} marks rows from a RETURNING clause. */
   public static StatementResult readFrom(RowCursor cursor, boolean changesRows) {
+    try (MemoryBudget.Reservation memory = MemoryBudget.RESULTS.createReservation()) {
+      return readFrom(cursor, changesRows, memory);
+    }
+  }
+
+  /** Adds the result to {@code memory}, to whose total the limit on a result applies. */
+  public static StatementResult readFrom(
+      RowCursor cursor, boolean changesRows, MemoryBudget.Reservation memory) {
     try (cursor) {
       List<String> columns = cursor.readColumnNames();
       List<@Nullable Object[]> rows = new ArrayList<>();
-      long byteCount = 0;
-      for (@Nullable Object[] row = cursor.readRow(); row != null; row = cursor.readRow()) {
-        byteCount += estimateRowBytes(Arrays.asList(row));
-        Limits.checkLimit(
-            "Result size in bytes (use a cursor for more)", byteCount, Limits.MAX_RESULT_BYTES);
+      long overheadBytes = (columns.size() + 1L) * VALUE_OVERHEAD_BYTES;
+      if (!columns.isEmpty()) {
+        addBytes(memory, overheadBytes + Values.estimateSize(columns));
+      }
+      for (@Nullable Object[] row = cursor.readRow(memory);
+          row != null;
+          row = cursor.readRow(memory)) {
+        addBytes(memory, overheadBytes);
         rows.add(row);
       }
       return new StatementResult(
@@ -33,8 +44,11 @@ public record StatementResult(
     }
   }
 
-  /** Returns what a row with {@code values} counts toward {@link Limits#MAX_RESULT_BYTES}. */
-  public static long estimateRowBytes(List<? extends @Nullable Object> values) {
-    return Values.estimateSize(values) + (values.size() + 1L) * VALUE_OVERHEAD_BYTES;
+  private static void addBytes(MemoryBudget.Reservation memory, long byteCount) {
+    memory.addBytes(byteCount);
+    Limits.checkLimit(
+        "Result size in bytes (use a cursor for more)",
+        memory.getUsedBytes(),
+        Limits.MAX_RESULT_BYTES);
   }
 }

@@ -23,6 +23,11 @@ public final class BinaryWriter {
     return size;
   }
 
+  /** Removes the bytes after the first {@code newSize}. */
+  public void truncate(int newSize) {
+    size = newSize;
+  }
+
   /** Writes an unsigned base-128 integer. */
   public void writeNumber(long number) {
     reserve(10);

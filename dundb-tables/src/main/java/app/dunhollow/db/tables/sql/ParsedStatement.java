@@ -28,10 +28,15 @@ public record ParsedStatement(
   /** The statements that are allowed. */
   public enum Kind {
     QUERY,
+    QUERY_PLAN,
     INSERT,
     UPDATE,
     DELETE,
     SCHEMA_CHANGE
+  }
+
+  public boolean isQuery() {
+    return kind == Kind.QUERY || kind == Kind.QUERY_PLAN;
   }
 
   /** Classifies {@code sql}, and refuses what cannot replicate. */
@@ -50,7 +55,15 @@ public record ParsedStatement(
       } while (tokens.accept(","));
     }
     if (tokens.peek().matchesAny("SELECT", "VALUES")) {
-      return new ParsedStatement(Kind.QUERY, sql, "", Set.of(), List.of(), false, false, false);
+      return new ParsedStatement(
+          explainsPlan ? Kind.QUERY_PLAN : Kind.QUERY,
+          sql,
+          "",
+          Set.of(),
+          List.of(),
+          false,
+          false,
+          false);
     }
     if (explainsPlan) {
       throw tokens.createSyntaxError("SELECT");

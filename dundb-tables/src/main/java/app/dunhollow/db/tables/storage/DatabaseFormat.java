@@ -18,7 +18,7 @@ public final class DatabaseFormat {
           "_dundb_visible (table_number INTEGER, row_number INTEGER, state BLOB, PRIMARY KEY (table_number, row_number)) WITHOUT ROWID",
           "_dundb_hidden (table_number INTEGER, key BLOB, state BLOB, PRIMARY KEY (table_number, key)) WITHOUT ROWID",
           "_dundb_conflicts (id INTEGER PRIMARY KEY AUTOINCREMENT, kind, table_name, key, lost_values, detected_at)",
-          "_dundb_properties (name TEXT PRIMARY KEY, value) WITHOUT ROWID");
+          "_dundb_properties (name TEXT PRIMARY KEY, value)");
 
   private DatabaseFormat() {}
 

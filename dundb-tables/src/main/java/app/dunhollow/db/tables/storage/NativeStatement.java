@@ -1,6 +1,7 @@
 package app.dunhollow.db.tables.storage;
 
 import app.dunhollow.db.tables.row.Values;
+import app.dunhollow.db.tables.schema.Catalog;
 import java.nio.charset.StandardCharsets;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -15,8 +16,13 @@ import org.sqlite.core.DB;
  * set would also fetch every column name at every execution.
  */
 final class NativeStatement {
+  /** The UTF-8 bytes, and two arrays of UTF-16. */
+  private static final int TEXT_DECODING_FACTOR = 5;
+
   private final CoreStatement statement;
   private final int parameterCount;
+  private @Nullable Catalog countedSchema;
+  private int valueCount;
 
   NativeStatement(PreparedStatement statement) throws SQLException {
     this.statement = (CoreStatement) statement;
@@ -54,9 +60,30 @@ final class NativeStatement {
     return List.of(statement.pointer.<String[], SQLException>safeRun(DB::column_names));
   }
 
-  /** Returns a value of the present row; a BLOB as a {@code byte[]}. */
-  @Nullable Object readValue(int index) throws SQLException {
-    return statement.pointer.safeRun((database, pointer) -> readColumn(database, pointer, index));
+  /** Returns a value of the present row, a BLOB as a {@code byte[]}, and counts its memory. */
+  @Nullable Object readValue(int index, MemoryBudget.@Nullable Reservation memory)
+      throws SQLException {
+    return statement.pointer.safeRun(
+        (database, pointer) -> readColumn(database, pointer, index, memory));
+  }
+
+  long readInteger(int index) throws SQLException {
+    return statement.pointer.safeRunLong(
+        (database, pointer) -> database.column_long(pointer, index));
+  }
+
+  byte[] readBytes(int index) throws SQLException {
+    return statement.pointer.safeRun((database, pointer) -> database.column_blob(pointer, index));
+  }
+
+  /** Returns the count of {@link ValueCounter} if it is known for {@code schema}, or else 0. */
+  int getValueCount(Catalog schema) {
+    return schema == countedSchema ? valueCount : 0;
+  }
+
+  void setValueCount(Catalog schema, int count) {
+    countedSchema = schema;
+    valueCount = count;
   }
 
   long readChangedRowCount() throws SQLException {
@@ -77,16 +104,41 @@ final class NativeStatement {
     }
   }
 
-  private static @Nullable Object readColumn(DB database, long pointer, int index)
+  private static @Nullable Object readColumn(
+      DB database, long pointer, int index, MemoryBudget.@Nullable Reservation memory)
       throws SQLException {
     return switch (database.column_type(pointer, index)) {
       case Codes.SQLITE_INTEGER -> database.column_long(pointer, index);
       case Codes.SQLITE_FLOAT -> database.column_double(pointer, index);
-      case Codes.SQLITE_BLOB -> database.column_blob(pointer, index);
+      case Codes.SQLITE_BLOB -> readBlob(() -> database.column_blob(pointer, index), memory);
       // The driver's column_text would call back into Java to construct a direct buffer.
-      case Codes.SQLITE_TEXT ->
-          new String(database.column_blob(pointer, index), StandardCharsets.UTF_8);
+      case Codes.SQLITE_TEXT -> readText(() -> database.column_blob(pointer, index), memory);
       default -> null;
     };
+  }
+
+  private static byte[] readBlob(
+      MemoryBudget.ValueCopier copier, MemoryBudget.@Nullable Reservation memory)
+      throws SQLException {
+    if (memory == null) {
+      return copier.copyValue();
+    }
+    byte[] blob = memory.copyValue(copier, 1);
+    memory.addBytes(blob.length);
+    return blob;
+  }
+
+  private static String readText(
+      MemoryBudget.ValueCopier copier, MemoryBudget.@Nullable Reservation memory)
+      throws SQLException {
+    if (memory == null) {
+      return new String(copier.copyValue(), StandardCharsets.UTF_8);
+    }
+    byte[] bytes = memory.copyValue(copier, TEXT_DECODING_FACTOR);
+    String text = new String(bytes, StandardCharsets.UTF_8);
+    // Only ASCII text is certain to take one byte per character on the heap.
+    memory.addBytes(text.length() == bytes.length ? bytes.length : 2L * text.length());
+    memory.releaseUnusedBytes();
+    return text;
   }
 }

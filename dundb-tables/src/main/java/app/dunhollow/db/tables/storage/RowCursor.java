@@ -13,6 +13,7 @@ public final class RowCursor implements AutoCloseable {
   private final SqlConnection connection;
   private final String sql;
   private final boolean fromUser;
+  private final MemoryBudget.@Nullable Reservation rowMemory;
   private @Nullable NativeStatement statement;
   private boolean hasRow;
   private boolean rowConsumed;
@@ -25,11 +26,23 @@ public final class RowCursor implements AutoCloseable {
 
   private long elapsedMillis;
 
-  RowCursor(SqlConnection connection, String sql, @Nullable Object[] values, boolean fromUser) {
+  /** Prepares a statement for its execution. */
+  interface StatementCheck {
+    void checkStatement(NativeStatement statement) throws SQLException;
+  }
+
+  /** Starts {@code sql}. Only an application's statement has a {@code userCheck}. */
+  RowCursor(
+      SqlConnection connection,
+      String sql,
+      @Nullable Object[] values,
+      @Nullable StatementCheck userCheck) {
     this.connection = connection;
     this.sql = sql;
-    this.fromUser = fromUser;
+    fromUser = userCheck != null;
+    rowMemory = fromUser ? MemoryBudget.RESULTS.createReservation() : null;
     try {
+      startStep();
       statement = connection.takeStatement(sql);
       int parameterCount = statement.getParameterCount();
       if (parameterCount != values.length) {
@@ -41,7 +54,9 @@ public final class RowCursor implements AutoCloseable {
                 + values.length
                 + " parameters");
       }
-      startStep();
+      if (userCheck != null) {
+        userCheck.checkStatement(statement);
+      }
       hasRow = statement.start(values);
       columnCount = statement.readColumnCount();
       changedRowCount = fromUser && columnCount == 0 ? statement.readChangedRowCount() : 0;
@@ -70,22 +85,33 @@ public final class RowCursor implements AutoCloseable {
     return changedRowCount;
   }
 
-  /** Returns the next row, or null at the end. A BLOB is a {@code byte[]}, an integer a Long. */
+  /**
+   * Returns the next row, or null at the end. A BLOB is a {@code byte[]}, an integer a Long. The
+   * row counts toward {@link MemoryBudget} until the next call.
+   */
   public @Nullable Object @Nullable [] readRow() {
+    releaseRowMemory();
+    return readRow(rowMemory);
+  }
+
+  /** Like {@link #readRow()}, for a row that counts toward {@code memory}. */
+  public @Nullable Object @Nullable [] readRow(MemoryBudget.@Nullable Reservation memory) {
     try {
       startStep();
       if (statement == null || !hasRow || (rowConsumed && !statement.stepToNextRow())) {
         hasRow = false;
         return null;
       }
-      rowConsumed = true;
+      // A row that fails for lack of memory can be read again.
+      rowConsumed = false;
       @Nullable Object[] row = new Object[columnCount];
       long byteCount = 0;
       for (int index = 0; index < columnCount; index++) {
-        row[index] = statement.readValue(index);
+        row[index] = statement.readValue(index, memory);
         byteCount += fromUser ? Values.estimateValueSize(row[index]) : 0;
         Limits.checkLimit("Result row size in bytes", byteCount, Limits.MAX_RESULT_ROW_BYTES);
       }
+      rowConsumed = true;
       return row;
     } catch (SQLException e) {
       throw handleFailure(e);
@@ -105,6 +131,7 @@ public final class RowCursor implements AutoCloseable {
 
   @Override
   public void close() {
+    releaseRowMemory();
     NativeStatement finished = statement;
     Runnable action = closeAction;
     statement = null;
@@ -127,6 +154,12 @@ public final class RowCursor implements AutoCloseable {
     elapsedMillis += nowMillis - Math.min(progressMillis, nowMillis);
     progressMillis = nowMillis;
     return elapsedMillis > Limits.MAX_STATEMENT_MILLIS;
+  }
+
+  private void releaseRowMemory() {
+    if (rowMemory != null) {
+      rowMemory.close();
+    }
   }
 
   private void startStep() {

@@ -5,12 +5,16 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.row.Values;
+import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.sql.Parameters;
+import app.dunhollow.db.tables.sql.ParsedStatement;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.Paths;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -49,6 +53,8 @@ public final class SqlConnection implements AutoCloseable {
   private @Nullable RowCursor timedCursor;
   private boolean rolledBack;
   private boolean written;
+  private int lengthLimit;
+  private @Nullable Catalog loadedSchema;
   private long generatedUuidCount;
 
   /** Opens {@code file}. A writing connection is always inside a transaction. */
@@ -104,7 +110,7 @@ public final class SqlConnection implements AutoCloseable {
 
   /** Opens a cursor on an internal query. */
   public RowCursor query(String sql, @Nullable Object... parameters) {
-    return new RowCursor(this, sql, parameters, false);
+    return new RowCursor(this, sql, parameters, null);
   }
 
   /** Returns the first row of an internal query, or null. */
@@ -131,13 +137,52 @@ public final class SqlConnection implements AutoCloseable {
     return rows;
   }
 
-  /** Starts a statement from an application or a peer, under the limit on its running time. */
-  public RowCursor startUserStatement(String sql, List<? extends @Nullable Object> parameters) {
+  /**
+   * Starts an application's statement, under the limits on its running time and its memory. The
+   * length limit stays in effect until {@link #setLengthLimit}.
+   *
+   * @param schema defines the statement's views
+   * @param maxValueBytes the length limit, unless the statement holds many values at once
+   */
+  public RowCursor startUserStatement(
+      ParsedStatement parsed,
+      List<? extends @Nullable Object> parameters,
+      Catalog schema,
+      int maxValueBytes) {
     @Nullable Object[] values = new Object[parameters.size()];
     for (int index = 0; index < values.length; index++) {
       values[index] = Parameters.toValue(parameters.get(index));
     }
-    return new RowCursor(this, sql, values, true);
+    if (schema != loadedSchema) {
+      // Only a statement that runs makes SQLite notice a new schema; an EXPLAIN does not.
+      setLengthLimit(Integer.MAX_VALUE);
+      queryValue("SELECT 1 FROM sqlite_master");
+      loadedSchema = schema;
+    }
+    // The length limit also applies while a statement compiles.
+    setLengthLimit(maxValueBytes);
+    return new RowCursor(
+        this,
+        parsed.sql(),
+        values,
+        statement ->
+            setLengthLimit(
+                Math.min(
+                    maxValueBytes,
+                    Limits.MAX_STATEMENT_VALUE_BYTES / countValues(parsed, statement, schema))));
+  }
+
+  private int countValues(ParsedStatement parsed, NativeStatement statement, Catalog schema)
+      throws SQLException {
+    if (parsed.kind() == ParsedStatement.Kind.QUERY_PLAN) {
+      return 1;
+    }
+    if (statement.getValueCount(schema) == 0) {
+      try (PreparedStatement explanation = connection.prepareStatement("EXPLAIN " + parsed.sql())) {
+        statement.setValueCount(schema, ValueCounter.countValues(new NativeStatement(explanation)));
+      }
+    }
+    return statement.getValueCount(schema);
   }
 
   /** Throws unless SQLite can compile {@code sql}, which is not run. */
@@ -152,7 +197,10 @@ public final class SqlConnection implements AutoCloseable {
   /** Sets the size limit of a value or a row. */
   public void setLengthLimit(int byteCount) {
     try {
-      connection.setLimit(SQLiteLimits.SQLITE_LIMIT_LENGTH, byteCount);
+      if (byteCount != lengthLimit) {
+        connection.setLimit(SQLiteLimits.SQLITE_LIMIT_LENGTH, byteCount);
+        lengthLimit = byteCount;
+      }
     } catch (SQLException e) {
       throw SqlErrors.toStorageException(e);
     }

@@ -30,7 +30,9 @@ public final class SqlErrors {
                   + Limits.MAX_ROW_BYTES
                   + " bytes in a write and "
                   + Limits.MAX_RESULT_ROW_BYTES
-                  + " in a query");
+                  + " in a query; a statement that holds N values at once has at most "
+                  + Limits.MAX_STATEMENT_VALUE_BYTES
+                  + " / N bytes for each");
       case SQLITE_INTERRUPT ->
           new LimitExceededException(
               "The statement ran too long, limit " + Limits.MAX_STATEMENT_MILLIS + " ms");
@@ -46,6 +48,13 @@ public final class SqlErrors {
     return getPrimaryCode(failure) == SQLiteErrorCode.SQLITE_FULL
         ? StorageException.forFullDisk("The disk is full; the write was not stored", failure)
         : StorageException.forFailure("SQLite failed: " + getDetail(failure), failure);
+  }
+
+  /** Returns whether {@code failure} says that the content of a file is damaged. */
+  public static boolean isCorruption(Throwable failure) {
+    return failure instanceof SQLException sqlFailure
+        && (getPrimaryCode(sqlFailure) == SQLiteErrorCode.SQLITE_CORRUPT
+            || getPrimaryCode(sqlFailure) == SQLiteErrorCode.SQLITE_NOTADB);
   }
 
   private static SQLiteErrorCode getPrimaryCode(SQLException failure) {

@@ -168,8 +168,13 @@ public final class TableStore {
 
   /** Starts a savepoint. Savepoints end in reverse order. */
   public Savepoint createSavepoint() {
-    connection.execute("SAVEPOINT nested");
-    return new Savepoint(true);
+    return createSavepoint("nested");
+  }
+
+  /** Starts a savepoint that can also end before later ones with other names, and ends those. */
+  public Savepoint createSavepoint(String name) {
+    connection.execute("SAVEPOINT " + name);
+    return new Savepoint(name);
   }
 
   /**
@@ -177,7 +182,7 @@ public final class TableStore {
    * serves as one, so that SQLite need not journal each page that changes.
    */
   public Savepoint createOutermostSavepoint() {
-    return connection.hasWritten() ? createSavepoint() : new Savepoint(false);
+    return connection.hasWritten() ? createSavepoint("outermost") : new Savepoint(null);
   }
 
   /** Reloads the caches after a rollback. */
@@ -192,27 +197,39 @@ public final class TableStore {
     private final int initialIdCount = ids.getSize();
     private final int initialTriggerCount = triggeredTables.size();
 
-    private final boolean nested;
+    /** Null if the transaction itself is the savepoint. */
+    private final @Nullable String name;
 
-    private Savepoint(boolean nested) {
-      this.nested = nested;
+    private Savepoint(@Nullable String name) {
+      this.name = name;
     }
 
     public void release() {
-      if (nested) {
-        connection.execute("RELEASE nested");
+      if (name != null) {
+        connection.execute("RELEASE " + name);
       }
     }
 
     /** Undoes all changes since this savepoint, and ends it. */
     public void rollback() {
+      undoChanges(true);
+    }
+
+    /** Undoes all changes since this savepoint, which stays open. */
+    public void undoChanges() {
+      undoChanges(false);
+    }
+
+    private void undoChanges(boolean ends) {
       if (connection.isAborted()) {
         return;
       }
       try {
-        if (nested) {
-          connection.execute("ROLLBACK TO nested");
-          release();
+        if (name != null) {
+          connection.execute("ROLLBACK TO " + name);
+          if (ends) {
+            release();
+          }
         } else {
           connection.rollback();
         }

@@ -55,6 +55,8 @@ public interface JsonSource {
           return false;
         }
         if (!current.writePart(json)) {
+          // Frees a row before the wait for the memory of the next.
+          current = null;
           current = elements.get();
         }
         return true;
@@ -72,7 +74,7 @@ public interface JsonSource {
         },
         () -> {
           Row row = rows.get();
-          return row == null ? null : ofValue(row);
+          return row == null ? null : RowSource.ofRow(row);
         },
         json -> {
           json.writeEndArray();

@@ -1,0 +1,66 @@
+package app.dunhollow.db.tables.capture;
+
+import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.storage.TableStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** The savepoints that an application has set in one transaction. */
+public final class SavepointStack {
+  /** An open savepoint. {@code restoreMemory} undoes what is not in SQLite. */
+  private record Entry(Object handle, TableStore.Savepoint stored, Runnable restoreMemory) {}
+
+  private static final int MAX_DEPTH = 1_000;
+
+  private final TableStore store;
+  private final Supplier<Runnable> markMemory;
+  private final List<Entry> entries = new ArrayList<>();
+
+  SavepointStack(TableStore store, Supplier<Runnable> markMemory) {
+    this.store = store;
+    this.markMemory = markMemory;
+  }
+
+  /** Sets a savepoint that {@code handle} identifies. */
+  public void addSavepoint(Object handle) {
+    Limits.checkLimit("Open savepoint count", entries.size() + 1L, MAX_DEPTH);
+    entries.add(new Entry(handle, store.createSavepoint("app" + entries.size()), markMemory.get()));
+  }
+
+  /**
+   * Undoes all changes since the savepoint {@code handle}, which stays open, and ends later ones.
+   */
+  public void rollBackTo(Object handle) {
+    int index = findIndex(handle);
+    entries.subList(index + 1, entries.size()).clear();
+    entries.get(index).stored().undoChanges();
+    entries.get(index).restoreMemory().run();
+  }
+
+  /** Ends the savepoint {@code handle} and all later ones, and keeps their changes. */
+  public void releaseSavepoint(Object handle) {
+    releaseFrom(findIndex(handle));
+  }
+
+  void releaseAll() {
+    if (!entries.isEmpty()) {
+      releaseFrom(0);
+    }
+  }
+
+  private void releaseFrom(int index) {
+    entries.get(index).stored().release();
+    entries.subList(index, entries.size()).clear();
+  }
+
+  private int findIndex(Object handle) {
+    for (int index = entries.size() - 1; index >= 0; index--) {
+      if (entries.get(index).handle().equals(handle)) {
+        return index;
+      }
+    }
+    throw new InvalidRequestException("The savepoint has ended, or belongs to another transaction");
+  }
+}
