@@ -22,6 +22,9 @@ public record ReplicaError(String code, String message) {
           "AWAITING_KEY",
           "Some rows are missing until a member that holds their content key is online");
 
+  /** Another device holds the same commits as this one, but different rows. */
+  public static final String TABLES_DIVERGED = "TABLES_DIVERGED";
+
   /** A correctly signed snapshot could not be decrypted or decoded. */
   public static final String INVALID_SNAPSHOT = "INVALID_SNAPSHOT";
 }

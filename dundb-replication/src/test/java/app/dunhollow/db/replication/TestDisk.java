@@ -12,6 +12,7 @@ import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -129,6 +130,11 @@ public final class TestDisk implements GroupStore, ReplicatedState {
       public ByteString writeChunks(Consumer<ByteString> sink) {
         pinnedRows.forEach(row -> sink.accept(ByteString.copyFromUtf8(row)));
         return ByteString.copyFromUtf8(buildsInvalidSnapshots ? "invalid" : "valid");
+      }
+
+      @Override
+      public Map<String, Long> computeTableDigests() {
+        return Map.of("rows", (long) pinnedRows.hashCode());
       }
 
       @Override

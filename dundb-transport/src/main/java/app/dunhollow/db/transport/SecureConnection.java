@@ -78,6 +78,11 @@ abstract class SecureConnection implements Connection, PacketChannel.Listener {
   }
 
   @Override
+  public final boolean hasUnsentData() {
+    return !closed && unsentBytes.get() > 0;
+  }
+
+  @Override
   public final boolean isWritable() {
     return !closed && unsentBytes.get() < SEND_BUFFER_BYTES;
   }

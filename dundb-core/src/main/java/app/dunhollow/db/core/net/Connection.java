@@ -24,6 +24,9 @@ public interface Connection {
   /** Returns false while the send buffer is full; {@link ConnectionListener#onWritable} follows. */
   boolean isWritable();
 
+  /** Returns whether a queued frame has not yet been passed to the network. */
+  boolean hasUnsentData();
+
   /** Closes the connection after a best-effort attempt to deliver the queued frames. */
   void close();
 }

@@ -53,6 +53,11 @@ final class VirtualConnection implements Connection {
   }
 
   @Override
+  public boolean hasUnsentData() {
+    return !closed && output.hasUnsentData();
+  }
+
+  @Override
   public boolean isWritable() {
     return !closed && output.isWritable();
   }

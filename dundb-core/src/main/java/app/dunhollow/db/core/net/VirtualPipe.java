@@ -35,6 +35,10 @@ final class VirtualPipe {
     this.writableHandler = writableHandler;
   }
 
+  boolean hasUnsentData() {
+    return !sendBuffer.isEmpty();
+  }
+
   boolean isWritable() {
     return writable;
   }

@@ -49,6 +49,10 @@ final class FrameWriter {
     connection.sendFrame(FrameCodec.encodeFrame(frame.build()));
   }
 
+  boolean hasUnsentData() {
+    return connection.hasUnsentData();
+  }
+
   boolean isWritable() {
     return connection.isWritable();
   }

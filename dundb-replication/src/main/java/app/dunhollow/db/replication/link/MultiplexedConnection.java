@@ -174,6 +174,10 @@ final class MultiplexedConnection implements ConnectionListener {
     stream.bindConnection(this, firstSegments.containsKey(stream.getId()));
   }
 
+  boolean hasUnsentData() {
+    return writer != null && writer.hasUnsentData();
+  }
+
   void requestSend(MultiplexedStream stream) {
     getWriter().addReadyStream(stream);
     getWriter().sendSegments();

@@ -79,6 +79,13 @@ final class MultiplexedStream implements PeerStream {
   }
 
   @Override
+  public boolean hasUnsentData() {
+    synchronized (link) {
+      return !sendQueue.isEmpty() || (connection != null && connection.hasUnsentData());
+    }
+  }
+
+  @Override
   public boolean isWritable() {
     synchronized (link) {
       boolean writable = canWrite();

@@ -19,6 +19,9 @@ public interface PeerStream {
   /** Returns false while bulk data should wait; {@link StreamListener#onWritable} follows. */
   boolean isWritable();
 
+  /** Returns whether data of this stream, or of its connection, still waits on this machine. */
+  boolean hasUnsentData();
+
   /** Reports that a received message of {@code byteCount} bytes has been processed. */
   void releaseBytes(int byteCount);
 

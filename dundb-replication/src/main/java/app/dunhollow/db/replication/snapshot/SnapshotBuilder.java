@@ -8,7 +8,11 @@ import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.proto.ManifestBody;
 import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,15 +25,19 @@ public final class SnapshotBuilder {
   private final EntryLog log;
   private final SnapshotStore snapshots;
   private final Executor groupExecutor;
+  private final BiConsumer<List<EntryId>, Map<String, Long>> digestListener;
   private boolean building;
   private volatile boolean closed;
 
+  /** {@code digestListener} receives the frontier and the table digests of each new snapshot. */
   public SnapshotBuilder(
       Machine machine,
       GroupId groupId,
       EntryLog log,
       SnapshotStore snapshots,
-      Executor groupExecutor) {
+      Executor groupExecutor,
+      BiConsumer<List<EntryId>, Map<String, Long>> digestListener) {
+    this.digestListener = digestListener;
     this.machine = machine;
     this.groupId = groupId;
     this.log = log;
@@ -49,41 +57,49 @@ public final class SnapshotBuilder {
         ManifestBody.newBuilder()
             .setKeyId(keyId)
             .addAllFrontier(EntryId.toMessages(log.getAncestry().getTipsAfter(0)));
-    machine
-        .environment()
-        .scheduler()
-        .executeInBackground(
-            () -> {
-              try (source) {
-                body.addChunks(ManifestBody.Chunk.getDefaultInstance());
-                ByteString header =
-                    source.writeChunks(
-                        chunk ->
-                            body.addChunks(
-                                storeChunk(
-                                    slot,
-                                    body.getChunksCount(),
-                                    body.getChunksCount() + 1,
-                                    key,
-                                    chunk)));
-                body.setChunks(0, storeChunk(slot, 0, body.getChunksCount(), key, header));
-                Manifest manifest = Manifest.sign(groupId, machine.identity(), body);
-                groupExecutor.execute(
-                    () -> snapshots.markComplete(snapshots.saveManifest(slot, manifest), log));
-              } catch (RuntimeException e) {
-                if (!closed) {
-                  LOG.warn("Snapshot build failed: groupId={}", groupId, e);
-                }
-                groupExecutor.execute(() -> snapshots.deleteSlot(slot));
-              } finally {
-                groupExecutor.execute(() -> building = false);
-              }
-            });
+    Set<Long> coveredSlots = snapshots.listLogItemSlots();
+    Runnable build =
+        () -> {
+          try (source) {
+            Manifest manifest = writeChunks(source, slot, key, body);
+            Map<String, Long> digests = source.computeTableDigests();
+            groupExecutor.execute(() -> finishBuild(slot, manifest, coveredSlots, digests));
+          } catch (RuntimeException e) {
+            if (!closed) {
+              LOG.warn("Snapshot build failed: groupId={}", groupId, e);
+            }
+            groupExecutor.execute(() -> snapshots.deleteSlot(slot));
+          } finally {
+            groupExecutor.execute(() -> building = false);
+          }
+        };
+    machine.environment().scheduler().executeInBackground(build);
   }
 
   /** Ends a running build at its next chunk. */
   public void close() {
     closed = true;
+  }
+
+  private Manifest writeChunks(
+      SnapshotSource source, long slot, SymmetricKey key, ManifestBody.Builder body) {
+    body.addChunks(ManifestBody.Chunk.getDefaultInstance());
+    ByteString header =
+        source.writeChunks(
+            chunk -> {
+              int index = body.getChunksCount();
+              body.addChunks(storeChunk(slot, index, index + 1, key, chunk));
+            });
+    body.setChunks(0, storeChunk(slot, 0, body.getChunksCount(), key, header));
+    return Manifest.sign(groupId, machine.identity(), body);
+  }
+
+  private void finishBuild(
+      long slot, Manifest manifest, Set<Long> coveredSlots, Map<String, Long> digests) {
+    StoredSnapshot snapshot = snapshots.saveManifest(slot, manifest);
+    snapshots.markComplete(snapshot, log);
+    snapshots.replaceLogItems(coveredSlots, snapshot);
+    digestListener.accept(manifest.getFrontier(), digests);
   }
 
   private ManifestBody.Chunk storeChunk(

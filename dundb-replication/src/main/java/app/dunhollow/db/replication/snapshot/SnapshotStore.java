@@ -12,7 +12,9 @@ import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -65,9 +67,13 @@ public final class SnapshotStore {
     return findSnapshot(snapshot -> snapshot.getManifest().getId().equals(snapshotId));
   }
 
-  /** Returns the snapshot that a log item names. */
+  /** Returns the snapshot that a log item names, or the one that has replaced it. */
   public StoredSnapshot getBySlot(long slot) {
-    StoredSnapshot snapshot = snapshots.get(slot);
+    StoredSnapshot snapshot =
+        findSnapshot(
+            stored ->
+                stored.getSlot() == slot
+                    || stored.getState().getReplacedSlotsList().contains(slot));
     if (snapshot == null) {
       throw new CorruptRecordException(RecordType.MANIFEST.createKey(slot));
     }
@@ -127,6 +133,32 @@ public final class SnapshotStore {
       current = null;
       snapshots.values().forEach(this::selectIfBetter);
     }
+  }
+
+  /** Returns the slots that log items name. */
+  Set<Long> listLogItemSlots() {
+    Set<Long> slots = new TreeSet<>();
+    for (StoredSnapshot snapshot : snapshots.values()) {
+      List<Long> replacedSlots = snapshot.getState().getReplacedSlotsList();
+      if (snapshot.getState().getInLog()) {
+        slots.addAll(replacedSlots.isEmpty() ? List.of(snapshot.getSlot()) : replacedSlots);
+      }
+    }
+    return slots;
+  }
+
+  /**
+   * Lets {@code replacement} stand for the log items that name {@code slots}, so that their
+   * snapshots are deleted. This machine must have built it: the old ones may be the last copy of
+   * their commits, and another author's snapshot could lack those.
+   */
+  void replaceLogItems(Set<Long> slots, StoredSnapshot replacement) {
+    for (long slot : slots) {
+      StoredSnapshot replaced = getBySlot(slot);
+      replaced.saveState(replaced.getState().toBuilder().setInLog(false));
+    }
+    replacement.saveState(
+        replacement.getState().toBuilder().setInLog(!slots.isEmpty()).addAllReplacedSlots(slots));
   }
 
   /** Reserves a slot for a snapshot that this machine builds. A restart deletes it. */

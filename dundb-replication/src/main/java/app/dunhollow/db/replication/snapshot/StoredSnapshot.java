@@ -38,6 +38,11 @@ public final class StoredSnapshot {
     return state.getStoredChunkCount();
   }
 
+  /** Returns how many stored chunks wait for an early installation. */
+  public int countUninstalledChunks() {
+    return state.getPartlyInstalled() ? getStoredChunkCount() - state.getInstalledChunkCount() : 0;
+  }
+
   public boolean hasAllChunks() {
     return getStoredChunkCount() == manifest.getChunkCount();
   }

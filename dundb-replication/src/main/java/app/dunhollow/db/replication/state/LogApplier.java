@@ -15,6 +15,7 @@ import app.dunhollow.db.replication.proto.DeletionState;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
+import app.dunhollow.db.replication.store.CorruptRecordException;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
@@ -86,21 +87,29 @@ public final class LogApplier {
   }
 
   /**
-   * Merges the latest stored chunk of {@code snapshot} ahead of the log, so that a join's download
-   * and installation overlap. The log must be empty: readers can see a part of the snapshot.
+   * Lets {@code snapshot} be merged ahead of the log, so that a join's download and installation
+   * overlap. The log must be empty: readers can see a part of the snapshot.
    */
-  public void installChunkEarly(StoredSnapshot snapshot, ByteString ciphertext, SymmetricKey key) {
-    int index = snapshot.getStoredChunkCount() - 1;
-    if (index == 0) {
+  public void beginEarlyInstall(StoredSnapshot snapshot) {
+    if (!snapshot.getState().getPartlyInstalled()) {
       discardEarlyInstall();
       snapshot.saveState(snapshot.getState().toBuilder().setPartlyInstalled(true));
     }
-    if (snapshot.getState().getPartlyInstalled()) {
+  }
+
+  /** Merges the first chunk of {@code snapshot} that is stored and not yet installed. */
+  public void installNextChunk(StoredSnapshot snapshot, SymmetricKey key) {
+    int index = snapshot.getState().getInstalledChunkCount();
+    try {
       SnapshotInstaller installer = getEarlyInstaller(snapshot, key);
       if (index > 0) {
-        installer.installChunk(index, decrypt(key, ciphertext));
+        installer.installChunk(index, decrypt(key, snapshot.readChunk(index)));
       }
+    } catch (CorruptRecordException e) {
+      discardEarlyInstall();
+      throw e;
     }
+    snapshot.saveState(snapshot.getState().toBuilder().setInstalledChunkCount(index + 1));
   }
 
   /** Ends an early installation, and undoes it if the snapshot is invalid. */

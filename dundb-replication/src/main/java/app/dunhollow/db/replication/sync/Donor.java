@@ -16,7 +16,6 @@ import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.GroupState;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,21 +24,22 @@ import org.jspecify.annotations.Nullable;
 /** Admits joiners and starts their streams. */
 final class Donor {
 
-  private static final int ALTERNATIVE_COUNT = 2;
-
   private final SyncContext context;
   private final GroupState state;
-  private final TransferWindow window;
+  private final JoinTransfers transfers;
+  private final JoinQueue queue;
 
   Donor(SyncContext context) {
     this.context = context;
     this.state = context.state;
-    this.window = new TransferWindow(context);
+    transfers = new JoinTransfers(context);
+    queue = new JoinQueue(context, transfers);
   }
 
-  /** Returns whether a transfer has ended since the last call, so that a parked join may start. */
+  /** Forgets the transfers that have ended, and returns whether a parked join may start. */
   boolean removeEndedTransfers() {
-    return window.removeEndedTransfers();
+    transfers.removeEndedTransfers();
+    return queue.isRetryDue();
   }
 
   /** Accepts or rejects {@code request} and returns null, or returns the reply that parks it. */
@@ -50,6 +50,11 @@ final class Donor {
     }
     if (!canDonate()) {
       return JoinParked.getDefaultInstance();
+    }
+    // A queued request was valid, so its proof is verified again only when its turn has come.
+    JoinParked deferral = queue.containsRequest(channel) ? deferRequest(channel) : null;
+    if (deferral != null) {
+      return deferral;
     }
     RefusedInputException.checkInput(
         request.getAddressesCount() <= MemberDuties.MAX_ADDRESSES, "Joiner has too many addresses");
@@ -73,8 +78,9 @@ final class Donor {
     if (decision instanceof AdmissionDecision.Park) {
       return JoinParked.getDefaultInstance();
     }
-    if (window.isFull()) {
-      return listAlternatives();
+    deferral = deferRequest(channel);
+    if (deferral != null) {
+      return deferral;
     }
     if (decision instanceof AdmissionDecision.Admit admit) {
       state.appendControl(admit.controlRecord());
@@ -102,9 +108,7 @@ final class Donor {
     session.markJoinTarget();
     context.lastJoinMillis = context.getNowMillis();
     session.applyHoldings(request.getHoldings());
-    boolean startsEmpty = request.getHoldings().getTipsCount() == 0;
-    StoredSnapshot snapshot =
-        startsEmpty && !request.getWithoutSnapshot() ? state.getSnapshots().getCurrent() : null;
+    StoredSnapshot snapshot = selectSnapshot(request);
     Set<EntryId> target = new LinkedHashSet<>(state.getAncestry().getTipsAfter(0));
     JoinAccepted.Builder accepted =
         JoinAccepted.newBuilder().setFounding(state.getMembership().getFounding().toByteString());
@@ -122,9 +126,7 @@ final class Donor {
         SyncMessage.newBuilder()
             .setJoinAccepted(
                 accepted.addAllTarget(EntryId.toMessages(target)).setEstimatedBytes(byteCount)));
-    if (!context.isHost()) {
-      window.addTransfer(session, byteCount);
-    }
+    transfers.addTransfer(session, snapshot);
     if (snapshot != null) {
       boolean resumes = snapshot.getManifest().getId().equals(request.getPartialSnapshotId());
       session.getSender().startWithSnapshot(snapshot, resumes ? request.getPartialChunkCount() : 0);
@@ -145,20 +147,29 @@ final class Donor {
         : createParking(owners);
   }
 
-  /** Names synced members that can relieve this device. */
-  private JoinParked listAlternatives() {
-    List<Endpoint> candidates = new ArrayList<>();
-    for (Session session : context.sessions) {
-      Endpoint device = state.getMembership().getDevice(session.getPeer());
-      if (!session.isServingJoin()
-          && device != null
-          && !device.addresses().isEmpty()
-          && context.isWriter(device.id())) {
-        candidates.add(device);
-      }
+  /** On a device whose uplink is busy: returns the reply that parks the request. */
+  private @Nullable JoinParked deferRequest(Channel channel) {
+    List<Endpoint> alternatives = context.isHost() ? null : queue.deferRequest(channel);
+    return alternatives == null ? null : createParking(alternatives);
+  }
+
+  /** Returns the snapshot with which the joiner has the fewest bytes left to receive. */
+  private @Nullable StoredSnapshot selectSnapshot(JoinRequest request) {
+    StoredSnapshot current = state.getSnapshots().getCurrent();
+    if (current == null
+        || request.getHoldings().getTipsCount() > 0
+        || request.getWithoutSnapshot()) {
+      return null;
     }
-    Collections.shuffle(candidates, context.machine.environment().random());
-    return createParking(candidates.subList(0, Math.min(candidates.size(), ALTERNATIVE_COUNT)));
+    StoredSnapshot partial = state.getSnapshots().findById(request.getPartialSnapshotId());
+    if (partial == null || !partial.getState().getComplete()) {
+      return current;
+    }
+    long storedBytes =
+        partial.getManifest().countBytes(Math.max(0, request.getPartialChunkCount()));
+    long addedTailBytes =
+        current.getState().getCoveredCommitBytes() - partial.getState().getCoveredCommitBytes();
+    return storedBytes > addedTailBytes ? partial : current;
   }
 
   private static JoinParked createParking(List<Endpoint> donors) {

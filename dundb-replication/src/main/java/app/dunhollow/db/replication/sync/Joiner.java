@@ -30,9 +30,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds a donor, and opens the gate once everything up to that donor's target is stored.
  *
- * <p>The best candidate gets the request in the first flight. If it is slow, the others are dialed
- * without a request, and one is asked only when it proves faster. So hedging needs no estimate of
- * the link's delay, and does not start several transfers that compete for the downlink.
+ * <p>The best available candidate gets the request in the first flight. If it is slow, the others
+ * are dialed without a request, and one is asked only when it proves faster. So hedging needs no
+ * estimate of the link's delay, and does not start several transfers that compete for the downlink.
  */
 final class Joiner {
   static final long HEDGE_DELAY_MILLIS = 300;
@@ -110,21 +110,20 @@ final class Joiner {
       closeAttempts();
       return;
     }
-    boolean hedging =
-        !attempts.isEmpty()
-            && (attempts.values().stream().anyMatch(JoinAttempt::isUnavailable)
-                || context.isDue(hedgeMillis));
+    boolean waiting = !attempts.values().stream().allMatch(JoinAttempt::isUnavailable);
+    boolean hedging = waiting && context.isDue(hedgeMillis);
     for (Endpoint candidate : candidates) {
       boolean inUse =
           attempts.containsKey(candidate.id())
               || (transfer != null && transfer.getPeer().equals(candidate.id()));
-      if (!inUse && (hedging || attempts.isEmpty()) && context.isDialDue(candidate.id())) {
+      if (!inUse && (hedging || !waiting) && context.isDialDue(candidate.id())) {
         context.postponeDial(candidate.id(), REDIAL_MILLIS);
         attempts.put(
             candidate.id(),
             new JoinAttempt(
                 context, this, candidate, hedging ? null : createRequest(candidate.id())));
         if (!hedging) {
+          waiting = true;
           hedgeMillis = context.getNowMillis() + HEDGE_DELAY_MILLIS;
           hedging = context.isDue(hedgeMillis);
         }

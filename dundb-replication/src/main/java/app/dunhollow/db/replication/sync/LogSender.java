@@ -97,16 +97,25 @@ final class LogSender {
    * Starts the stream to a joiner with {@code snapshot}, in place of the entries that it covers.
    */
   void startWithSnapshot(StoredSnapshot snapshot, int startChunkIndex) {
+    stageControls(snapshot);
+    snapshots.pushSnapshot(snapshot, startChunkIndex);
+    position = peerCoverage.extendPrefix(0, log.getEnd());
+  }
+
+  /** Sends the control records of a {@code snapshot} that is sent instead of what it covers. */
+  private void stageControls(StoredSnapshot snapshot) {
     snapshot.getManifest().getFrontier().forEach(peerCoverage::addEntry);
     List<LogItem> controls = log.readControlItems();
     controls.removeIf(item -> !peerCoverage.containsItem(item));
     for (List<ByteString> entries : splitEntries(controls)) {
       channel.sendMessage(
           SyncMessage.newBuilder()
-              .setBatch(Batch.newBuilder().addAllStagedEntries(entries).setMore(true)));
+              .setBatch(
+                  Batch.newBuilder()
+                      .addAllStagedEntries(entries)
+                      .setPosition(announcedPosition)
+                      .setMore(true)));
     }
-    snapshots.pushSnapshot(snapshot, startChunkIndex);
-    position = peerCoverage.extendPrefix(0, log.getEnd());
   }
 
   /** Splits the entries of {@code items} into lists that each fit one message. */
@@ -244,7 +253,11 @@ final class LogSender {
       boolean heldByPeer = peerCoverage.containsItem(item);
       if (item.getSnapshotSlot() != 0 && (staging || !heldByPeer)) {
         sendBatch(batch, awaitedPosition);
-        snapshots.offerRequired(context.state.getSnapshots().getBySlot(item.getSnapshotSlot()));
+        StoredSnapshot snapshot = context.state.getSnapshots().getBySlot(item.getSnapshotSlot());
+        if (snapshot.getSlot() != item.getSnapshotSlot()) {
+          stageControls(snapshot);
+        }
+        snapshots.offerRequired(snapshot);
         staging = false;
         position++;
         return;

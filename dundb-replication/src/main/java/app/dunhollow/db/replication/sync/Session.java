@@ -249,6 +249,7 @@ final class Session implements ChannelHandler {
       }
       case CHUNK_REQUEST -> snapshotSender.handleRequest(message.getChunkRequest());
       case CHUNK -> snapshotReceiver.handleChunk(message.getChunk());
+      case DIGESTS -> context.digests.handleAnnouncement(this, message.getDigests());
       case BUILD_REQUEST -> snapshotRequested = peerIsHost;
       case USE_LIMIT -> context.limitedAdmissions.handleMessage(channel, message.getUseLimit());
       case COMMITS_REFUSED -> filter.handleReport(message.getCommitsRefused(), sender);

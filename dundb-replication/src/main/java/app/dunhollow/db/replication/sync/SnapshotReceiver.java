@@ -21,6 +21,12 @@ final class SnapshotReceiver {
   /** Small requests keep an optional transfer from delaying live entries on the same stream. */
   private static final int OPTIONAL_CHUNKS_PER_REQUEST = 8;
 
+  /** Beyond this backlog, the installation slows the download through flow control. */
+  private static final int MAX_UNINSTALLED_CHUNKS = 100;
+
+  /** How long chunks are installed before those that arrived meanwhile are stored. */
+  private static final long INSTALL_SLICE_MILLIS = 30;
+
   private record OrderedDownload(
       StoredSnapshot snapshot, StagedControls controls, @Nullable SymmetricKey earlyKey) {}
 
@@ -33,6 +39,7 @@ final class SnapshotReceiver {
   private @Nullable OrderedDownload orderedDownload;
   private @Nullable StoredSnapshot optionalDownload;
   private int optionalEndIndex;
+  private boolean installQueued;
 
   SnapshotReceiver(SyncContext context, Channel channel, LogSender sender, CommitFilter filter) {
     this.context = context;
@@ -85,10 +92,10 @@ final class SnapshotReceiver {
 
   void handleChunk(SnapshotChunk chunk) {
     if (orderedDownload != null && belongsToSnapshot(chunk, orderedDownload.snapshot())) {
-      SymmetricKey earlyKey = orderedDownload.earlyKey();
-      if (storeChunk(orderedDownload.snapshot(), chunk) && earlyKey != null) {
-        requireNonNull(state.getApplier())
-            .installChunkEarly(orderedDownload.snapshot(), chunk.getCiphertext(), earlyKey);
+      if (storeChunk(orderedDownload.snapshot(), chunk) && orderedDownload.earlyKey() != null) {
+        requireNonNull(state.getApplier()).beginEarlyInstall(orderedDownload.snapshot());
+        installChunks(orderedDownload, MAX_UNINSTALLED_CHUNKS, Long.MAX_VALUE);
+        queueInstallation();
       }
       finishOrderedDownload();
     } else if (optionalDownload != null && belongsToSnapshot(chunk, optionalDownload)) {
@@ -156,11 +163,60 @@ final class SnapshotReceiver {
     requestChunks(snapshot.getManifest(), startIndex, optionalEndIndex);
   }
 
+  /**
+   * Storing a chunk is much cheaper than installing it. So the installation queues behind the
+   * chunks that have arrived, and a device that is slower than its link loses few in a crash.
+   */
+  private void queueInstallation() {
+    if (!installQueued) {
+      installQueued = true;
+      context.executor.execute(this::startInstallSlice);
+    }
+  }
+
+  private void startInstallSlice() {
+    if (countUninstalledChunks() > 2 && state.getStore().hasChanges()) {
+      // The commit of the stored chunks is already queued.
+      context.executor.execute(this::runInstallSlice);
+    } else {
+      runInstallSlice();
+    }
+  }
+
+  private void runInstallSlice() {
+    installQueued = false;
+    OrderedDownload download = orderedDownload;
+    if (download != null && !channel.isClosed()) {
+      channel.runGuarded(
+          () -> installChunks(download, 0, context.getNowMillis() + INSTALL_SLICE_MILLIS));
+    }
+    if (countUninstalledChunks() > 0) {
+      queueInstallation();
+    }
+  }
+
+  private int countUninstalledChunks() {
+    return orderedDownload == null || channel.isClosed()
+        ? 0
+        : orderedDownload.snapshot().countUninstalledChunks();
+  }
+
+  /** Installs chunks until {@code remainingCount} are left or {@code deadlineMillis} has passed. */
+  private void installChunks(OrderedDownload download, int remainingCount, long deadlineMillis) {
+    SymmetricKey key = download.earlyKey();
+    while (key != null
+        && download.snapshot().countUninstalledChunks() > remainingCount
+        && context.getNowMillis() < deadlineMillis) {
+      requireNonNull(state.getApplier()).installNextChunk(download.snapshot(), key);
+    }
+  }
+
   private void finishOrderedDownload() {
     OrderedDownload download = orderedDownload;
     if (download == null || !download.snapshot().hasAllChunks()) {
       return;
     }
+    installChunks(download, 0, Long.MAX_VALUE);
     endOrderedDownload();
     state.appendSnapshot(download.snapshot(), download.controls(), download.earlyKey());
     download.snapshot().getManifest().getFrontier().forEach(sender::markHeldByPeer);

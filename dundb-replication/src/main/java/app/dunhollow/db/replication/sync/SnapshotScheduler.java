@@ -55,7 +55,8 @@ final class SnapshotScheduler {
             state.getGroupId(),
             state.getLog(),
             state.getSnapshots(),
-            context.executor);
+            context.executor,
+            context.digests::announceDigests);
     lastStartMillis = context.getNowMillis();
   }
 
@@ -71,6 +72,7 @@ final class SnapshotScheduler {
       updateDevice();
     }
     state.getSnapshots().deleteUnused();
+    context.digests.update();
   }
 
   void close() {

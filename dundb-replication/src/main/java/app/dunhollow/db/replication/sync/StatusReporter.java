@@ -66,9 +66,10 @@ final class StatusReporter {
     if (joinState == JoinState.REJECTED) {
       return state.getGate().getRejection();
     }
-    return state.hasFounding() && state.getMembership().isDeleted()
-        ? ReplicaError.GROUP_DELETED
-        : context.lastError;
+    if (state.hasFounding() && state.getMembership().isDeleted()) {
+      return ReplicaError.GROUP_DELETED;
+    }
+    return context.lastError != null ? context.lastError : context.digests.getFault();
   }
 
   /** Returns why this member cannot read all that it receives, or null. */

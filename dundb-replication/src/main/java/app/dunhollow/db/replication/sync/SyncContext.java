@@ -44,6 +44,7 @@ final class SyncContext {
   final Map<MachineId, OutgoingHandshake> dials = new LinkedHashMap<>();
   final RecordRepair repair;
   final HostQuota quota;
+  final DigestComparison digests = new DigestComparison(this);
   final LimitedAdmissions limitedAdmissions = new LimitedAdmissions(this);
 
   /** What this machine announces on a session that it does not need. */

@@ -75,6 +75,11 @@ record DelayedTransport(Transport transport, Scheduler scheduler, int delayMilli
     }
 
     @Override
+    public boolean hasUnsentData() {
+      return !closed && connection != null && connection.hasUnsentData();
+    }
+
+    @Override
     public boolean isWritable() {
       return !closed && connection != null && connection.isWritable();
     }

@@ -84,6 +84,11 @@ final class LoadState implements ReplicatedState {
       }
 
       @Override
+      public Map<String, Long> computeTableDigests() {
+        return Map.of();
+      }
+
+      @Override
       public void close() {}
     };
   }

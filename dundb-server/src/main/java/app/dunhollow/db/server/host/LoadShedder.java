@@ -159,6 +159,11 @@ final class LoadShedder implements PeerNetwork.StreamAcceptor, MeterBinder {
     }
 
     @Override
+    public boolean hasUnsentData() {
+      return stream.hasUnsentData();
+    }
+
+    @Override
     public boolean isWritable() {
       return stream.isWritable();
     }

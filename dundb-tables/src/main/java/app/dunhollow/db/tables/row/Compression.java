@@ -13,13 +13,23 @@ public final class Compression {
   /** Above this size, {@link #LEVEL} would need tens of megabytes of match tables. */
   private static final int LARGE_CONTENT_BYTES = 512 * 1024;
 
-  private static final int LARGE_CONTENT_LEVEL = 3;
+  private static final int FAST_LEVEL = 3;
 
   private Compression() {}
 
+  /** Content that the fast level cannot shrink below this fraction, such as a photo, ends there. */
+  private static final double INCOMPRESSIBLE_RATIO = 0.97;
+
   public static ByteString compressBytes(byte[] content) {
-    int level = content.length > LARGE_CONTENT_BYTES ? LARGE_CONTENT_LEVEL : LEVEL;
-    return content.length == 0 ? ByteString.EMPTY : Bytes.wrap(Zstd.compress(content, level));
+    if (content.length == 0) {
+      return ByteString.EMPTY;
+    }
+    byte[] frame = Zstd.compress(content, FAST_LEVEL);
+    if (content.length <= LARGE_CONTENT_BYTES
+        && frame.length < content.length * INCOMPRESSIBLE_RATIO) {
+      frame = Zstd.compress(content, LEVEL);
+    }
+    return Bytes.wrap(frame);
   }
 
   /**

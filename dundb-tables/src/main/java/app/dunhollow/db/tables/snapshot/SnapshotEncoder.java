@@ -7,15 +7,20 @@ import app.dunhollow.db.tables.merge.LostWrites;
 import app.dunhollow.db.tables.query.ReaderPool;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.RowKeys;
+import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.snapshot.column.Vocabulary;
 import app.dunhollow.db.tables.snapshot.column.VocabularyBuilder;
 import app.dunhollow.db.tables.snapshot.format.HeaderBody;
 import app.dunhollow.db.tables.snapshot.format.TableManifest;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Encodes the pinned state of a group's tables, as docs/format-snapshot.md specifies. */
@@ -29,6 +34,7 @@ public final class SnapshotEncoder implements SnapshotSource {
   private final GroupId groupId;
   private final ReaderPool.PinnedReader reader;
   private final int chunkValueBytes;
+  private final Map<ByteString, TableManifest> manifests = new HashMap<>();
 
   /**
    * Takes ownership of {@code reader}. A chunk ends once its values reach {@code chunkValueBytes}.
@@ -53,7 +59,8 @@ public final class SnapshotEncoder implements SnapshotSource {
     HeaderIndexes indexes = new HeaderIndexes(header);
     ChunkWriter chunks = new ChunkWriter(vocabulary, indexes, chunkValueBytes, sink);
     for (ByteString tableId : tableIds) {
-      header.addTables(writeTable(store, tableId, chunks));
+      header.addTables(readTable(store, tableId, chunks::addRow));
+      chunks.closeSegment();
     }
     chunks.flushChunk();
     header.setCatalog(SnapshotHeader.encodeCatalog(store.getCatalog().getChanges(), indexes));
@@ -62,6 +69,20 @@ public final class SnapshotEncoder implements SnapshotSource {
         .forEach((id, timestamp) -> header.addLossIds(id).addLossTimestamps(timestamp));
     Optional.ofNullable(store.readGroupName()).ifPresent(header::setGroupName);
     return SnapshotHeader.encodeHeader(header.build());
+  }
+
+  @Override
+  public Map<String, Long> computeTableDigests() {
+    TableStore store = new TableStore(groupId, reader.connection());
+    Map<String, Long> digests = new TreeMap<>();
+    for (CatalogTable table : store.getCatalog().getVisibleTables()) {
+      TableManifest manifest = manifests.get(table.getId());
+      if (manifest == null) {
+        manifest = readTable(store, table.getId(), (row, columnIds) -> {});
+      }
+      digests.put(table.getName(), manifest.getDigest());
+    }
+    return digests;
   }
 
   @Override
@@ -77,8 +98,9 @@ public final class SnapshotEncoder implements SnapshotSource {
     return tableIds;
   }
 
-  private static TableManifest writeTable(
-      TableStore store, ByteString tableId, ChunkWriter chunks) {
+  /** Passes each row with its column ids to {@code visitor}, and returns the table's manifest. */
+  private TableManifest readTable(
+      TableStore store, ByteString tableId, BiConsumer<KeyedRow, Set<String>> visitor) {
     TableManifest.Builder manifest = TableManifest.newBuilder().setGenesis(tableId);
     RowHasher hasher = new RowHasher();
     scanRows(
@@ -86,12 +108,12 @@ public final class SnapshotEncoder implements SnapshotSource {
         tableId,
         row -> {
           Set<String> columnIds = row.state().listColumns();
-          chunks.addRow(row, columnIds);
+          visitor.accept(row, columnIds);
           manifest
               .setRowCount(manifest.getRowCount() + 1)
               .setDigest(manifest.getDigest() + hasher.computeHash(row, columnIds));
         });
-    chunks.closeSegment();
+    manifests.put(tableId, manifest.build());
     return manifest.build();
   }
 

@@ -1,0 +1,182 @@
+package app.dunhollow.db.replication.sync;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.crypto.Hashes;
+import app.dunhollow.db.core.crypto.SymmetricKey;
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.state.SnapshotSource;
+import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.proto.DigestAnnouncement;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.proto.TableDigests;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reports a fault if two devices hold the same commits but different rows.
+ *
+ * <p>A device that has built a snapshot announces its table digests once the group is quiet. Each
+ * machine with the same commits forwards the announcement, and each such device digests its own
+ * tables in the background. So a device reads its rows at most once per snapshot.
+ */
+final class DigestComparison {
+  private static final Logger LOG = LoggerFactory.getLogger(DigestComparison.class);
+  private static final long QUIET_MILLIS = 10_000;
+
+  /** Bounds the work that other members' announcements cause. */
+  private static final long MIN_INTERVAL_MILLIS = 60_000;
+
+  private static final int MAX_ANNOUNCEMENT_BYTES = 256 * 1024;
+
+  /** The {@code digests} are null on a machine that need not or cannot compare them. */
+  private record Pending(
+      DigestAnnouncement announcement,
+      @Nullable TableDigests digests,
+      @Nullable Session source,
+      long dueMillis) {}
+
+  private final SyncContext context;
+  private @Nullable Pending pending;
+  private ByteString announcedFrontier = ByteString.EMPTY;
+  private long nextAcceptMillis = Long.MIN_VALUE;
+  private @Nullable ReplicaError fault;
+
+  DigestComparison(SyncContext context) {
+    this.context = context;
+  }
+
+  /** Returns the difference that the latest comparison found, or null. */
+  @Nullable ReplicaError getFault() {
+    return fault;
+  }
+
+  /** Schedules the announcement of this device's {@code tableDigests} at {@code frontier}. */
+  void announceDigests(List<EntryId> frontier, Map<String, Long> tableDigests) {
+    ByteString keyId = context.state.getKeyRing().getEncryptionKeyId();
+    if (keyId == null) {
+      return;
+    }
+    TableDigests digests =
+        TableDigests.newBuilder()
+            .setDevice(context.self.bytes())
+            .putAllDigests(tableDigests)
+            .build();
+    ByteString frontierHash = hashCommitTips(frontier);
+    ByteString ciphertext =
+        requireNonNull(context.state.getKeyRing().findKey(keyId))
+            .encrypt(digests.toByteString(), frontierHash, context.machine.environment().random());
+    DigestAnnouncement announcement =
+        DigestAnnouncement.newBuilder()
+            .setFrontierHash(frontierHash)
+            .setKeyId(keyId)
+            .setCiphertext(ciphertext)
+            .build();
+    pending = new Pending(announcement, null, null, context.getNowMillis() + QUIET_MILLIS);
+  }
+
+  void handleAnnouncement(Session source, DigestAnnouncement announcement) {
+    if (source.isTrusted()
+        && context.getNowMillis() >= nextAcceptMillis
+        && announcement.getSerializedSize() <= MAX_ANNOUNCEMENT_BYTES) {
+      pending =
+          new Pending(announcement, decryptDigests(announcement), source, context.getNowMillis());
+    }
+  }
+
+  /** Runs directly after a commit, when the tables hold exactly the log. */
+  void update() {
+    Pending due = pending;
+    if (due == null || !context.isDue(due.dueMillis())) {
+      return;
+    }
+    pending = null;
+    ByteString frontierHash = hashCommitTips(context.state.getAncestry().getTipsAfter(0));
+    if (!frontierHash.equals(due.announcement().getFrontierHash())) {
+      return;
+    }
+    if (due.source() != null) {
+      nextAcceptMillis = context.getNowMillis() + MIN_INTERVAL_MILLIS;
+    }
+    if (!frontierHash.equals(announcedFrontier)) {
+      announcedFrontier = frontierHash;
+      forwardAnnouncement(due);
+    }
+    if (due.digests() != null) {
+      startComparison(due.digests());
+    }
+  }
+
+  private void forwardAnnouncement(Pending due) {
+    for (Session session : context.sessions) {
+      if (session != due.source() && session.isTrusted() && session.isActive()) {
+        session.getChannel().sendMessage(SyncMessage.newBuilder().setDigests(due.announcement()));
+      }
+    }
+  }
+
+  private @Nullable TableDigests decryptDigests(DigestAnnouncement announcement) {
+    SymmetricKey key =
+        context.isHost() ? null : context.state.getKeyRing().findKey(announcement.getKeyId());
+    ByteString plaintext =
+        key == null
+            ? null
+            : key.decrypt(announcement.getCiphertext(), announcement.getFrontierHash());
+    return plaintext == null
+        ? null
+        : RefusedInputException.parseInput(TableDigests.parser(), plaintext);
+  }
+
+  private void startComparison(TableDigests expected) {
+    SnapshotSource source = requireNonNull(context.state.getApplier()).openSnapshot();
+    if (source == null) {
+      return;
+    }
+    Runnable scan =
+        () -> {
+          try (source) {
+            Map<String, Long> actual = source.computeTableDigests();
+            context.executor.execute(() -> compareDigests(expected, actual));
+          }
+        };
+    context.machine.environment().scheduler().executeInBackground(scan);
+  }
+
+  private void compareDigests(TableDigests expected, Map<String, Long> actual) {
+    Set<String> tableNames = new TreeSet<>(actual.keySet());
+    tableNames.addAll(expected.getDigestsMap().keySet());
+    tableNames.removeIf(
+        name -> Objects.equals(actual.get(name), expected.getDigestsMap().get(name)));
+    fault = null;
+    if (!tableNames.isEmpty()) {
+      String message =
+          "Another device holds the same commits but different rows: device="
+              + Bytes.encodeText(expected.getDevice())
+              + ", tables="
+              + tableNames;
+      LOG.error("{}, groupId={}", message, context.state.getGroupId());
+      fault = new ReplicaError(ReplicaError.TABLES_DIVERGED, message);
+    }
+  }
+
+  private ByteString hashCommitTips(List<EntryId> frontier) {
+    List<ByteString> hashes =
+        frontier.stream()
+            .filter(tip -> !tip.chain().control())
+            .map(EntryId::hash)
+            .sorted(Bytes.ORDER)
+            .collect(Collectors.toList());
+    return Hashes.computeHash(
+        "dundb/commit-frontier/1", context.state.getGroupId().bytes(), ByteString.copyFrom(hashes));
+  }
+}
