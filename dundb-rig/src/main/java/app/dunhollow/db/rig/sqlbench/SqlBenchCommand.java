@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Random;
+import java.util.regex.Pattern;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -40,13 +41,16 @@ public final class SqlBenchCommand implements Callable<Integer> {
       description = "An existing directory on the disk to measure (default: ${DEFAULT-VALUE}).")
   private Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
+  @Option(names = "--operations", paramLabel = "REGEX", description = "Runs only the operations whose names contain a match (default: all).")
+  private Pattern operationFilter = Pattern.compile("");
+
   @Override
   public Integer call() throws IOException, SQLException {
     if (rowCount < 1 || roundCount < 1) {
       throw new InvalidRequestException("Options --rows and --rounds must be at least 1");
     }
     Path directory = Files.createTempDirectory(parentDirectory, "dundb-sql-bench");
-    try (SqlBenchmark benchmark = new SqlBenchmark(directory, seed, roundCount)) {
+    try (SqlBenchmark benchmark = new SqlBenchmark(directory, seed, roundCount, operationFilter)) {
       return benchmark.runBenchmark(rowCount).publishTo(null);
     } finally {
       Directories.deleteTree(directory);

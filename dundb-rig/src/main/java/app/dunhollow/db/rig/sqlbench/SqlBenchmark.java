@@ -12,27 +12,30 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Runs the same operations on plain SQLite and on each DunDB interface, in turn, and compares. */
 final class SqlBenchmark implements AutoCloseable {
-  private static final int BULK_ROW_COUNT = 10_000;
-  private static final int REMOTE_COMMIT_COUNT = 5;
+  static final int BULK_ROW_COUNT = 10_000;
+  
   private static final int WRITER_COUNT = 16;
   private static final int COMMITS_PER_WRITER = 25;
-  private static final Duration SYNC_TIMEOUT = Duration.ofMinutes(10);
+  
 
   private final Path directory;
   private final long seed;
   private final int roundCount;
+private final Pattern operationFilter;
   private final SqlWorkload workload;
   private final Map<String, SqlTarget> targets = new LinkedHashMap<>();
   private final Map<String, Map<String, Distribution>> millis = new LinkedHashMap<>();
   private final List<String> failures = new ArrayList<>();
 
-  SqlBenchmark(Path directory, long seed, int roundCount) {
+  SqlBenchmark(Path directory, long seed, int roundCount, Pattern operationFilter) {
+this.operationFilter = operationFilter;
     this.directory = directory;
     this.seed = seed;
     this.roundCount = roundCount;
@@ -60,7 +63,7 @@ final class SqlBenchmark implements AutoCloseable {
         "commit of one update",
         200,
         () -> createWrite(SqlWorkload.UPDATE, workload.generateUpdate()));
-    Distribution openMillis = measureOpenAndWrite();
+    Distribution openMillis = isSelected("open and first write") ? measureOpenAndWrite() : null;
     compareTargets(
         "commit of one insert",
         50,
@@ -87,7 +90,10 @@ final class SqlBenchmark implements AutoCloseable {
       String name,
       int operationCount,
       Supplier<Function<SqlTarget, List<Object>>> createOperation) {
-    Map<String, List<Double>> samples = new LinkedHashMap<>();
+    if (!isSelected(name)) {
+return;
+}
+Map<String, List<Double>> samples = new LinkedHashMap<>();
     for (int round = 0; round < 2 * roundCount; round++) {
       if (round == roundCount) {
         samples.clear();
@@ -131,31 +137,14 @@ final class SqlBenchmark implements AutoCloseable {
     return Distribution.of(times.subList(times.size() / 2, times.size()), time -> time);
   }
 
-  /** Times a second device from its start until it has stored the inserts that it had missed. */
-  private Distribution measureRemoteRows() {
-    Path followerDirectory = directory.resolve("follower");
-    List<Double> times = new ArrayList<>();
+  private Map<String, Distribution> measureRemoteRows() {
     try (JavaTarget writer = openJavaTarget()) {
-      try (Device follower = Device.builder(followerDirectory).open()) {
-        follower.joinGroup(writer.getGroup().createInvitation().text()).awaitWritable(SYNC_TIMEOUT);
-      }
-      for (int round = 0; round < 3; round++) {
-        for (int commit = 0; commit < REMOTE_COMMIT_COUNT; commit++) {
-          writer.writeRows(SqlWorkload.INSERT, workload.generateInserts(BULK_ROW_COUNT));
-        }
-        long startNanos = System.nanoTime();
-        try (JavaTarget follower = new JavaTarget(followerDirectory)) {
-          follower.getGroup().awaitCaughtUp(SYNC_TIMEOUT);
-          times.add((System.nanoTime() - startNanos) / 1e9);
-          checkEqual(
-              "remote rows",
-              List.of(
-                  writer.queryValues(SqlWorkload.SELECT_SUMS),
-                  follower.queryValues(SqlWorkload.SELECT_SUMS)));
-        }
-      }
+      return new RemoteApplyBenchmark(writer, directory.resolve("follower"), workload, failures).measureRates(this::isSelected);
     }
-    return Distribution.of(times, seconds -> REMOTE_COMMIT_COUNT * BULK_ROW_COUNT / seconds);
+  }
+
+  private boolean isSelected(String operation) {
+    return operationFilter.matcher(operation).find();
   }
 
   private Function<SqlTarget, List<Object>> createConcurrentWrites() {

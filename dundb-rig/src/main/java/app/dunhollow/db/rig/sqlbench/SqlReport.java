@@ -1,5 +1,6 @@
 package app.dunhollow.db.rig.sqlbench;
 
+import org.jspecify.annotations.Nullable;
 import app.dunhollow.db.rig.report.Distribution;
 import app.dunhollow.db.rig.report.Report;
 import java.util.ArrayList;
@@ -16,8 +17,7 @@ record SqlReport(
     int rowCount,
     long seed,
     Map<String, Map<String, Distribution>> millis,
-    Distribution openAndWriteMillis,
-    Distribution remoteRowsPerSecond,
+    @Nullable Distribution openAndWriteMillis, Map<String, Distribution> remoteRowsPerSecond,
     List<String> failures)
     implements Report {
   @Override
@@ -34,8 +34,10 @@ record SqlReport(
                       times.formatLine("  " + target, 3)
                           + String.format(Locale.ROOT, "  %.2fx", times.p50() / reference)));
         });
-    lines.add(openAndWriteMillis.formatLine("open and first write (ms)", 1));
-    lines.add(remoteRowsPerSecond.formatLine("remote rows per second", 0));
+    if (openAndWriteMillis != null) {
+      lines.add(openAndWriteMillis.formatLine("open and first write (ms)", 1));
+    }
+    remoteRowsPerSecond.forEach((operation, rates) -> lines.add(rates.formatLine(operation + " (rows/s)", 0)));
     return lines;
   }
 }

@@ -47,6 +47,12 @@ final class SqlWorkload {
     return List.<Object[]>of(new Object[] {random.nextLong(1L << 40), drawKey()});
   }
 
+  /** Returns the parameters of {@link #UPDATE} for {@code count} distinct rows, drawn uniformly. */
+  List<Object[]> generateUpdates(int count) {
+    return random.ints(0, rowCount).distinct().limit(Math.min(count, rowCount))
+        .mapToObj(index -> new Object[] {random.nextLong(1L << 40), getKey(index)}).toList();
+  }
+
   String drawKey() {
     return getKey(ValueGenerator.drawZipfIndex(random, rowCount));
   }
