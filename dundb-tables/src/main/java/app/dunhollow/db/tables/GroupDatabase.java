@@ -30,6 +30,7 @@ import app.dunhollow.db.tables.snapshot.SnapshotMerger;
 import app.dunhollow.db.tables.sql.Parameters;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.sql.StatementCache;
+import app.dunhollow.db.tables.storage.Checkpointer;
 import app.dunhollow.db.tables.storage.DataEraser;
 import app.dunhollow.db.tables.storage.DatabaseFormat;
 import app.dunhollow.db.tables.storage.KeyValueTable;
@@ -71,6 +72,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   private final StatementCache statementCache = new StatementCache();
   private final KeyValueTable keyValues;
   private final DataEraser eraser;
+  private final Checkpointer checkpointer;
   private volatile Catalog committedCatalog;
   private volatile Set<String> installedTableNames = Set.of();
   private @Nullable SnapshotMerger snapshotMerger;
@@ -105,6 +107,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     committedCatalog = store.getCatalog();
     committedGroupName = store.readGroupName();
     keyValues = new KeyValueTable(connection);
+    checkpointer = new Checkpointer(connection, file, environment);
     eraser = new DataEraser(store);
     eraser.eraseClearedData();
   }
@@ -247,6 +250,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     uncommitted = true;
     snapshotMerger = null;
     installedTableNames = Set.of();
+    checkpointer.cancelCheckpoint();
     eraser.clearTables(IDEMPOTENCY_PREFIX);
   }
 
@@ -270,10 +274,17 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   public void commit(SortedMap<ByteString, ByteString> changes) {
     keyValues.writeChanges(changes);
     String groupName = store.readGroupName();
-    connection.commit();
+    if (merger.hasLargeMerge()) {
+      checkpointer.commitWithoutCheckpoint();
+    } else {
+      connection.commit();
+    }
     committedGroupName = groupName;
     uncommitted = false;
     eraser.handleCommit();
+    if (merger.hasLargeMerge()) {
+      checkpointer.scheduleIfDue();
+    }
     TableChanges tableChanges = merger.takeChanges(committedCatalog);
     committedCatalog = store.getCatalog();
     if (snapshotMerger != null) {
@@ -303,6 +314,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   /** Closes the file, and discards whatever is not committed. */
   @Override
   public void close() {
+    checkpointer.cancelCheckpoint();
     readers.close();
     connection.close();
   }

@@ -22,6 +22,20 @@ import org.junit.jupiter.api.Test;
 
 class GroupDatabaseTest extends TwoDeviceFixture {
   @Test
+  void constraintsAndCaptureReturnAfterALargeMerge() {
+    first.execute(CHORES, "INSERT INTO chores VALUES ('a', 'dishes', 1)");
+    second.receiveFrom(first);
+    second.execute(withNumbers(1_000) + "INSERT INTO chores SELECT n, 'bulk', 0 FROM numbers");
+    first.receiveFrom(second);
+
+    assertThatThrownBy(() -> first.execute("INSERT INTO chores VALUES ('b', NULL, 1)"))
+        .isInstanceOf(ConstraintViolationException.class);
+    first.execute("INSERT INTO chores VALUES ('b', 'sweep', 1)");
+
+    assertSyncedRows("SELECT count(*), sum(points) FROM chores", "[[1002, 2]]");
+  }
+
+  @Test
   void concurrentCreationsShareOneHistory() {
     first.execute(CHORES, "INSERT INTO chores VALUES ('a', 'dishes', 2)");
     clock.wallMillis += 1_000;

@@ -1,13 +1,13 @@
 package app.dunhollow.db.rig.sqlbench;
 
-import java.util.ArrayList;
 import app.dunhollow.db.Device;
 import app.dunhollow.db.rig.report.Distribution;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -22,21 +22,36 @@ final class RemoteApplyBenchmark {
   private static final int SMALL_COMMIT_COUNT = 5_000;
   private static final Duration SYNC_TIMEOUT = Duration.ofMinutes(10);
 
-  private record Operation(String name, String sql, int commitCount, Supplier<List<Object[]>> generateRows) {}
+  private record Operation(
+      String name, String sql, int commitCount, Supplier<List<Object[]>> generateRows) {}
 
   private final JavaTarget writer;
   private final Path followerDirectory;
   private final List<Operation> operations;
   private final List<String> failures;
 
-  RemoteApplyBenchmark(JavaTarget writer, Path followerDirectory, SqlWorkload workload, List<String> failures) {
+  RemoteApplyBenchmark(
+      JavaTarget writer, Path followerDirectory, SqlWorkload workload, List<String> failures) {
     this.writer = writer;
     this.followerDirectory = followerDirectory;
     this.failures = failures;
-    operations = List.of(
-        new Operation("remote inserts", SqlWorkload.INSERT, BULK_COMMIT_COUNT, () -> workload.generateInserts(SqlBenchmark.BULK_ROW_COUNT)),
-        new Operation("remote updates", SqlWorkload.UPDATE, BULK_COMMIT_COUNT, () -> workload.generateUpdates(SqlBenchmark.BULK_ROW_COUNT)),
-        new Operation("remote one-row commits", SqlWorkload.UPDATE, SMALL_COMMIT_COUNT, workload::generateUpdate));
+    operations =
+        List.of(
+            new Operation(
+                "remote inserts",
+                SqlWorkload.INSERT,
+                BULK_COMMIT_COUNT,
+                () -> workload.generateInserts(SqlBenchmark.BULK_ROW_COUNT)),
+            new Operation(
+                "remote updates",
+                SqlWorkload.UPDATE,
+                BULK_COMMIT_COUNT,
+                () -> workload.generateUpdates(SqlBenchmark.BULK_ROW_COUNT)),
+            new Operation(
+                "remote one-row commits",
+                SqlWorkload.UPDATE,
+                SMALL_COMMIT_COUNT,
+                workload::generateUpdate));
   }
 
   /** Returns the rows per second of each operation whose name passes {@code filter}. */
@@ -48,14 +63,18 @@ final class RemoteApplyBenchmark {
       }
       if (rates.isEmpty()) {
         try (Device follower = Device.builder(followerDirectory).open()) {
-          follower.joinGroup(writer.getGroup().createInvitation().text()).awaitWritable(SYNC_TIMEOUT);
+          follower
+              .joinGroup(writer.getGroup().createInvitation().text())
+              .awaitWritable(SYNC_TIMEOUT);
         }
       }
       List<Double> samples = new ArrayList<>();
       while (samples.size() < WARM_UP_ROUND_COUNT + ROUND_COUNT) {
         samples.add(measureRate(operation));
       }
-      rates.put(operation.name(), Distribution.of(samples.subList(WARM_UP_ROUND_COUNT, samples.size()), rate -> rate));
+      rates.put(
+          operation.name(),
+          Distribution.of(samples.subList(WARM_UP_ROUND_COUNT, samples.size()), rate -> rate));
     }
     return rates;
   }
@@ -71,7 +90,9 @@ final class RemoteApplyBenchmark {
     try (JavaTarget follower = new JavaTarget(followerDirectory)) {
       follower.getGroup().awaitCaughtUp(SYNC_TIMEOUT);
       double seconds = (System.nanoTime() - startNanos) / 1e9;
-      if (!follower.queryValues(SqlWorkload.SELECT_SUMS).equals(writer.queryValues(SqlWorkload.SELECT_SUMS))) {
+      if (!follower
+          .queryValues(SqlWorkload.SELECT_SUMS)
+          .equals(writer.queryValues(SqlWorkload.SELECT_SUMS))) {
         failures.add(operation.name() + ": the devices have different rows");
       }
       return rowCount / seconds;

@@ -7,8 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Random;
-import java.util.regex.Pattern;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -41,7 +41,10 @@ public final class SqlBenchCommand implements Callable<Integer> {
       description = "An existing directory on the disk to measure (default: ${DEFAULT-VALUE}).")
   private Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
-  @Option(names = "--operations", paramLabel = "REGEX", description = "Runs only the operations whose names contain a match (default: all).")
+  @Option(
+      names = "--operations",
+      paramLabel = "REGEX",
+      description = "Runs only the operations whose names contain a match (default: all).")
   private Pattern operationFilter = Pattern.compile("");
 
   @Override

@@ -2,40 +2,37 @@ package app.dunhollow.db.rig.sqlbench;
 
 import static java.util.Objects.requireNonNull;
 
-import app.dunhollow.db.Device;
 import app.dunhollow.db.rig.cluster.Tasks;
 import app.dunhollow.db.rig.report.Distribution;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Runs the same operations on plain SQLite and on each DunDB interface, in turn, and compares. */
 final class SqlBenchmark implements AutoCloseable {
   static final int BULK_ROW_COUNT = 10_000;
-  
+
   private static final int WRITER_COUNT = 16;
   private static final int COMMITS_PER_WRITER = 25;
-  
 
   private final Path directory;
   private final long seed;
   private final int roundCount;
-private final Pattern operationFilter;
+  private final Pattern operationFilter;
   private final SqlWorkload workload;
   private final Map<String, SqlTarget> targets = new LinkedHashMap<>();
   private final Map<String, Map<String, Distribution>> millis = new LinkedHashMap<>();
   private final List<String> failures = new ArrayList<>();
 
   SqlBenchmark(Path directory, long seed, int roundCount, Pattern operationFilter) {
-this.operationFilter = operationFilter;
+    this.operationFilter = operationFilter;
     this.directory = directory;
     this.seed = seed;
     this.roundCount = roundCount;
@@ -73,6 +70,10 @@ this.operationFilter = operationFilter;
         "commit of 10,000 inserts",
         1,
         () -> createWrite(SqlWorkload.INSERT, workload.generateInserts(BULK_ROW_COUNT)));
+    compareTargets(
+        "commit of 10,000 updates",
+        1,
+        () -> createWrite(SqlWorkload.UPDATE, workload.generateUpdates(BULK_ROW_COUNT)));
     checkEqual(
         "final rows", targets.values().stream().map(createQuery(SqlWorkload.SELECT_SUMS)).toList());
     close();
@@ -91,9 +92,9 @@ this.operationFilter = operationFilter;
       int operationCount,
       Supplier<Function<SqlTarget, List<Object>>> createOperation) {
     if (!isSelected(name)) {
-return;
-}
-Map<String, List<Double>> samples = new LinkedHashMap<>();
+      return;
+    }
+    Map<String, List<Double>> samples = new LinkedHashMap<>();
     for (int round = 0; round < 2 * roundCount; round++) {
       if (round == roundCount) {
         samples.clear();
@@ -139,7 +140,8 @@ Map<String, List<Double>> samples = new LinkedHashMap<>();
 
   private Map<String, Distribution> measureRemoteRows() {
     try (JavaTarget writer = openJavaTarget()) {
-      return new RemoteApplyBenchmark(writer, directory.resolve("follower"), workload, failures).measureRates(this::isSelected);
+      return new RemoteApplyBenchmark(writer, directory.resolve("follower"), workload, failures)
+          .measureRates(this::isSelected);
     }
   }
 

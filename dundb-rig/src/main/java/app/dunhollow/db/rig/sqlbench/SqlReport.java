@@ -1,12 +1,12 @@
 package app.dunhollow.db.rig.sqlbench;
 
-import org.jspecify.annotations.Nullable;
 import app.dunhollow.db.rig.report.Distribution;
 import app.dunhollow.db.rig.report.Report;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of the SQL benchmark.
@@ -17,7 +17,8 @@ record SqlReport(
     int rowCount,
     long seed,
     Map<String, Map<String, Distribution>> millis,
-    @Nullable Distribution openAndWriteMillis, Map<String, Distribution> remoteRowsPerSecond,
+    @Nullable Distribution openAndWriteMillis,
+    Map<String, Distribution> remoteRowsPerSecond,
     List<String> failures)
     implements Report {
   @Override
@@ -37,7 +38,8 @@ record SqlReport(
     if (openAndWriteMillis != null) {
       lines.add(openAndWriteMillis.formatLine("open and first write (ms)", 1));
     }
-    remoteRowsPerSecond.forEach((operation, rates) -> lines.add(rates.formatLine(operation + " (rows/s)", 0)));
+    remoteRowsPerSecond.forEach(
+        (operation, rates) -> lines.add(rates.formatLine(operation + " (rows/s)", 0)));
     return lines;
   }
 }

@@ -49,8 +49,12 @@ final class SqlWorkload {
 
   /** Returns the parameters of {@link #UPDATE} for {@code count} distinct rows, drawn uniformly. */
   List<Object[]> generateUpdates(int count) {
-    return random.ints(0, rowCount).distinct().limit(Math.min(count, rowCount))
-        .mapToObj(index -> new Object[] {random.nextLong(1L << 40), getKey(index)}).toList();
+    return random
+        .ints(0, rowCount)
+        .distinct()
+        .limit(Math.min(count, rowCount))
+        .mapToObj(index -> new Object[] {random.nextLong(1L << 40), getKey(index)})
+        .toList();
   }
 
   String drawKey() {

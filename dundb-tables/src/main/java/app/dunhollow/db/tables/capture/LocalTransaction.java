@@ -77,6 +77,7 @@ public final class LocalTransaction {
     encoder = new PayloadEncoder(versions.getAuthor());
     references = new ReferenceChecks(connection);
     savepoints = new SavepointStack(store, this::markState);
+    store.prepareForLocalWrites();
     savepoint = store.createOutermostSavepoint();
   }
 

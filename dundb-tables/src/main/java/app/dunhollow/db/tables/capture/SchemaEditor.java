@@ -192,6 +192,7 @@ final class SchemaEditor {
   }
 
   private void deleteSeenRows(CatalogTable table, SchemaChange drop) {
+    store.getConnection().prepareForLargeTransaction();
     DropTombstones tombstones = new DropTombstones(table.getId(), drop);
     tombstones.deleteRows(store.getRows(table.getId()));
     deletedRows.addAll(tombstones.getInlineRows());

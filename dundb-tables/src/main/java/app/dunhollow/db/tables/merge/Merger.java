@@ -31,11 +31,15 @@ public final class Merger {
 
   private static final int MAX_BATCH_ROWS = 1024;
 
+  /** From this size on, a batch repays the recompilation of triggers and statements. */
+  private static final int MIN_LARGE_BATCH_ROWS = 256;
+
   private final TableStore store;
   private final MachineId self;
   private final ConflictLog conflicts;
   private final Set<ByteString> changedTableIds = new HashSet<>();
   private final LostWrites lostWrites;
+  private boolean hasLargeMerge;
 
   public Merger(TableStore store, MachineId self, Clock clock) {
     this.store = store;
@@ -81,6 +85,18 @@ public final class Merger {
     store.updateDroppedTables();
   }
 
+  /** Returns whether a large batch was merged since {@link #takeChanges}. */
+  public boolean hasLargeMerge() {
+    return hasLargeMerge;
+  }
+
+  private void prepareForBatch(List<KeyedRow> rows) {
+    if (rows.size() >= MIN_LARGE_BATCH_ROWS) {
+      hasLargeMerge = true;
+      store.prepareForLargeMerge();
+    }
+  }
+
   private void mergeBatch(ByteString tableId, Map<ByteString, RowUpdate> rowsByKey) {
     if (rowsByKey.isEmpty()) {
       return;
@@ -95,6 +111,7 @@ public final class Merger {
 
   private void mergeRows(
       ByteString tableId, List<KeyedRow> rows, IntFunction<Causality> getCausality) {
+    prepareForBatch(rows);
     RowBatchMerge merge = new RowBatchMerge(store.getRows(tableId), tableId, self, conflicts);
     merge.mergeRows(rows, getCausality);
     lostWrites.recordAll(merge.getLossTimestamps());
@@ -129,6 +146,7 @@ public final class Merger {
       mergeRows(tableId, rows, index -> causality);
       return;
     }
+    prepareForBatch(rows);
     table.writeRows(
         writer -> {
           for (KeyedRow row : rows) {
@@ -173,6 +191,7 @@ public final class Merger {
     }
     TableChanges changes = new TableChanges(names, schemaChanged, conflicts.takeChanged());
     changedTableIds.clear();
+    hasLargeMerge = false;
 
     return changes;
   }

@@ -63,7 +63,11 @@ public record Version(long timestamp, BigInteger overflow, MachineId author, lon
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality") // The rows of a commit share one instance.
   public int compareTo(Version other) {
+    if (this == other) {
+      return 0;
+    }
     int order = Long.compare(timestamp, other.timestamp);
     order = order != 0 ? order : overflow.compareTo(other.overflow);
     order = order != 0 ? order : author.compareTo(other.author);

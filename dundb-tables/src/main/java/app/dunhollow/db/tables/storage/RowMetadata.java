@@ -1,5 +1,7 @@
 package app.dunhollow.db.tables.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.BinaryReader;
@@ -27,12 +29,46 @@ final class RowMetadata {
 
   private final IdDictionary ids;
 
+  /** The metadata that all plain inserts of the latest commit share. */
+  private ByteString plainInsertMetadata = ByteString.EMPTY;
+
+  private Version plainInsertVersion = Version.ZERO;
+
   RowMetadata(IdDictionary ids) {
     this.ids = ids;
   }
 
   /** {@code columns} are those of the row in SQLite, and empty if there is no such row. */
   ByteString encodeState(RowState state, List<Column> columns) {
+    if (!isPlainInsert(state, columns)) {
+      return encodeAnyState(state, columns);
+    }
+    Version version = state.base().version();
+    if (version.compareTo(plainInsertVersion) != 0 || plainInsertMetadata.isEmpty()) {
+      plainInsertMetadata = encodeAnyState(state, columns);
+      plainInsertVersion = version;
+    }
+    return plainInsertMetadata;
+  }
+
+  /** Returns whether the metadata of {@code state} depends on its version alone. */
+  private static boolean isPlainInsert(RowState state, List<Column> columns) {
+    Map<String, @Nullable Object> values = state.base().values();
+    boolean plain =
+        state.base().kind() == Base.Kind.INSERT
+            && state.cells().isEmpty()
+            && !columns.isEmpty()
+            && values.size() == columns.size();
+    for (int index = 0; plain && index < columns.size(); index++) {
+      Column column = columns.get(index);
+      Object value = values.get(column.id());
+      plain =
+          value == null ? values.containsKey(column.id()) : column.affinity().preservesValue(value);
+    }
+    return plain;
+  }
+
+  private ByteString encodeAnyState(RowState state, List<Column> columns) {
     BinaryWriter writer = new BinaryWriter();
     Base base = state.base();
     writer.writeNumber(base.kind().getCode());
@@ -41,19 +77,44 @@ final class RowMetadata {
       writeVersion(writer, base.anchor());
       writeVersion(writer, base.floor());
     }
-    Map<String, @Nullable Object> otherValues = new HashMap<>(base.values());
-    Map<String, Cell> otherCells = new HashMap<>(state.cells());
+    int[] sources = new int[columns.size()];
+    int otherCount = base.values().size() + state.cells().size();
     writer.writeNumber(columns.size());
-    for (Column column : columns) {
-      Cell cell = state.findVisibleCell(column.id());
-      if (cell == null || !column.affinity().preservesValue(cell.value())) {
-        writer.writeNumber(ELSEWHERE);
-      } else if (cell.version().isAfter(base.floor()) && otherCells.remove(column.id(), cell)) {
-        writer.writeNumber(FROM_CELL);
-        writeVersion(writer, cell.version());
-      } else {
-        writer.writeNumber(FROM_BASE);
-        otherValues.remove(column.id());
+    for (int index = 0; index < sources.length; index++) {
+      Column column = columns.get(index);
+      sources[index] = findSource(state, column);
+      otherCount -= sources[index] == ELSEWHERE ? 0 : 1;
+      writer.writeNumber(sources[index]);
+      if (sources[index] == FROM_CELL) {
+        writeVersion(writer, requireNonNull(state.cells().get(column.id())).version());
+      }
+    }
+    if (otherCount == 0) {
+      writer.writeNumber(0);
+    } else {
+      writeOtherValues(writer, state, columns, sources);
+    }
+    return writer.toByteString();
+  }
+
+  private static int findSource(RowState state, Column column) {
+    Cell cell = state.findVisibleCell(column.id());
+    if (cell == null || !column.affinity().preservesValue(cell.value())) {
+      return ELSEWHERE;
+    }
+    Cell update = state.cells().get(column.id());
+    return update != null && update.version().isAfter(state.base().floor()) ? FROM_CELL : FROM_BASE;
+  }
+
+  private void writeOtherValues(
+      BinaryWriter writer, RowState state, List<Column> columns, int[] sources) {
+    Map<String, @Nullable Object> otherValues = new HashMap<>(state.base().values());
+    Map<String, Cell> otherCells = new HashMap<>(state.cells());
+    for (int index = 0; index < sources.length; index++) {
+      if (sources[index] == FROM_CELL) {
+        otherCells.remove(columns.get(index).id());
+      } else if (sources[index] == FROM_BASE) {
+        otherValues.remove(columns.get(index).id());
       }
     }
     writer.writeValues(otherValues);
@@ -63,7 +124,6 @@ final class RowMetadata {
           writeVersion(writer, cell.version());
           writer.writeValue(cell.value());
         });
-    return writer.toByteString();
   }
 
   /** {@code row} starts with the value columns of the SQLite row, if there is one. */

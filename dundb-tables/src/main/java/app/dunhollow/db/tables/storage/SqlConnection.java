@@ -2,7 +2,6 @@ package app.dunhollow.db.tables.storage;
 
 import static java.util.Objects.requireNonNull;
 
-import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.tables.Limits;
@@ -10,7 +9,6 @@ import app.dunhollow.db.tables.row.Values;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.sql.Parameters;
 import app.dunhollow.db.tables.sql.ParsedStatement;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.Paths;
@@ -22,7 +20,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +35,7 @@ public final class SqlConnection implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SqlConnection.class);
   private static final int CHECKPOINT_TIMEOUT_MILLIS = 1_000;
   private static final int MAX_WRITER_CACHE_KIB = 16 * 1024;
+  private static final int MAX_LARGE_TRANSACTION_CACHE_KIB = 64 * 1024;
   private static final int MAX_IDLE_WAL_BYTES = 16 * 1024 * 1024;
   private static final int MAX_CACHED_STATEMENTS = 400;
   private static final int MAX_CACHED_SQL_LENGTH = 16 * 1024;
@@ -46,6 +44,7 @@ public final class SqlConnection implements AutoCloseable {
 
   private final SQLiteConnection connection;
   private final Environment environment;
+  private final UuidFunction uuidFunction;
 
   /** The statements that are not in use, least recently used first. */
   private final Map<String, NativeStatement> idleStatements = new LinkedHashMap<>();
@@ -55,11 +54,12 @@ public final class SqlConnection implements AutoCloseable {
   private boolean written;
   private int lengthLimit;
   private @Nullable Catalog loadedSchema;
-  private long generatedUuidCount;
+  private boolean hasLargeCache;
 
   /** Opens {@code file}. A writing connection is always inside a transaction. */
   public SqlConnection(Path file, boolean readOnly, Environment environment) {
     this.environment = environment;
+    uuidFunction = new UuidFunction(environment.random());
     SQLiteConfig config = new SQLiteConfig();
     config.setReadOnly(readOnly);
     config.setOpenMode(SQLiteOpenMode.NOMUTEX);
@@ -215,7 +215,7 @@ public final class SqlConnection implements AutoCloseable {
   }
 
   public long getGeneratedUuidCount() {
-    return generatedUuidCount;
+    return uuidFunction.getCallCount();
   }
 
   /** Returns whether the open transaction is lost, so that only {@link #rollback} may follow. */
@@ -231,7 +231,33 @@ public final class SqlConnection implements AutoCloseable {
   public void commit() {
     execute("COMMIT");
     execute("BEGIN");
-    written = false;
+    endTransaction();
+  }
+
+  /**
+   * Enlarges the page cache until the transaction ends. A page that spills is written several
+   * times, and SQLite then reads the transaction's whole WAL again to correct its checksums.
+   */
+  public void prepareForLargeTransaction() {
+    if (!hasLargeCache) {
+      hasLargeCache = true;
+      setPragma("cache_size", -MAX_LARGE_TRANSACTION_CACHE_KIB);
+    }
+  }
+
+  /** Changes a setting, also in an aborted transaction. */
+  void setPragma(String name, long value) {
+    try (Statement statement = connection.createStatement()) {
+      statement.executeUpdate("PRAGMA " + name + " = " + value);
+    } catch (SQLException e) {
+      throw SqlErrors.toStorageException(e);
+    }
+  }
+
+  /** Returns the pages that no checkpoint has copied. Nothing may have run since the commit. */
+  long countWalPages() {
+    List<Object> counts = queryRows("PRAGMA wal_checkpoint(NOOP)").get(0);
+    return (Long) counts.get(1) - (Long) counts.get(2);
   }
 
   /** Rewrites the file and its WAL without deleted content. Nothing may be uncommitted. */
@@ -260,7 +286,7 @@ public final class SqlConnection implements AutoCloseable {
       // SAVEPOINT opens a transaction if SQLite has already ended the previous one.
       statement.executeUpdate("SAVEPOINT rollback_all; ROLLBACK; BEGIN");
       rolledBack = false;
-      written = false;
+      endTransaction();
     } catch (SQLException e) {
       throw SqlErrors.toStorageException(e);
     }
@@ -314,6 +340,14 @@ public final class SqlConnection implements AutoCloseable {
     }
   }
 
+  private void endTransaction() {
+    written = false;
+    if (hasLargeCache) {
+      hasLargeCache = false;
+      setPragma("cache_size", -MAX_WRITER_CACHE_KIB);
+    }
+  }
+
   private void registerCallbacks() throws SQLException {
     ProgressHandler.setHandler(
         connection,
@@ -339,20 +373,6 @@ public final class SqlConnection implements AutoCloseable {
             }
           });
     }
-    createFunction(
-        "uuid",
-        new org.sqlite.Function() {
-          @Override
-          protected void xFunc() throws SQLException {
-            generatedUuidCount++;
-            ByteBuffer bits =
-                Bytes.generateRandom(environment.random(), 2 * Long.BYTES).asReadOnlyByteBuffer();
-            result(
-                new UUID(
-                        (bits.getLong() & ~0xF000L) | 0x4000L,
-                        (bits.getLong() >>> 2) | Long.MIN_VALUE)
-                    .toString());
-          }
-        });
+    createFunction("uuid", uuidFunction);
   }
 }

@@ -34,6 +34,7 @@ public final class TableStore {
   /** The tables whose capture triggers exist. */
   private final Set<ByteString> triggeredTables = new HashSet<>();
 
+  private boolean checksIgnored;
   private IdDictionary ids;
   private Catalog catalog;
   private Set<ByteString> voidDropIds;
@@ -88,6 +89,24 @@ public final class TableStore {
 
   public @Nullable String readGroupName() {
     return (String) readProperty("name");
+  }
+
+  /**
+   * Removes the triggers and CHECK constraints from the statements of a large merge. They have no
+   * effect there, but their function calls make SQLite copy each page before a statement changes
+   * it.
+   */
+  public void prepareForLargeMerge() {
+    connection.prepareForLargeTransaction();
+    if (!triggeredTables.isEmpty()) {
+      dropTriggers();
+    }
+    setChecksIgnored(true);
+  }
+
+  /** Ends {@link #prepareForLargeMerge}. The triggers return on demand. */
+  public void prepareForLocalWrites() {
+    setChecksIgnored(false);
   }
 
   public boolean hasTriggers(CatalogTable table) {
@@ -242,6 +261,14 @@ public final class TableStore {
         connection.markAborted();
         throw e;
       }
+    }
+  }
+
+  /** A change makes SQLite recompile every statement. */
+  private void setChecksIgnored(boolean ignored) {
+    if (checksIgnored != ignored) {
+      connection.setPragma("ignore_check_constraints", ignored ? 1 : 0);
+      checksIgnored = ignored;
     }
   }
 
