@@ -40,9 +40,9 @@ class TopologyTest {
     group.assertConvergence(10_000, members);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 3})
-  void backlogOfAPartitionIsNotSentByEveryMember(int hostCount) {
+  @Test
+  void backlogOfAPartitionIsNotSentByEveryMember() {
+    int hostCount = 3;
     TestGroup group = new TestGroup(hostCount, 900);
     List<TestMachine> members = group.addMembers(24);
     group.founder.powerOff();

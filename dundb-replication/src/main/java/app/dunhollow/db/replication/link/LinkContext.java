@@ -1,9 +1,7 @@
 package app.dunhollow.db.replication.link;
 
-import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Transport;
 import app.dunhollow.db.core.runtime.Environment;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -11,7 +9,6 @@ import java.util.concurrent.atomic.AtomicReference;
  * What all peers of one {@link MultiplexedNetwork} share.
  *
  * @param unauthorizedBytes the machine-wide total of {@link UnauthorizedQuota}
- * @param unreachablePeers the peers that had pending streams at the last tick
  */
 record LinkContext(
     Transport transport,
@@ -19,4 +16,4 @@ record LinkContext(
     LinkTimer timer,
     AtomicReference<PeerNetwork.StreamAcceptor> acceptor,
     AtomicLong unauthorizedBytes,
-    Set<MachineId> unreachablePeers) {}
+    DialBudget dialBudget) {}

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One connection or attempt, and the streams bound to it. Its {@link PeerLink} is the lock. */
@@ -66,6 +67,7 @@ final class MultiplexedConnection implements ConnectionListener {
   private State state = State.ACCEPTED;
   private boolean relayed;
   private int rank;
+  private final long dialMillis;
   private long stateStartMillis;
   private long lastUsedMillis;
 
@@ -75,6 +77,7 @@ final class MultiplexedConnection implements ConnectionListener {
     liveness = new LivenessMonitor(timer, link.getContext().environment().clock());
     quota = new UnauthorizedQuota(link.getContext().unauthorizedBytes());
     stateStartMillis = timer.getTickTimeMillis();
+    dialMillis = stateStartMillis;
   }
 
   void accept(Connection connection) {
@@ -150,6 +153,18 @@ final class MultiplexedConnection implements ConnectionListener {
 
   boolean isDialing() {
     return state == State.DIALING;
+  }
+
+  /** Returns the tick time at which this connection was dialed or accepted. */
+  long getDialMillis() {
+    return dialMillis;
+  }
+
+  /** Returns whether {@code other} is an earlier, unanswered attempt at the same address. */
+  boolean hasOvertaken(MultiplexedConnection other) {
+    return other.isDialing()
+        && other.dialMillis < dialMillis
+        && Objects.equals(other.dialedAddress, dialedAddress);
   }
 
   /** Returns whether new streams may be bound to this connection. */

@@ -44,7 +44,7 @@ public final class MultiplexedNetwork implements PeerNetwork, AutoCloseable {
             timer,
             new AtomicReference<>(),
             new AtomicLong(),
-            Collections.newSetFromMap(new ConcurrentHashMap<>()));
+            new DialBudget());
   }
 
   @Override
@@ -55,9 +55,12 @@ public final class MultiplexedNetwork implements PeerNetwork, AutoCloseable {
 
   @Override
   public PeerStream openStream(
-      Endpoint peer, Supplier<ByteString> openingMessage, StreamListener listener) {
+      Endpoint peer,
+      DialPriority priority,
+      Supplier<ByteString> openingMessage,
+      StreamListener listener) {
     return updateLink(
-        peer.id(), link -> link.openStream(peer.addresses(), openingMessage, listener));
+        peer.id(), link -> link.openStream(peer.addresses(), priority, openingMessage, listener));
   }
 
   @Override

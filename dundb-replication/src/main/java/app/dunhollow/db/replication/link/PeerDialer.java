@@ -33,17 +33,14 @@ final class PeerDialer {
 
   private static final int FIRST_FRAME_STREAM_COUNT = 128;
 
-  /**
-   * With more unreachable peers than this, a round uses only one of a peer's relays and ends old
-   * attempts. A device cut off from 40 members would otherwise hold 1,000 sockets.
-   */
-  private static final int MAX_UNRESTRICTED_PEER_COUNT = 8;
-
   /** This many rounds outlast a round trip of 1.8 s. */
   private static final int ROUNDS_PER_ROUND_TRIP = 3;
 
   private record PendingStream(
-      MultiplexedStream stream, List<Address> addresses, Set<Address> unrefusedAddresses) {}
+      MultiplexedStream stream,
+      DialPriority priority,
+      List<Address> addresses,
+      Set<Address> unrefusedAddresses) {}
 
   private final PeerLink link;
   private final LinkContext context;
@@ -51,6 +48,11 @@ final class PeerDialer {
   private final Deque<Address> discoveredAddresses = new ArrayDeque<>(1);
   private List<Address> latestAddresses = List.of();
   private long nextRoundMillis;
+  private long previousRoundMillis;
+
+  /** The fraction of a sweep that passes before the next low-priority round. */
+  private double sweepFraction;
+
   private int roundCount;
   private int nextRelayIndex;
   private boolean roundQueued;
@@ -76,21 +78,26 @@ final class PeerDialer {
     return !known;
   }
 
-  void addPendingStream(MultiplexedStream stream, List<Address> addresses) {
+  void addPendingStream(MultiplexedStream stream, List<Address> addresses, DialPriority priority) {
     boolean first = pendingStreams.isEmpty();
     pendingStreams.put(
-        stream.getId(), new PendingStream(stream, addresses, new HashSet<>(addresses)));
+        stream.getId(), new PendingStream(stream, priority, addresses, new HashSet<>(addresses)));
+    updatePriority();
     if (addresses.isEmpty()) {
       stream.notifyListener(listener -> listener.onDialFailed("The peer has no address"));
     }
     if (first) {
       resetBackoff();
+    }
+    // A low-priority stream waits for the next tick, when the number of such peers is known.
+    if (priority == DialPriority.NORMAL) {
       startRoundIfDue();
     }
   }
 
   void removePendingStream(MultiplexedStream stream) {
     pendingStreams.remove(stream.getId());
+    updatePriority();
   }
 
   boolean hasPendingStreams() {
@@ -105,12 +112,14 @@ final class PeerDialer {
     pendingStreams.values().forEach(pending -> connection.bindStream(pending.stream()));
     pendingStreams.clear();
     roundCount = 0;
+    updatePriority();
     scheduleNextRound();
   }
 
   void abortPendingStreams(String reason) {
     pendingStreams.values().forEach(pending -> pending.stream().abort(reason));
     pendingStreams.clear();
+    updatePriority();
   }
 
   void recordRefusal(Address address, String reason) {
@@ -124,20 +133,44 @@ final class PeerDialer {
   void resetBackoff() {
     roundCount = 0;
     nextRoundMillis = 0;
+    previousRoundMillis = context.timer().getTickTimeMillis();
+    sweepFraction = context.environment().random().nextDouble();
   }
 
   /** Without pending streams, the round probes the direct addresses of a relayed peer. */
   void startRoundIfDue() {
-    if (!roundQueued && context.timer().getTickTimeMillis() >= nextRoundMillis) {
+    if (!roundQueued && context.timer().getTickTimeMillis() >= nextRoundMillis && isSweepDue()) {
       roundQueued = true;
       link.runCallback(this::runRound);
     }
+  }
+
+  /**
+   * An attempt from before a link's recovery may have met the same cut, so it is repeated early.
+   */
+  private boolean isSweepDue() {
+    DialBudget budget = context.dialBudget();
+    return context.timer().getTickTimeMillis() - previousRoundMillis
+            >= sweepFraction * budget.getSweepMillis(link.getPeer())
+        || budget.hasRecoveredSince(previousRoundMillis);
+  }
+
+  private void updatePriority() {
+    context
+        .dialBudget()
+        .setLowPriority(
+            link.getPeer(),
+            hasPendingStreams()
+                && pendingStreams.values().stream()
+                    .allMatch(pending -> pending.priority() == DialPriority.LOW));
   }
 
   private void runRound() {
     List<PendingStream> candidates;
     synchronized (link) {
       roundQueued = false;
+      previousRoundMillis = context.timer().getTickTimeMillis();
+      sweepFraction = 1;
       scheduleNextRound();
       candidates =
           pendingStreams.values().stream()
@@ -154,9 +187,7 @@ final class PeerDialer {
   }
 
   private void dialAddresses(List<Address> addresses, List<LinkSegment> segments) {
-    boolean restricted =
-        context.unreachablePeers().size() > MAX_UNRESTRICTED_PEER_COUNT
-            && context.unreachablePeers().contains(link.getPeer());
+    boolean restricted = context.dialBudget().isRestricted(link.getPeer());
     int roundTripCount = addresses.stream().mapToInt(PeerDialer::countRoundTrips).max().orElse(0);
     List<Address> relays =
         addresses.stream().filter(Address::isRelayed).collect(Collectors.toList());

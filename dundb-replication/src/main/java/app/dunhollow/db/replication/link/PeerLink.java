@@ -71,13 +71,16 @@ final class PeerLink {
   }
 
   PeerStream openStream(
-      List<Address> addresses, Supplier<ByteString> openingMessage, StreamListener listener) {
+      List<Address> addresses,
+      DialPriority priority,
+      Supplier<ByteString> openingMessage,
+      StreamListener listener) {
     long streamId = context.environment().random().nextLong();
     MultiplexedStream stream = new MultiplexedStream(this, streamId, openingMessage, listener);
     dialer.setLatestAddresses(addresses);
     MultiplexedConnection connection = findPreferredConnection();
     if (connection == null) {
-      dialer.addPendingStream(stream, addresses);
+      dialer.addPendingStream(stream, addresses, priority);
     } else {
       connection.bindStream(stream);
     }
@@ -136,6 +139,9 @@ final class PeerLink {
       dialer.bindPendingStreams(connection);
     }
     if (connections.size() > 1) {
+      if (connections.stream().anyMatch(connection::hasOvertaken)) {
+        context.dialBudget().recordRecovery(connection.getDialMillis());
+      }
       cancelAttempts(!connection.isRelayed());
     }
   }
@@ -177,11 +183,7 @@ final class PeerLink {
 
   /** Runs all periodic work, and closes this link once it has been unused for long enough. */
   void handleTick() {
-    if (dialer.hasPendingStreams()) {
-      context.unreachablePeers().add(peer);
-    } else {
-      context.unreachablePeers().remove(peer);
-    }
+    context.dialBudget().setUnreachable(peer, dialer.hasPendingStreams());
     long nowMillis = context.timer().getTickTimeMillis();
     if (connections.isEmpty() && !dialer.hasPendingStreams()) {
       closed |= nowMillis - lastActiveMillis > RETENTION_MILLIS;

@@ -29,7 +29,16 @@ public interface PeerNetwork {
    *     flight if it fits
    */
   PeerStream openStream(
-      Endpoint peer, Supplier<ByteString> openingMessage, StreamListener listener);
+      Endpoint peer,
+      DialPriority priority,
+      Supplier<ByteString> openingMessage,
+      StreamListener listener);
+
+  /** Opens a stream with {@link DialPriority#NORMAL}. */
+  default PeerStream openStream(
+      Endpoint peer, Supplier<ByteString> openingMessage, StreamListener listener) {
+    return openStream(peer, DialPriority.NORMAL, openingMessage, listener);
+  }
 
   /** See {@link Transport#getLocalAddresses}. */
   List<Address> getLocalAddresses();

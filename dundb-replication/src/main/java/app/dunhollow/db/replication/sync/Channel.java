@@ -6,6 +6,7 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.link.DialPriority;
 import app.dunhollow.db.replication.link.PeerStream;
 import app.dunhollow.db.replication.link.StreamListener;
 import app.dunhollow.db.replication.log.RefusedInputException;
@@ -52,13 +53,21 @@ public final class Channel implements StreamListener {
 
   /** Opens the stream. {@code openingMessage} is called on any thread. */
   void dial(SyncContext newContext, Endpoint peer, Supplier<SyncMessage> openingMessage) {
+    dial(newContext, new Candidate(peer, DialPriority.NORMAL), openingMessage);
+  }
+
+  void dial(SyncContext newContext, Candidate peer, Supplier<SyncMessage> openingMessage) {
     GroupId groupId = newContext.state.getGroupId();
     attach(
         newContext,
         newContext
             .machine
             .network()
-            .openStream(peer, () -> OpeningMessage.encode(groupId, openingMessage.get()), this));
+            .openStream(
+                peer.endpoint(),
+                peer.priority(),
+                () -> OpeningMessage.encode(groupId, openingMessage.get()),
+                this));
   }
 
   void attach(SyncContext newContext, PeerStream newStream) {

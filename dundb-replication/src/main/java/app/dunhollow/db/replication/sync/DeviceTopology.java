@@ -2,8 +2,8 @@ package app.dunhollow.db.replication.sync;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.link.DialPriority;
 import app.dunhollow.db.replication.proto.Route;
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -41,6 +41,8 @@ final class DeviceTopology extends Topology {
   private final Map<Session, Long> bridgeDeadlines = new HashMap<>();
   private final long startMillis;
   private final FleetHandover handover;
+  private final MemberTree tree;
+  private final BacklogExchange exchange;
   private final MemberSelector memberSelector;
   private final Comparator<MachineId> rankOrder =
       Comparator.<MachineId>comparingInt(this::getRankClass)
@@ -50,12 +52,15 @@ final class DeviceTopology extends Topology {
   private boolean hadUpstream;
   private long upstreamSinceMillis;
   private long settledMillis;
+
   private long switchMillis = Long.MAX_VALUE;
 
   DeviceTopology(SyncContext context) {
     super(context);
     handover = new FleetHandover(context);
-    memberSelector = new MemberSelector(context, rankOrder);
+    tree = new MemberTree(context);
+    exchange = new BacklogExchange(context);
+    memberSelector = new MemberSelector(context, rankOrder, tree, exchange);
     startMillis = context.getNowMillis();
     upstreamSinceMillis = startMillis;
     settledMillis = startMillis;
@@ -68,10 +73,16 @@ final class DeviceTopology extends Topology {
     context.sessions.stream()
         .filter(Session::isTrusted)
         .forEach(session -> sessionsByPeer.putIfAbsent(session.getPeerInstance(), session));
+    Session previousUpstream = upstream;
     selectUpstream(sessionsByPeer);
+    memberSelector.update(upstream, sessionsByPeer.values());
+    if (upstream != null && upstream != previousUpstream) {
+      avoidDuplicateUpload(
+          upstream, previousUpstream != null && !previousUpstream.getChannel().isClosed());
+    }
     List<Endpoint> uninformedHosts = handover.listUninformedHosts();
-    List<Endpoint> candidates = new ArrayList<>(isSettled() ? List.of() : listCandidates());
-    candidates.addAll(uninformedHosts);
+    List<Candidate> candidates = new ArrayList<>(isSettled() ? List.of() : listCandidates());
+    candidates.addAll(Candidate.listOf(uninformedHosts, DialPriority.NORMAL));
     updateDials(
         candidates,
         indexSessions().keySet(),
@@ -98,7 +109,10 @@ final class DeviceTopology extends Topology {
                     || (opensBridge(session) && context.isDue(deadlineMillis))));
       } else {
         bridgeDeadlines.remove(session);
-        session.setRoute(context.createRoute(candidateIds.contains(session.getPeer()), false));
+        Route route =
+            context.createRoute(
+                candidateIds.contains(session.getPeer()) || session.isDelivering(), false);
+        session.setRoute(tree.addAnnouncement(route, session));
       }
     }
   }
@@ -144,12 +158,15 @@ final class DeviceTopology extends Topology {
     }
     context.defaultRoute = route.build();
     hadUpstream |= upstream != null;
-    if (upstream != null
-        && previous != null
-        && previous != upstream
-        && !previous.getChannel().isClosed()
-        && upstream.getSender().estimateBacklogBytes() > SHARED_BACKLOG_BYTES) {
-      upstream.pauseSending(SHARED_BACKLOG_DELAY_MILLIS);
+  }
+
+  /** The new upstream receives a tree's backlog from its root, so the other members wait. */
+  private void avoidDuplicateUpload(Session newUpstream, boolean wasBelowRoot) {
+    if (exchange.isMerging()
+        || (wasBelowRoot
+            && newUpstream.getSender().estimateBacklogBytes() > SHARED_BACKLOG_BYTES)) {
+      newUpstream.pauseSending(SHARED_BACKLOG_DELAY_MILLIS);
+      newUpstream.deliverPrefix(wasBelowRoot ? 0 : exchange.getMergePosition(), Long.MAX_VALUE);
     }
   }
 
@@ -186,7 +203,7 @@ final class DeviceTopology extends Topology {
 
   /** Returns whether active sessions other than {@code session} already connect its two ends. */
   private boolean isInSameTree(Session session) {
-    PeerInstance peerHub = getPeerHub(session);
+    PeerInstance peerHub = session.getPeerHub();
     if (peerHub.equals(getHub()) || peerHub.equals(getSelf())) {
       return true;
     }
@@ -198,23 +215,15 @@ final class DeviceTopology extends Topology {
 
   /** The end in the worse tree decides, because only it knows whether it is about to switch. */
   private boolean opensBridge(Session session) {
-    return session.isPeerHost() || outranks(getPeerHub(session), getHub());
-  }
-
-  private static PeerInstance getPeerHub(Session session) {
-    ByteString peerUpstream = session.getPeerRoute().getUpstream();
-    return peerUpstream.size() == MachineId.LENGTH
-        ? new PeerInstance(
-            new MachineId(peerUpstream), session.getPeerRoute().getUpstreamInstance())
-        : session.getPeerInstance();
+    return session.isPeerHost() || outranks(session.getPeerHub(), getHub());
   }
 
   /** Returns the peers to connect to, best first. An app open normally dials only one host. */
-  private List<Endpoint> listCandidates() {
-    List<Endpoint> candidates = new ArrayList<>(hosts);
+  private List<Candidate> listCandidates() {
+    List<Candidate> candidates = Candidate.listOf(hosts, DialPriority.NORMAL);
     if (!hadUpstream && !hosts.isEmpty()) {
       if (!hasDialFailed(hosts.get(0)) && !context.isDue(startMillis + OTHER_HOSTS_DELAY_MILLIS)) {
-        return hosts.subList(0, 1);
+        return candidates.subList(0, 1);
       }
       if (!hosts.stream().allMatch(this::hasDialFailed)
           && !context.isDue(startMillis + MEMBERS_DELAY_MILLIS)) {

@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.sync;
 
+import app.dunhollow.db.replication.link.DialPriority;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
@@ -169,7 +170,7 @@ final class HostTopology extends Topology {
     }
     unreachableMillis.keySet().removeIf(host -> !isNeeded(host));
     otherHosts.removeIf(host -> !isNeeded(host.id()));
-    updateDials(otherHosts, sessionsByPeer.keySet(), host -> true);
+    updateDials(Candidate.listOf(otherHosts, DialPriority.NORMAL), sessionsByPeer.keySet(), host -> true);
     context.sessions.forEach(this::updateRoute);
   }
 

@@ -147,7 +147,8 @@ final class IncomingHandshake implements ChannelHandler {
 
   private void startSession(SessionState opening) {
     // A peer that is known only by its proof has to push its admission, so its session is active.
-    Route route = context.createRoute(false, !context.isTrusted(channel.getPeer()));
+    // A device keeps the session open until its topology has decided whether it needs it.
+    Route route = context.createRoute(!context.isHost(), !context.isTrusted(channel.getPeer()));
     new Session(context, channel, route, opening.getRoute()).answerOpeningState(opening);
   }
 

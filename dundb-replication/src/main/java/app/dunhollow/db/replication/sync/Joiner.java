@@ -217,7 +217,7 @@ final class Joiner {
         JoinRequest.newBuilder()
             .setProof(proof)
             .setWithoutSnapshot(withoutSnapshot)
-            .setHoldings(context.progress.describeHoldings(donor, true));
+            .setHoldings(context.holdings.describeFrontier(donor));
     MemberDuties.listOwnAddresses(context).forEach(address -> request.addAddresses(address.uri()));
     StoredSnapshot partial = state.getSnapshots().getPartial();
     if (partial != null) {

@@ -161,7 +161,11 @@ final class LogSender {
   }
 
   boolean hasSentAll() {
-    return position == log.getEnd() && !snapshots.isBlockingLog();
+    return hasSent(log.getEnd());
+  }
+
+  boolean hasSent(long endPosition) {
+    return position >= endPosition && !snapshots.isBlockingLog();
   }
 
   /** Returns whether the peer has received the start of a snapshot and waits for the rest. */
@@ -171,7 +175,14 @@ final class LogSender {
 
   /** Returns an upper bound of the bytes that are still to be sent. */
   long estimateBacklogBytes() {
-    LogItem last = log.getLastItem();
+    return estimateBacklogBytes(log.getEnd());
+  }
+
+  long estimateBacklogBytes(long endPosition) {
+    if (position >= endPosition) {
+      return 0;
+    }
+    LogItem last = log.getSummary(endPosition);
     LogItem sent = log.getSummary(position);
     return last.getTotalCommitBytes()
         - sent.getTotalCommitBytes()
@@ -183,19 +194,19 @@ final class LogSender {
   }
 
   /**
-   * Sends items while the channel is writable.
+   * Sends the items up to {@code endPosition} while the channel is writable.
    *
    * @param awaitedPosition the peer is asked to confirm positions up to this one at once
    */
-  void sendItems(long awaitedPosition) {
+  void sendItems(long endPosition, long awaitedPosition) {
     if (context.state.getGate().isRebuilding()) {
       return;
     }
     snapshots.sendOrderedChunks();
-    while (position < log.getEnd()
+    while (position < Math.min(endPosition, log.getEnd())
         && !snapshots.isBlockingLog()
         && channel.getStream().isWritable()) {
-      sendNextItems(awaitedPosition);
+      sendNextItems(endPosition, awaitedPosition);
     }
     if (hasSentAll() && (!endAnnounced || confirmationRequestedPosition < awaitedPosition)) {
       sendBatch(Batch.newBuilder(), awaitedPosition);
@@ -246,10 +257,13 @@ final class LogSender {
     restarted = true;
   }
 
-  private void sendNextItems(long awaitedPosition) {
+  private void sendNextItems(long endPosition, long awaitedPosition) {
     assumeAncestors();
     Batch.Builder batch = Batch.newBuilder();
     for (LogItem item : log.readItems(position + 1, BATCH_BYTES)) {
+      if (position == endPosition) {
+        break;
+      }
       boolean heldByPeer = peerCoverage.containsItem(item);
       if (item.getSnapshotSlot() != 0 && (staging || !heldByPeer)) {
         sendBatch(batch, awaitedPosition);

@@ -23,15 +23,15 @@ final class OutgoingHandshake implements ChannelHandler {
   private volatile SyncMessage openingMessage;
   private long describedLogEnd;
 
-  OutgoingHandshake(SyncContext context, Endpoint peer, Route route) {
+  OutgoingHandshake(SyncContext context, Candidate candidate, Route route) {
     this.context = context;
     this.state = context.state;
-    this.peer = peer;
+    this.peer = candidate.endpoint();
     this.route = route;
     openingMessage = createOpeningMessage();
     channel = new Channel(context.executor);
     channel.setHandler(this);
-    channel.dial(context, peer, () -> openingMessage);
+    channel.dial(context, candidate, () -> openingMessage);
   }
 
   Endpoint getPeer() {
@@ -43,7 +43,9 @@ final class OutgoingHandshake implements ChannelHandler {
   }
 
   void refreshOpeningMessage() {
-    if (state.getLog().getEnd() - describedLogEnd > MAX_STALE_ITEM_COUNT) {
+    // A stale hash would hide new entries from the peer until a later round trip.
+    boolean hashed = openingMessage.getState().getHoldings().hasLogEnd();
+    if (state.getLog().getEnd() - describedLogEnd > (hashed ? 0 : MAX_STALE_ITEM_COUNT)) {
       openingMessage = createOpeningMessage();
     }
   }
@@ -83,8 +85,12 @@ final class OutgoingHandshake implements ChannelHandler {
     SessionState.Builder opening =
         SessionState.newBuilder()
             .setRoute(route)
-            .setHoldings(context.progress.describeHoldings(peer.id(), false));
-    if (!opening.getHoldings().hasCursor() && state.getMembership().isHost(peer.id())) {
+            .setHoldings(
+                route.getActive()
+                    ? context.holdings.describeChanges(peer.id())
+                    : context.holdings.describeBriefly(peer.id()));
+    if (!context.progress.getCursor(peer.id()).hasReceived()
+        && state.getMembership().isHost(peer.id())) {
       opening.setFounding(state.getMembership().getFounding().toByteString());
     }
     return SyncMessage.newBuilder().setState(opening).build();

@@ -3,11 +3,10 @@ package app.dunhollow.db.replication.sync;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
-import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.CursorRecord;
-import app.dunhollow.db.replication.proto.Holdings;
+import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.replication.proto.ProgressRecord;
 import app.dunhollow.db.replication.state.GroupState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
@@ -67,20 +66,13 @@ final class Progress {
     }
   }
 
-  /** Describes this machine's log to {@code peer}, in proportion to what changed if possible. */
-  Holdings.Builder describeHoldings(MachineId peer, boolean completeRequested) {
-    CursorRecord cursor = getCursor(peer);
-    boolean complete = completeRequested || !cursor.hasReceived();
-    Holdings.Builder holdings =
-        Holdings.newBuilder()
-            .setComplete(complete)
-            .setSnapshotWeight(state.getSnapshots().getCurrentWeight())
-            .addAllTips(
-                EntryId.toMessages(
-                    state
-                        .getAncestry()
-                        .getTipsAfter(complete ? 0 : cursor.getConfirmedPosition())));
-    return cursor.hasReceived() ? holdings.setCursor(cursor.getReceived()) : holdings;
+  /**
+   * Records that the log of {@code peer} up to {@code peerEnd} holds the same entries as this log.
+   */
+  void recordEqualLog(MachineId peer, LogPosition peerEnd) {
+    recordBatch(
+        peer,
+        Batch.newBuilder().setPosition(peerEnd).setStoredPosition(state.getLog().getEnd()).build());
   }
 
   /** On a device: records what a trusted {@code peer} confirmed about this machine's log. */

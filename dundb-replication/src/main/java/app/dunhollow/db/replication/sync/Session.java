@@ -34,7 +34,9 @@ final class Session implements ChannelHandler {
   private final LogReceiver receiver;
   private final CommitFilter filter;
   private final RedundancyWindow redundancy;
+  private final DuplicateMonitor duplicates;
   private final long startMillis;
+  private final long startPosition;
 
   private Route route;
   private Route peerRoute;
@@ -53,6 +55,9 @@ final class Session implements ChannelHandler {
 
   private boolean paused;
 
+  /** The prefix of the log that is sent even while the session is passive or paused. */
+  private long deliveryPosition;
+
   /** Takes over {@code channel}, on which this side has announced {@code route}. */
   Session(SyncContext context, Channel channel, Route route, Route peerRoute) {
     this.context = context;
@@ -61,6 +66,8 @@ final class Session implements ChannelHandler {
     this.route = route;
     this.peerRoute = peerRoute;
     startMillis = context.getNowMillis();
+    startPosition = context.state.getLog().getEnd();
+    duplicates = new DuplicateMonitor(context);
     redundancy = new RedundancyWindow(context);
     confirmations = new Confirmations(context, peer);
     snapshotSender = new SnapshotSender(channel);
@@ -83,6 +90,13 @@ final class Session implements ChannelHandler {
     return new PeerInstance(peer, peerRoute.getInstance());
   }
 
+  /** Returns the peer's upstream, or the peer if it is the root of a tree. */
+  PeerInstance getPeerHub() {
+    return peerRoute.getUpstream().size() == MachineId.LENGTH
+        ? new PeerInstance(new MachineId(peerRoute.getUpstream()), peerRoute.getUpstreamInstance())
+        : getPeerInstance();
+  }
+
   Channel getChannel() {
     return channel;
   }
@@ -101,6 +115,11 @@ final class Session implements ChannelHandler {
 
   Route getPeerRoute() {
     return peerRoute;
+  }
+
+  /** Returns the end of the log when the session started. */
+  long getStartPosition() {
+    return startPosition;
   }
 
   long getStartMillis() {
@@ -166,8 +185,24 @@ final class Session implements ChannelHandler {
       boolean reopened = hasOtherPaths(route, newRoute) && redundancy.reopen() && !sending;
       route = newRoute;
       updateSending();
-      sendState(activated || reopened ? describeHoldings(false) : null);
+      sendState(activated || reopened ? describeUpdate() : null);
     }
+  }
+
+  /**
+   * Sends the log up to {@code position} whatever the routes are, if that takes at most {@code
+   * maxBytes}.
+   */
+  void deliverPrefix(long position, long maxBytes) {
+    if (hasPeerHoldings()
+        ? sender.estimateBacklogBytes(position) <= maxBytes
+        : maxBytes == Long.MAX_VALUE) {
+      deliveryPosition = Math.max(deliveryPosition, position);
+    }
+  }
+
+  boolean isDelivering() {
+    return !sender.hasSent(deliveryPosition);
   }
 
   /** Stops sending for {@code delayMillis}, and then continues from the peer's new holdings. */
@@ -180,18 +215,27 @@ final class Session implements ChannelHandler {
   void answerOpeningState(SessionState openingState) {
     receiver.inspectHoldings(openingState.getHoldings());
     Holdings holdings = openingState.getHoldings();
-    // A peer without a valid cursor has a new or restored disk, so this side's cursor is void too.
-    sendState(describeHoldings(!holdings.hasCursor()));
+    if (!holdings.hasLogEnd()) {
+      // A peer without a valid cursor has a new or restored disk, so this side's cursor is void
+      // too.
+      sendState(describeHoldings(!holdings.hasCursor()));
+    } else if (context.holdings.matchesFrontier(holdings)) {
+      context.progress.recordEqualLog(peer, holdings.getLogEnd());
+      sendState(describeHoldings(false));
+    } else {
+      sendState(isWorthComparing() ? describeHoldings(false) : null);
+    }
     applyHoldings(holdings);
   }
 
-  void applyHoldings(Holdings holdings) {
+  void applyHoldings(Holdings received) {
+    Holdings holdings = context.holdings.expandHash(received);
     peerSnapshotWeight = Math.max(peerSnapshotWeight, holdings.getSnapshotWeight());
     if (sender.applyHoldings(holdings)) {
       holdingsExpiryMillis = context.getNowMillis() + MAX_HOLDINGS_AGE_MILLIS;
       paused &= resumeMillis != Long.MAX_VALUE;
       updateSending();
-    } else {
+    } else if (!holdings.hasLogEnd() || isWorthComparing()) {
       requestFrontier();
     }
   }
@@ -214,6 +258,9 @@ final class Session implements ChannelHandler {
       resumeMillis = Long.MAX_VALUE;
       requestFrontier();
     }
+    if (isActive() && !isServingJoin() && duplicates.isReportDue()) {
+      sendState(describeHoldings(false));
+    }
     if (holdControls
         && !peerIsHost
         && !isServingJoin()
@@ -222,13 +269,15 @@ final class Session implements ChannelHandler {
       return;
     }
     if (sending && trusted && !paused) {
-      sender.sendItems(Math.max(awaitedPosition, joinTargetPosition));
+      sender.sendItems(Long.MAX_VALUE, Math.max(awaitedPosition, joinTargetPosition));
       snapshotSender.sendOptionalChunks();
-    } else if (trusted
-        && !paused
-        && hasPeerHoldings()
-        && (sender.isInsideSnapshot() || redundancy.tryReserve(sender))) {
-      sender.sendItems(0);
+    } else if (trusted && hasPeerHoldings()) {
+      if (sender.isInsideSnapshot() || redundancy.tryReserve(sender)) {
+        sender.sendItems(Long.MAX_VALUE, 0);
+      } else if (isDelivering()) {
+        sender.sendItems(deliveryPosition, 0);
+        context.topologyChanged |= !isDelivering();
+      }
     }
     if (trusted) {
       sender.sendPositions();
@@ -279,7 +328,7 @@ final class Session implements ChannelHandler {
     }
     updateSending();
     if ((isActive() || reopened) && !wasActive) {
-      sendState(describeHoldings(false));
+      sendState(describeUpdate());
     }
   }
 
@@ -287,7 +336,10 @@ final class Session implements ChannelHandler {
     confirmations.recordPeerPositions(batch.getStoredPosition(), batch.getReplicatedPosition());
     boolean restartRequested = receiver.isAwaitingRestart() && !batch.getRestarted();
     boolean wasCaughtUp = isCaughtUp();
+    long previousLogBytes = context.state.countLogBytes();
     receiver.handleBatch(batch);
+    duplicates.recordReceivedBytes(
+        context.state.countLogBytes() - previousLogBytes, batch.getMore());
     context.topologyChanged |= isCaughtUp() != wasCaughtUp;
     if (isCaughtUp()
         && context.state.getGate().isRebuilding()
@@ -322,10 +374,29 @@ final class Session implements ChannelHandler {
   }
 
   private Holdings.Builder describeHoldings(boolean complete) {
-    return receiver.addUnprovedTips(context.progress.describeHoldings(peer, complete));
+    return receiver.addUnprovedTips(
+        complete
+            ? context.holdings.describeFrontier(peer)
+            : context.holdings.describeChanges(peer));
+  }
+
+  private Holdings.Builder describeUpdate() {
+    return isActive()
+        ? describeHoldings(false)
+        : receiver.addUnprovedTips(context.holdings.describeBriefly(peer));
+  }
+
+  /**
+   * A passive session does not exchange a huge frontier, because it could send only a few entries.
+   */
+  private boolean isWorthComparing() {
+    return isActive() || !context.holdings.isFrontierHuge();
   }
 
   private void sendState(Holdings.@Nullable Builder holdings) {
+    if (holdings != null) {
+      duplicates.recordReport(holdings.getTipsCount());
+    }
     SessionState.Builder state = SessionState.newBuilder().setRoute(route);
     channel.sendMessage(
         SyncMessage.newBuilder().setState(holdings == null ? state : state.setHoldings(holdings)));

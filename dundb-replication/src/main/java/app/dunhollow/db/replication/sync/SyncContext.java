@@ -32,6 +32,7 @@ final class SyncContext {
   final Executor executor;
 
   final Progress progress;
+  final HoldingsDescriber holdings;
   final Set<Channel> channels = new LinkedHashSet<>();
   final List<Channel> channelsWithHeldMessages = new ArrayList<>();
 
@@ -75,6 +76,7 @@ final class SyncContext {
             .setInstance(hostPolicy == null ? machine.environment().random().nextLong() : 0)
             .build();
     this.progress = new Progress(self, state);
+    this.holdings = new HoldingsDescriber(state, progress, machine.environment().clock());
     this.repair = new RecordRepair(state);
     this.quota = new HostQuota(state, hostPolicy);
   }

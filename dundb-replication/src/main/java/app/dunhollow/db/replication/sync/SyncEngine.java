@@ -273,6 +273,7 @@ public final class SyncEngine {
   }
 
   private void updateSessions(Topology currentTopology) {
+    context.holdings.detectChanges();
     if (hostTopology != null) {
       hostTopology.detectChanges();
     }

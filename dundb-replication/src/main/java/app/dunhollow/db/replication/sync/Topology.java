@@ -2,6 +2,7 @@ package app.dunhollow.db.replication.sync;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,13 +36,17 @@ abstract class Topology {
 
   /** Dials the {@code candidates} that are not {@code connected}, and ends all other dials. */
   final void updateDials(
-      List<Endpoint> candidates, Set<MachineId> connected, Predicate<Endpoint> startsActive) {
+      List<Candidate> candidates, Set<MachineId> connected, Predicate<Candidate> startsActive) {
+    Set<Endpoint> endpoints = new HashSet<>();
+    candidates.forEach(candidate -> endpoints.add(candidate.endpoint()));
     for (OutgoingHandshake dial : List.copyOf(context.dials.values())) {
-      if (!candidates.contains(dial.getPeer())) {
+      // If two machines dial each other, and each ended its dial for the other's, neither would
+      // connect.
+      if (!endpoints.contains(dial.getPeer()) && !connected.contains(dial.getPeer().id())) {
         dial.getChannel().close();
       }
     }
-    for (Endpoint peer : candidates) {
+    for (Candidate peer : candidates) {
       if (!connected.contains(peer.id())
           && !context.dials.containsKey(peer.id())
           && context.isDialDue(peer.id())) {

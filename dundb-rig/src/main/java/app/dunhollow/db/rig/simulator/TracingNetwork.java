@@ -1,5 +1,6 @@
 package app.dunhollow.db.rig.simulator;
 
+import app.dunhollow.db.replication.link.DialPriority;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Endpoint;
@@ -35,14 +36,14 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
 
   @Override
   public PeerStream openStream(
-      Endpoint peer, Supplier<ByteString> opening, StreamListener listener) {
+      Endpoint peer, DialPriority priority, Supplier<ByteString> opening, StreamListener listener) {
     ByteString firstOpening = opening.get();
     if (!ReplicaRouter.isGroupStream(firstOpening)) {
-      return network.openStream(peer, opening, listener);
+      return network.openStream(peer, priority, opening, listener);
     }
     String prefix = formatPrefix(firstOpening, " <d- ", peer.id());
     printLine(prefix, "dialing");
-    return network.openStream(peer, opening, traceListener(prefix, peer.id(), listener));
+    return network.openStream(peer, priority, opening, traceListener(prefix, peer.id(), listener));
   }
 
   @Override

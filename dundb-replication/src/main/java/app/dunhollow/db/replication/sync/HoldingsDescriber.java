@@ -1,0 +1,124 @@
+package app.dunhollow.db.replication.sync;
+
+import app.dunhollow.db.core.crypto.Hashes;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.runtime.Clock;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.proto.CursorRecord;
+import app.dunhollow.db.replication.proto.EntryReference;
+import app.dunhollow.db.replication.proto.Holdings;
+import app.dunhollow.db.replication.state.GroupState;
+import com.google.protobuf.ByteString;
+import java.util.List;
+
+/** Describes this machine's log to a peer: by its frontier, its changes, or only a hash. */
+final class HoldingsDescriber {
+  /** More tips than this take over 1 KB. */
+  private static final int MAX_BRIEF_TIP_COUNT = 12;
+
+  /** More than a group of 64 devices has, with two chains per device. */
+  private static final int MIN_HUGE_TIP_COUNT = 200;
+
+  /** A log that has not changed for this long probably equals the peer's. */
+  private static final long IDLE_MILLIS = 60_000;
+
+  private final GroupState state;
+  private final Progress progress;
+  private final Clock clock;
+  private long observedLogEnd;
+  private long idleMillis;
+  private long hashedLogEnd = -1;
+  private ByteString frontierHash = ByteString.EMPTY;
+
+  HoldingsDescriber(GroupState state, Progress progress, Clock clock) {
+    this.state = state;
+    this.progress = progress;
+    this.clock = clock;
+    observedLogEnd = state.getLog().getEnd();
+    idleMillis = clock.getMonotonicMillis();
+  }
+
+  /** Notes whether the log has grown since the previous call. */
+  void detectChanges() {
+    if (observedLogEnd != state.getLog().getEnd()) {
+      observedLogEnd = state.getLog().getEnd();
+      idleMillis = clock.getMonotonicMillis() + IDLE_MILLIS;
+    }
+  }
+
+  /** Returns whether the log has not grown since well before {@code monotonicMillis}. */
+  boolean wasIdleAt(long monotonicMillis) {
+    return monotonicMillis >= idleMillis && progress.getUnreplicatedEnd() == 0;
+  }
+
+  Holdings.Builder describeFrontier(MachineId peer) {
+    return describeTips(progress.getCursor(peer), true);
+  }
+
+  /** Lists the tips that changed since the last session with {@code peer}, if there was one. */
+  Holdings.Builder describeChanges(MachineId peer) {
+    CursorRecord cursor = progress.getCursor(peer);
+    return describeTips(cursor, !cursor.hasReceived());
+  }
+
+  /**
+   * For a passive session: replaces many tips by their hash, which costs a round trip if the peer's
+   * log differs.
+   */
+  Holdings.Builder describeBriefly(MachineId peer) {
+    Holdings.Builder changes = describeChanges(peer);
+    boolean idle = wasIdleAt(clock.getMonotonicMillis());
+    if (changes.getTipsCount() <= (idle ? MAX_BRIEF_TIP_COUNT : MIN_HUGE_TIP_COUNT)) {
+      return changes;
+    }
+    return Holdings.newBuilder()
+        .setSnapshotWeight(changes.getSnapshotWeight())
+        .setFrontierHash(getFrontierHash())
+        .setLogEnd(state.getLog().getLastItem().getPosition());
+  }
+
+  boolean isFrontierHuge() {
+    return state.getAncestry().getTipsAfter(0).size() > MIN_HUGE_TIP_COUNT;
+  }
+
+  boolean matchesFrontier(Holdings peerHoldings) {
+    return peerHoldings.hasLogEnd() && peerHoldings.getFrontierHash().equals(getFrontierHash());
+  }
+
+  /**
+   * Returns {@code peerHoldings} with their tips, if they are the hash of this machine's frontier.
+   */
+  Holdings expandHash(Holdings peerHoldings) {
+    return matchesFrontier(peerHoldings)
+        ? peerHoldings.toBuilder().setComplete(true).addAllTips(listTipsAfter(0)).build()
+        : peerHoldings;
+  }
+
+  private Holdings.Builder describeTips(CursorRecord cursor, boolean complete) {
+    Holdings.Builder holdings =
+        Holdings.newBuilder()
+            .setComplete(complete)
+            .setSnapshotWeight(state.getSnapshots().getCurrentWeight())
+            .addAllTips(listTipsAfter(complete ? 0 : cursor.getConfirmedPosition()));
+    return cursor.hasReceived() ? holdings.setCursor(cursor.getReceived()) : holdings;
+  }
+
+  private List<EntryReference> listTipsAfter(long position) {
+    return EntryId.toMessages(state.getAncestry().getTipsAfter(position));
+  }
+
+  /** Entries are skipped on this proof, so unlike the hosts' digest it must resist collisions. */
+  private ByteString getFrontierHash() {
+    if (hashedLogEnd != state.getLog().getEnd()) {
+      hashedLogEnd = state.getLog().getEnd();
+      frontierHash =
+          Hashes.computeHash(
+              "dundb/frontier/1",
+              state.getAncestry().getTipsAfter(0).stream()
+                  .map(EntryId::hash)
+                  .sorted(ByteString.unsignedLexicographicalComparator())
+                  .toArray(ByteString[]::new));
+    }
+    return frontierHash;
+  }
+}
