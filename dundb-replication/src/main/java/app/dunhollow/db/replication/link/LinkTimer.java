@@ -23,7 +23,9 @@ final class LinkTimer {
   private final BooleanSupplier hasPeers;
   private volatile long tickTimeMillis;
   private volatile long probeEndMillis;
+  private volatile long fastTicksEndMillis;
   private volatile boolean foreground = true;
+  private volatile boolean followingPeers;
   private @Nullable Cancellable scheduledTick;
   private long generation;
 
@@ -41,6 +43,30 @@ final class LinkTimer {
     return !foreground && tickTimeMillis >= probeEndMillis;
   }
 
+  boolean isFollowingPeers() {
+    return followingPeers;
+  }
+
+  void followPeers() {
+    followingPeers = true;
+  }
+
+  /**
+   * Keeps the foreground tick period for {@code durationMillis}, without leaving background mode.
+   */
+  void requestFastTicks(long durationMillis) {
+    if (foreground) {
+      return;
+    }
+    synchronized (this) {
+      boolean wasSlow = isTickingSlowly();
+      fastTicksEndMillis = tickTimeMillis + durationMillis;
+      if (wasSlow) {
+        restart();
+      }
+    }
+  }
+
   synchronized void setForeground(boolean foreground) {
     this.foreground = foreground;
     restart();
@@ -53,7 +79,7 @@ final class LinkTimer {
 
   synchronized void startIfNeeded() {
     if (scheduledTick == null && hasPeers.getAsBoolean()) {
-      long periodMillis = isBackground() ? BACKGROUND_TICK_MILLIS : TICK_MILLIS;
+      long periodMillis = isTickingSlowly() ? BACKGROUND_TICK_MILLIS : TICK_MILLIS;
       long tickGeneration = generation;
       scheduledTick = scheduler.schedule(periodMillis, () -> runTick(tickGeneration, periodMillis));
     }
@@ -65,6 +91,10 @@ final class LinkTimer {
       scheduledTick.cancel();
       scheduledTick = null;
     }
+  }
+
+  private boolean isTickingSlowly() {
+    return isBackground() && tickTimeMillis >= fastTicksEndMillis;
   }
 
   private void restart() {

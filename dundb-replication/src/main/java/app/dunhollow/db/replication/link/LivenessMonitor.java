@@ -6,6 +6,9 @@ import app.dunhollow.db.replication.link.wire.LinkFrame;
 /**
  * Decides when one connection needs a heartbeat and when its peer counts as silent. Any frame is a
  * sign of life and none is answered, so neither decision depends on the round-trip time.
+ *
+ * <p>Heartbeats are slow only while both ends request that, because a foreground device must notice
+ * a silent cut within the 10-second budget.
  */
 final class LivenessMonitor {
   private static final long HEARTBEAT_MILLIS = 750;
@@ -62,26 +65,28 @@ final class LivenessMonitor {
     slackMillis = Math.min(slackMillis, MAX_SLACK_MILLIS);
     peerRequestsSlow = frame.getRequestsSlowHeartbeats();
     peerSendsSlow = frame.getSendsSlowHeartbeats();
+    if (!peerRequestsSlow) {
+      timer.requestFastTicks(MODE_CHANGE_TIMEOUT_MILLIS);
+    }
   }
 
   /** Sets the heartbeat flags of {@code frame}, which the caller sends at once. */
   void stampFrame(LinkFrame.Builder frame) {
-    boolean background = timer.isBackground();
-    if (announcedRequestsSlow && !background) {
+    boolean requestsSlow = isRequestingSlow();
+    if (announcedRequestsSlow && !requestsSlow && peerRequestsSlow) {
       lastReceivedTickMillis = timer.getTickTimeMillis();
     }
-    announcedRequestsSlow = background;
-    announcedSendsSlow = background || peerRequestsSlow;
+    announcedRequestsSlow = requestsSlow;
+    announcedSendsSlow = requestsSlow && peerRequestsSlow;
     lastSentMillis = clock.getMonotonicMillis();
     frame.setRequestsSlowHeartbeats(announcedRequestsSlow);
     frame.setSendsSlowHeartbeats(announcedSendsSlow);
   }
 
   boolean isHeartbeatDue() {
-    boolean background = timer.isBackground();
-    boolean slow = background || peerRequestsSlow;
+    boolean slow = isRequestingSlow() && peerRequestsSlow;
     long intervalMillis = slow ? SLOW_HEARTBEAT_MILLIS : HEARTBEAT_MILLIS;
-    return background != announcedRequestsSlow
+    return isRequestingSlow() != announcedRequestsSlow
         || slow != announcedSendsSlow
         || clock.getMonotonicMillis() - lastSentMillis > intervalMillis - LinkTimer.TICK_MILLIS / 2;
   }
@@ -108,8 +113,12 @@ final class LivenessMonitor {
     return receivingBulk || failedAtStart ? Math.min(2 * getTimeoutMillis(), MAX_SLACK_MILLIS) : 0;
   }
 
+  private boolean isRequestingSlow() {
+    return timer.isBackground() || (peerRequestsSlow && timer.isFollowingPeers());
+  }
+
   private long getTimeoutMillis() {
-    if (peerRequestsSlow || announcedRequestsSlow) {
+    if (peerRequestsSlow && announcedRequestsSlow) {
       return SLOW_TIMEOUT_MILLIS;
     }
     return (peerSendsSlow ? MODE_CHANGE_TIMEOUT_MILLIS : TIMEOUT_MILLIS) + slackMillis;

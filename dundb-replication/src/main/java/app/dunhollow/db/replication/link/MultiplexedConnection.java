@@ -313,7 +313,7 @@ final class MultiplexedConnection implements ConnectionListener {
     }
     stream.receiveSegment(segment);
     if (segment.getClose()) {
-      abortStream(streamId, "Stream closed by the peer");
+      abortStream(streamId, StreamListener.CLOSED_BY_PEER);
     }
   }
 

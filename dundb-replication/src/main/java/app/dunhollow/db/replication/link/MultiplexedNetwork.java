@@ -75,11 +75,18 @@ public final class MultiplexedNetwork implements PeerNetwork, AutoCloseable {
 
   /**
    * Selects the mode; the default is foreground. In the background, dialing backs off exponentially
-   * and both ends of every connection send slow heartbeats.
+   * and connections to hosts and to other background devices have slow heartbeats.
    */
   public void setForeground(boolean foreground) {
     context.timer().setForeground(foreground);
     updateAllLinks(foreground ? PeerLink::redialNow : PeerLink::handleTick);
+  }
+
+  /**
+   * For a host: makes the heartbeats of each connection slow while its peer is in the background.
+   */
+  public void followPeerHeartbeats() {
+    context.timer().followPeers();
   }
 
   /** Returns the peers that have, or recently had, a stream or a connection. */

@@ -4,6 +4,9 @@ import com.google.protobuf.ByteString;
 
 /** Receives the events of one {@link PeerStream}, in order. Methods must only queue work. */
 public interface StreamListener {
+  /** The reason of {@link #onClose} when the peer closed this stream on a working connection. */
+  String CLOSED_BY_PEER = "Stream closed by the peer";
+
   /** The peer of an opened stream is connected. Not called for an accepted stream. */
   void onConnected();
 

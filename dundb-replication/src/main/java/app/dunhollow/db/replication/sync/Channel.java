@@ -40,6 +40,7 @@ public final class Channel implements StreamListener {
   private boolean connected;
   private boolean dialFailed;
   private boolean closed;
+  private boolean closedByPeer;
   private long receivedBytes;
 
   Channel(Executor groupExecutor) {
@@ -98,6 +99,10 @@ public final class Channel implements StreamListener {
 
   boolean isClosed() {
     return closed;
+  }
+
+  boolean wasClosedByPeer() {
+    return closedByPeer;
   }
 
   long getReceivedBytes() {
@@ -221,6 +226,7 @@ public final class Channel implements StreamListener {
   public void onClose(String reason) {
     queueEvent(
         () -> {
+          closedByPeer = reason.equals(CLOSED_BY_PEER);
           LOG.debug("Stream closed: peer={}, reason={}", getPeer(), reason);
           close();
         });

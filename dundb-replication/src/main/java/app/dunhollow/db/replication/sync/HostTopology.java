@@ -1,10 +1,10 @@
 package app.dunhollow.db.replication.sync;
 
-import app.dunhollow.db.replication.link.DialPriority;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.HostPolicy;
+import app.dunhollow.db.replication.link.DialPriority;
 import app.dunhollow.db.replication.proto.Route;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -170,7 +170,8 @@ final class HostTopology extends Topology {
     }
     unreachableMillis.keySet().removeIf(host -> !isNeeded(host));
     otherHosts.removeIf(host -> !isNeeded(host.id()));
-    updateDials(Candidate.listOf(otherHosts, DialPriority.NORMAL), sessionsByPeer.keySet(), host -> true);
+    updateDials(
+        Candidate.listOf(otherHosts, DialPriority.NORMAL), sessionsByPeer.keySet(), host -> true);
     context.sessions.forEach(this::updateRoute);
   }
 

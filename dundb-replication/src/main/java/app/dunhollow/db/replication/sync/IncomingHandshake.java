@@ -142,7 +142,7 @@ final class IncomingHandshake implements ChannelHandler {
           "PERMISSION_DENIED", "The caller is not a member of the group");
     }
     context.quota.acceptGroup(proof.getMembership());
-    startSession(opening);
+    startSession(opening.toBuilder().setHoldings(message.getHoldings()).build());
   }
 
   private void startSession(SessionState opening) {

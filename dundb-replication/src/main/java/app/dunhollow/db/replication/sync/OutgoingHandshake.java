@@ -15,6 +15,9 @@ final class OutgoingHandshake implements ChannelHandler {
   /** Stale holdings are safe, but make the peer resend what arrived by another path. */
   private static final int MAX_STALE_ITEM_COUNT = 16;
 
+  private static final long INITIAL_BACKOFF_MILLIS = 250;
+  private static final int MAX_BACKOFF_EXPONENT = 8;
+
   private final SyncContext context;
   private final GroupState state;
   private final Endpoint peer;
@@ -53,7 +56,8 @@ final class OutgoingHandshake implements ChannelHandler {
   @Override
   public void handleMessage(SyncMessage message) {
     if (message.hasState()) {
-      handleClose();
+      context.dials.remove(peer.id());
+      context.unansweredStreamCounts.remove(peer.id());
       new Session(context, channel, route, message.getState().getRoute()).handleMessage(message);
     } else if (message.hasProofRequest()) {
       handleProofRequest(message.getProofRequest());
@@ -63,6 +67,12 @@ final class OutgoingHandshake implements ChannelHandler {
   @Override
   public void handleClose() {
     context.dials.remove(peer.id());
+    // A member that has forgotten the group closes every stream. If it joins again, it dials.
+    if (channel.wasClosedByPeer() && !state.getMembership().isHost(peer.id())) {
+      int streamCount = context.unansweredStreamCounts.merge(peer.id(), 1, Integer::sum);
+      context.postponeDial(
+          peer.id(), INITIAL_BACKOFF_MILLIS << Math.min(streamCount, MAX_BACKOFF_EXPONENT));
+    }
   }
 
   private void handleProofRequest(ProofRequest request) {
@@ -77,7 +87,9 @@ final class OutgoingHandshake implements ChannelHandler {
       channel.sendMessage(
           SyncMessage.newBuilder().setProof(last.toBuilder().addAllEntries(entries).setMore(true)));
     }
-    channel.sendMessage(SyncMessage.newBuilder().setProof(last));
+    channel.sendMessage(
+        SyncMessage.newBuilder()
+            .setProof(last.toBuilder().setHoldings(context.holdings.describeFrontier(peer.id()))));
   }
 
   private SyncMessage createOpeningMessage() {

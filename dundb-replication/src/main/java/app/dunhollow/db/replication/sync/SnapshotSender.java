@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Offers snapshots on one channel, and sends the chunks that the peer requests. */
 final class SnapshotSender {
+  /**
+   * A snapshot up to this size is cheaper to send unasked than to wait a round trip for a request.
+   */
+  private static final long MAX_PUSHED_BYTES = 128 * 1024;
+
   /** The chunks from {@code nextIndex} to {@code endIndex} are still to be sent. */
   private static final class Offer {
     final StoredSnapshot snapshot;
@@ -42,7 +47,11 @@ final class SnapshotSender {
   }
 
   void offerRequired(StoredSnapshot snapshot) {
-    orderedOffer = sendOffer(snapshot, SnapshotOffer.Mode.REQUIRED);
+    if (snapshot.getManifest().countBytes(snapshot.getStoredChunkCount()) <= MAX_PUSHED_BYTES) {
+      pushSnapshot(snapshot, 0);
+    } else {
+      orderedOffer = sendOffer(snapshot, SnapshotOffer.Mode.REQUIRED);
+    }
   }
 
   /** Sends {@code snapshot} from {@code startIndex} on without waiting for a request. */

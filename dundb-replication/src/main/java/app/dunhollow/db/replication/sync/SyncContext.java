@@ -43,6 +43,10 @@ final class SyncContext {
   final Set<IncomingHandshake> parkedRequests = new LinkedHashSet<>();
 
   final Map<MachineId, OutgoingHandshake> dials = new LinkedHashMap<>();
+
+  /** How many streams in a row each member has closed without an answer. */
+  final Map<MachineId, Integer> unansweredStreamCounts = new HashMap<>();
+
   final RecordRepair repair;
   final HostQuota quota;
   final DigestComparison digests = new DigestComparison(this);

@@ -109,7 +109,25 @@ class LivenessTest extends LinkFixture {
   }
 
   @Test
-  void backgroundModeSlowsHeartbeatsOfBothEndsAndForegroundRestoresThem() {
+  void foregroundDeviceDetectsCutFromBackgroundPeer() {
+    RecordingListener opened = connectClient();
+    server.network.setForeground(false);
+    scheduler.advanceTime(100_000);
+    assertThat(opened.closeReason).isNull();
+
+    network.cutLinks(client.transport, server.transport);
+
+    assertWithin(2_500, opened::isClosed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backgroundModeSlowsHeartbeatsOfBothEndsAndForegroundRestoresThem(boolean peerIsHost) {
+    if (peerIsHost) {
+      server.network.followPeerHeartbeats();
+    } else {
+      server.network.setForeground(false);
+    }
     RecordingListener opened = connectClient();
     client.network.setForeground(false);
     long frameCount = network.getFrameCount();
@@ -126,6 +144,7 @@ class LivenessTest extends LinkFixture {
 
   @Test
   void networkChangeFindsDeadConnectionInBackgroundMode() {
+    server.network.followPeerHeartbeats();
     RecordingListener opened = connectClient();
     client.network.setForeground(false);
     scheduler.advanceTime(5_000);
