@@ -40,9 +40,9 @@ class TopologyTest {
     group.assertConvergence(10_000, members);
   }
 
-  @Test
-  void backlogOfAPartitionIsNotSentByEveryMember() {
-    int hostCount = 3;
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void backlogOfAPartitionIsNotSentByEveryMember(int hostCount) {
     TestGroup group = new TestGroup(hostCount, 900);
     List<TestMachine> members = group.addMembers(24);
     group.founder.powerOff();

@@ -20,7 +20,10 @@ import java.util.stream.Collectors;
  * of earlier attempts that are still running. Its {@link PeerLink} is the lock.
  */
 final class PeerDialer {
-  /** A round follows after half to all of this time, rounded up to a tick. */
+  /**
+   * Foreground rounds start at multiples of this tick time, whose phase differs between machines. So
+   * after a heal, no lower-ranked host gets a head start on the first.
+   */
   private static final long ROUND_INTERVAL_MILLIS = 1_000;
 
   private static final long DIRECT_PROBE_INTERVAL_MILLIS = 15_000;
@@ -247,13 +250,13 @@ final class PeerDialer {
   }
 
   private void scheduleNextRound() {
-    long intervalMillis =
-        hasPendingStreams() ? ROUND_INTERVAL_MILLIS : DIRECT_PROBE_INTERVAL_MILLIS;
-    if (!hasPendingStreams() || context.timer().isBackground()) {
-      roundCount = Math.min(roundCount + 1, MAX_BACKOFF_EXPONENT);
-      intervalMillis = Math.min(intervalMillis << roundCount, MAX_INTERVAL_MILLIS);
+    if (hasPendingStreams() && !context.timer().isBackground()) {
+      nextRoundMillis = (context.timer().getTickTimeMillis() / ROUND_INTERVAL_MILLIS + 1) * ROUND_INTERVAL_MILLIS;
+      return;
     }
-    int jitterMillis = context.environment().random().nextInt((int) intervalMillis / 2);
+    roundCount = Math.min(roundCount + 1, MAX_BACKOFF_EXPONENT);
+    long intervalMillis = Math.min((hasPendingStreams() ? ROUND_INTERVAL_MILLIS : DIRECT_PROBE_INTERVAL_MILLIS) << roundCount, MAX_INTERVAL_MILLIS);
+int jitterMillis = context.environment().random().nextInt((int) intervalMillis / 2);
     nextRoundMillis = context.timer().getTickTimeMillis() + intervalMillis - jitterMillis;
   }
 }

@@ -33,16 +33,11 @@ final class DeviceTopology extends Topology {
   /** After a heal, both ends find their common upstream and announce it within this time. */
   private static final long BRIDGE_DELAY_MILLIS = 2_200;
 
-  /** Members that shared an upstream share a backlog; they let that upstream deliver it first. */
-  private static final long SHARED_BACKLOG_BYTES = 256 * 1024;
-
-  private static final long SHARED_BACKLOG_DELAY_MILLIS = 2_000;
-
   private final Map<Session, Long> bridgeDeadlines = new HashMap<>();
   private final long startMillis;
   private final FleetHandover handover;
   private final MemberTree tree;
-  private final BacklogExchange exchange;
+  
   private final MemberSelector memberSelector;
   private final Comparator<MachineId> rankOrder =
       Comparator.<MachineId>comparingInt(this::getRankClass)
@@ -59,8 +54,8 @@ final class DeviceTopology extends Topology {
     super(context);
     handover = new FleetHandover(context);
     tree = new MemberTree(context);
-    exchange = new BacklogExchange(context);
-    memberSelector = new MemberSelector(context, rankOrder, tree, exchange);
+    
+    memberSelector = new MemberSelector(context, rankOrder, tree);
     startMillis = context.getNowMillis();
     upstreamSinceMillis = startMillis;
     settledMillis = startMillis;
@@ -73,20 +68,16 @@ final class DeviceTopology extends Topology {
     context.sessions.stream()
         .filter(Session::isTrusted)
         .forEach(session -> sessionsByPeer.putIfAbsent(session.getPeerInstance(), session));
-    Session previousUpstream = upstream;
+    
     selectUpstream(sessionsByPeer);
     memberSelector.update(upstream, sessionsByPeer.values());
-    if (upstream != null && upstream != previousUpstream) {
-      avoidDuplicateUpload(
-          upstream, previousUpstream != null && !previousUpstream.getChannel().isClosed());
-    }
     List<Endpoint> uninformedHosts = handover.listUninformedHosts();
     List<Candidate> candidates = new ArrayList<>(isSettled() ? List.of() : listCandidates());
     candidates.addAll(Candidate.listOf(uninformedHosts, DialPriority.NORMAL));
     updateDials(
         candidates,
         indexSessions().keySet(),
-        peer -> peer.equals(candidates.get(0)) && outranks(peer.id(), getHub().id()));
+        peer -> (peer.equals(candidates.get(0)) || isExpectedHost(peer.endpoint())) && outranks(peer.id(), getHub().id()));
     Set<MachineId> candidateIds = new HashSet<>();
     candidates.forEach(candidate -> candidateIds.add(candidate.id()));
     bridgeDeadlines.keySet().removeIf(session -> session.getChannel().isClosed());
@@ -111,7 +102,7 @@ final class DeviceTopology extends Topology {
         bridgeDeadlines.remove(session);
         Route route =
             context.createRoute(
-                candidateIds.contains(session.getPeer()) || session.isDelivering(), false);
+                candidateIds.contains(session.getPeer()) || context.sources.needsSession(session), false);
         session.setRoute(tree.addAnnouncement(route, session));
       }
     }
@@ -158,16 +149,6 @@ final class DeviceTopology extends Topology {
     }
     context.defaultRoute = route.build();
     hadUpstream |= upstream != null;
-  }
-
-  /** The new upstream receives a tree's backlog from its root, so the other members wait. */
-  private void avoidDuplicateUpload(Session newUpstream, boolean wasBelowRoot) {
-    if (exchange.isMerging()
-        || (wasBelowRoot
-            && newUpstream.getSender().estimateBacklogBytes() > SHARED_BACKLOG_BYTES)) {
-      newUpstream.pauseSending(SHARED_BACKLOG_DELAY_MILLIS);
-      newUpstream.deliverPrefix(wasBelowRoot ? 0 : exchange.getMergePosition(), Long.MAX_VALUE);
-    }
   }
 
   /**
@@ -232,6 +213,12 @@ final class DeviceTopology extends Topology {
     }
     candidates.addAll(memberSelector.selectMembers(upstream));
     return candidates;
+  }
+
+  /** Returns whether {@code peer} is a host, and the better ones are probably unreachable. */
+  private boolean isExpectedHost(Endpoint peer) {
+    return hosts.contains(peer)
+        && (peer.id().equals(memberSelector.getPreviousUpstream()) || hosts.subList(0, hosts.indexOf(peer)).stream().allMatch(this::hasDialFailed));
   }
 
   /** A former host passes its entries to the present hosts itself, so it needs no bridge. */

@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.sync;
 
+import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Clock;
@@ -71,8 +72,11 @@ final class HoldingsDescriber {
     if (changes.getTipsCount() <= (idle ? MAX_BRIEF_TIP_COUNT : MIN_HUGE_TIP_COUNT)) {
       return changes;
     }
-    return Holdings.newBuilder()
-        .setSnapshotWeight(changes.getSnapshotWeight())
+    return describeByHash();
+  }
+
+  Holdings.Builder describeByHash() {
+    return Holdings.newBuilder().setSnapshotWeight(state.getSnapshots().getCurrentWeight())
         .setFrontierHash(getFrontierHash())
         .setLogEnd(state.getLog().getLastItem().getPosition());
   }
@@ -82,7 +86,7 @@ final class HoldingsDescriber {
   }
 
   boolean matchesFrontier(Holdings peerHoldings) {
-    return peerHoldings.hasLogEnd() && peerHoldings.getFrontierHash().equals(getFrontierHash());
+    return peerHoldings.hasFrontierHash() && peerHoldings.getFrontierHash().equals(getFrontierHash());
   }
 
   /**
@@ -97,7 +101,7 @@ final class HoldingsDescriber {
   private Holdings.Builder describeTips(CursorRecord cursor, boolean complete) {
     Holdings.Builder holdings =
         Holdings.newBuilder()
-            .setComplete(complete)
+            .setComplete(complete).setLogEnd(LogPosition.newBuilder().setPosition(state.getLog().getEnd()))
             .setSnapshotWeight(state.getSnapshots().getCurrentWeight())
             .addAllTips(listTipsAfter(complete ? 0 : cursor.getConfirmedPosition()));
     return cursor.hasReceived() ? holdings.setCursor(cursor.getReceived()) : holdings;

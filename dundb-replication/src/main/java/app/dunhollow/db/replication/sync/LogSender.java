@@ -160,7 +160,11 @@ final class LogSender {
         .allMatch(peerCoverage::containsEntry);
   }
 
-  boolean hasSentAll() {
+  long getPosition() {
+return position;
+}
+
+boolean hasSentAll() {
     return hasSent(log.getEnd());
   }
 

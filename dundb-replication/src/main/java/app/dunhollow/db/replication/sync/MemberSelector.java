@@ -1,5 +1,8 @@
 package app.dunhollow.db.replication.sync;
 
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.link.DialPriority;
@@ -33,31 +36,38 @@ final class MemberSelector {
   /** After a short cut, the previous upstream answers before the sample's dials have connected. */
   private static final long SAMPLE_DELAY_MILLIS = 2_000;
 
+  /** The rest of a sweep that was running when the first member answered, and a connection. */
+  private static final long LINGER_MILLIS = 5_000;
+
   private final SyncContext context;
   private final Comparator<MachineId> rankOrder;
   private final MemberTree tree;
-  private final BacklogExchange exchange;
+  
 
   /** The other devices that have an address, as of {@link #membershipVersion}. */
   private final List<Endpoint> members = new ArrayList<>();
 
   private final List<Endpoint> bestRanked = new ArrayList<>();
+  
+  /** The members that are dialed at low priority, and when each such dial ends. */
+  private final Map<MachineId, Long> searchEndMillis = new LinkedHashMap<>();
+
   private long membershipVersion = -1;
   private int deviceCount;
   private List<MachineId> sample = List.of();
   private long nextSampleMillis;
+private long searchStartMillis;
   private boolean root = true;
   private @Nullable MachineId previousUpstream;
 
   MemberSelector(
       SyncContext context,
       Comparator<MachineId> rankOrder,
-      MemberTree tree,
-      BacklogExchange exchange) {
+      MemberTree tree) {
     this.context = context;
     this.rankOrder = rankOrder;
     this.tree = tree;
-    this.exchange = exchange;
+    
     nextSampleMillis = context.getNowMillis();
   }
 
@@ -66,10 +76,10 @@ final class MemberSelector {
     // Below a host, a device need not even list the members.
     if ((upstream == null || !upstream.isPeerHost()) && MemberTree.isTracked(countDevices())) {
       tree.update(upstream, sessions);
-      exchange.update(tree, members);
+      
     } else {
       tree.clear();
-      exchange.update(tree, List.of());
+      
     }
     if (root != (upstream == null)) {
       root = upstream == null;
@@ -85,7 +95,11 @@ final class MemberSelector {
     }
   }
 
-  /** Returns the members to connect to, best first. A member can occur more than once. */
+  @Nullable MachineId getPreviousUpstream() {
+return previousUpstream;
+}
+
+/** Returns the members to connect to, best first. A member can occur more than once. */
   List<Candidate> selectMembers(@Nullable Session upstream) {
     if (countDevices() <= MemberTree.MAX_MESH_DEVICE_COUNT) {
       List<Candidate> all = Candidate.listOf(members, DialPriority.NORMAL);
@@ -99,17 +113,29 @@ final class MemberSelector {
     }
     List<Candidate> selected = Candidate.listOf(listLikelyUpstreams(upstream), DialPriority.NORMAL);
     rotateSample();
-    selected.addAll(Candidate.listOf(findDevices(exchange.listMembersToDial()), DialPriority.LOW));
-    selected.addAll(Candidate.listOf(findDevices(sample), DialPriority.LOW));
+    updateSearch();
+    selected.addAll(Candidate.listOf(findDevices(searchEndMillis.keySet()), DialPriority.LOW));
     return selected;
   }
 
-  private int countDevices() {
-    refreshMembers();
-    return deviceCount;
+  /** When trees merge, the dials between them go on, because their sessions share out the backlog. */
+  private void updateSearch() {
+    Set<MachineId> searched = new LinkedHashSet<>(sample);
+    if (MemberTree.isTracked(deviceCount)) {
+      members.stream().map(Endpoint::id).filter(tree::isAssignedToSelf).forEach(searched::add);
+    }
+    long nowMillis = context.getNowMillis();
+    boolean lingers = context.state.getMembership().getHosts().isEmpty() && !context.holdings.wasIdleAt(searchStartMillis);
+    searchEndMillis.replaceAll((member, endMillis) -> Math.min(endMillis, nowMillis + (lingers ? LINGER_MILLIS : 0)));
+    for (MachineId member : searched) {
+      if (searchEndMillis.put(member, Long.MAX_VALUE) == null && searchEndMillis.size() == 1) {
+        searchStartMillis = nowMillis;
+      }
+    }
+    searchEndMillis.values().removeIf(endMillis -> endMillis != Long.MAX_VALUE && context.isDue(endMillis));
   }
 
-  private List<Endpoint> listLikelyUpstreams(@Nullable Session upstream) {
+private List<Endpoint> listLikelyUpstreams(@Nullable Session upstream) {
     if (upstream != null && (upstream.isPeerHost() || isFounder(upstream.getPeer()))) {
       return List.of();
     }
@@ -145,7 +171,12 @@ final class MemberSelector {
     }
   }
 
-  private void refreshMembers() {
+  private int countDevices() {
+refreshMembers();
+return deviceCount;
+}
+
+private void refreshMembers() {
     if (membershipVersion == context.state.getMembershipVersion()) {
       return;
     }

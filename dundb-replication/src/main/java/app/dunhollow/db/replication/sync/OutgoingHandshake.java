@@ -1,6 +1,7 @@
 package app.dunhollow.db.replication.sync;
 
 import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.proto.Holdings;
 import app.dunhollow.db.replication.proto.MembershipProof;
 import app.dunhollow.db.replication.proto.ProofRequest;
 import app.dunhollow.db.replication.proto.Route;
@@ -12,10 +13,10 @@ import java.util.List;
 
 /** The start of a sync stream that this machine opened, until the peer answers with its state. */
 final class OutgoingHandshake implements ChannelHandler {
-  /** Stale holdings are safe, but make the peer resend what arrived by another path. */
-  private static final int MAX_STALE_ITEM_COUNT = 16;
+  /** Stale holdings are safe, but hide new entries from the peer and make it resend others. */
+  private static final long REFRESH_INTERVAL_MILLIS = 500;
 
-  private static final long INITIAL_BACKOFF_MILLIS = 250;
+private static final long INITIAL_BACKOFF_MILLIS = 250;
   private static final int MAX_BACKOFF_EXPONENT = 8;
 
   private final SyncContext context;
@@ -25,6 +26,7 @@ final class OutgoingHandshake implements ChannelHandler {
   private final Channel channel;
   private volatile SyncMessage openingMessage;
   private long describedLogEnd;
+private long refreshMillis;
 
   OutgoingHandshake(SyncContext context, Candidate candidate, Route route) {
     this.context = context;
@@ -46,10 +48,8 @@ final class OutgoingHandshake implements ChannelHandler {
   }
 
   void refreshOpeningMessage() {
-    // A stale hash would hide new entries from the peer until a later round trip.
-    boolean hashed = openingMessage.getState().getHoldings().hasLogEnd();
-    if (state.getLog().getEnd() - describedLogEnd > (hashed ? 0 : MAX_STALE_ITEM_COUNT)) {
-      openingMessage = createOpeningMessage();
+    if (state.getLog().getEnd() != describedLogEnd && context.isDue(refreshMillis)) {
+openingMessage = createOpeningMessage();
     }
   }
 
@@ -92,15 +92,22 @@ final class OutgoingHandshake implements ChannelHandler {
             .setProof(last.toBuilder().setHoldings(context.holdings.describeFrontier(peer.id()))));
   }
 
+  /** A fallback host gets only a hash, so that it does not repeat what the expected upstream sends. */
+  private Holdings.Builder describeHoldings() {
+    if (route.getActive()) {
+      return context.holdings.describeChanges(peer.id());
+    }
+    return state.getMembership().isHost(peer.id()) ? context.holdings.describeByHash() : context.holdings.describeBriefly(peer.id());
+  }
+
   private SyncMessage createOpeningMessage() {
     describedLogEnd = state.getLog().getEnd();
+refreshMillis = context.getNowMillis() + REFRESH_INTERVAL_MILLIS;
     SessionState.Builder opening =
         SessionState.newBuilder()
             .setRoute(route)
             .setHoldings(
-                route.getActive()
-                    ? context.holdings.describeChanges(peer.id())
-                    : context.holdings.describeBriefly(peer.id()));
+                describeHoldings());
     if (!context.progress.getCursor(peer.id()).hasReceived()
         && state.getMembership().isHost(peer.id())) {
       opening.setFounding(state.getMembership().getFounding().toByteString());

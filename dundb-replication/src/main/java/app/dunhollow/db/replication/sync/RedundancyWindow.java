@@ -1,22 +1,28 @@
 package app.dunhollow.db.replication.sync;
 
+import app.dunhollow.db.replication.log.ChainId;
+
 /**
  * Lets a passive session carry entries for a short time after it starts or a route changes.
  *
  * <p>Agreeing on new routes takes several round trips, which the 10-second budget does not have at
- * 900 ms. Meanwhile a small backlog takes every path. A large one waits for an active session.
+ * 900 ms. Meanwhile a small backlog takes every path. A large one waits until the peer asks for it.
  */
 final class RedundancyWindow {
   static final long DURATION_MILLIS = 8_000;
 
-  /** What all sessions of a machine may send in one window: 4 s of a 1 Mbit/s uplink. */
-  private static final long MACHINE_BUDGET_BYTES = 512 * 1024;
+  /** What all sessions of a group may send in one window: 4 s of a 1 Mbit/s uplink. */
+  private static final long BUDGET_BYTES = 512 * 1024;
 
-  private static final int MIN_SHARE_COUNT = 4;
+  /** The same for a device's own entries, which in a group without hosts no faster peer has yet. */
+  private static final long OWN_ENTRIES_BUDGET_BYTES = 4 * 1024 * 1024;
+
+  private static final long MAX_SESSION_BYTES = 128 * 1024;
 
   private final SyncContext context;
   private long endMillis;
   private long sentBytes;
+  private long reservedPosition;
 
   RedundancyWindow(SyncContext context) {
     this.context = context;
@@ -31,16 +37,30 @@ final class RedundancyWindow {
     return ended;
   }
 
-  /** Returns whether the backlog of {@code sender} may be sent, and if so, counts it. */
-  boolean tryReserve(LogSender sender) {
-    if (context.getNowMillis() >= endMillis) {
-      return false;
+  /** Reserves as much of the backlog of {@code sender} as the budget allows, and returns its end. */
+  long reservePrefix(LogSender sender) {
+    if (context.getNowMillis() < endMillis && sender.hasSent(reservedPosition)) {
+      long ownEnd = context.progress.getLastOwnPosition();
+      if (!tryReserve(sender, context.state.getLog().getEnd(), BUDGET_BYTES) && isMostlyOwn(sender.getPosition(), ownEnd)) {
+        tryReserve(sender, ownEnd, OWN_ENTRIES_BUDGET_BYTES);
+      }
     }
-    long totalBytes = sentBytes + sender.estimateBacklogBytes();
-    if (totalBytes * Math.max(MIN_SHARE_COUNT, context.channels.size()) > MACHINE_BUDGET_BYTES) {
+    return reservedPosition;
+  }
+
+  private boolean tryReserve(LogSender sender, long endPosition, long budgetBytes) {
+    long totalBytes = sentBytes + sender.estimateBacklogBytes(endPosition);
+    if (totalBytes > Math.min(MAX_SESSION_BYTES, budgetBytes / context.peerCount)) {
       return false;
     }
     sentBytes = totalBytes;
+    reservedPosition = endPosition;
     return true;
+  }
+
+  private boolean isMostlyOwn(long startPosition, long endPosition) {
+    return startPosition < endPosition
+        && context.state.getMembership().getHosts().isEmpty()
+        && 2 * context.state.getAncestry().countEntriesAfter(new ChainId(context.self, false), startPosition) > endPosition - startPosition;
   }
 }

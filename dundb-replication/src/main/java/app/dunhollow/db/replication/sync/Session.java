@@ -24,6 +24,12 @@ final class Session implements ChannelHandler {
   /** The route of a joiner, which announces none until it has synced. */
   static final Route ACTIVE_ROUTE = Route.newBuilder().setNeeded(true).setActive(true).build();
 
+  /** The limit of a session that sends as the routes say. */
+  static final long NO_LIMIT = -1;
+
+  /** A backlog up to this size, such as a new write, ignores the limit of an active session. */
+  private static final long MAX_UNLIMITED_BYTES = 16 * 1024;
+
   private final SyncContext context;
   private final Channel channel;
   private final MachineId peer;
@@ -34,14 +40,16 @@ final class Session implements ChannelHandler {
   private final LogReceiver receiver;
   private final CommitFilter filter;
   private final RedundancyWindow redundancy;
-  private final DuplicateMonitor duplicates;
+  
   private final long startMillis;
-  private final long startPosition;
+  
 
   private Route route;
   private Route peerRoute;
   private long holdingsExpiryMillis = Long.MIN_VALUE;
   private boolean sending;
+private boolean hashMismatch;
+private boolean tipsRequested;
   private boolean trusted;
   private boolean peerIsHost;
   private long peerSnapshotWeight;
@@ -50,15 +58,13 @@ final class Session implements ChannelHandler {
   /** On a donor: the end of the log when it accepted the peer's join. */
   private long joinTargetPosition;
 
-  /** When to ask for new holdings and resume after {@link #pauseSending}. */
-  private long resumeMillis = Long.MAX_VALUE;
+  /** See {@code SessionState.receive_limit}. */
+  private long receiveLimit = NO_LIMIT;
 
-  private boolean paused;
+  private long announcedReceiveLimit = NO_LIMIT;
+  private long sendLimit = NO_LIMIT;
 
-  /** The prefix of the log that is sent even while the session is passive or paused. */
-  private long deliveryPosition;
-
-  /** Takes over {@code channel}, on which this side has announced {@code route}. */
+/** Takes over {@code channel}, on which this side has announced {@code route}. */
   Session(SyncContext context, Channel channel, Route route, Route peerRoute) {
     this.context = context;
     this.channel = channel;
@@ -66,8 +72,7 @@ final class Session implements ChannelHandler {
     this.route = route;
     this.peerRoute = peerRoute;
     startMillis = context.getNowMillis();
-    startPosition = context.state.getLog().getEnd();
-    duplicates = new DuplicateMonitor(context);
+    
     redundancy = new RedundancyWindow(context);
     confirmations = new Confirmations(context, peer);
     snapshotSender = new SnapshotSender(channel);
@@ -115,11 +120,6 @@ final class Session implements ChannelHandler {
 
   Route getPeerRoute() {
     return peerRoute;
-  }
-
-  /** Returns the end of the log when the session started. */
-  long getStartPosition() {
-    return startPosition;
   }
 
   long getStartMillis() {
@@ -185,37 +185,25 @@ final class Session implements ChannelHandler {
       boolean reopened = hasOtherPaths(route, newRoute) && redundancy.reopen() && !sending;
       route = newRoute;
       updateSending();
+if (activated) {
+context.sources.update();
+}
       sendState(activated || reopened ? describeUpdate() : null);
     }
   }
 
-  /**
-   * Sends the log up to {@code position} whatever the routes are, if that takes at most {@code
-   * maxBytes}.
-   */
-  void deliverPrefix(long position, long maxBytes) {
-    if (hasPeerHoldings()
-        ? sender.estimateBacklogBytes(position) <= maxBytes
-        : maxBytes == Long.MAX_VALUE) {
-      deliveryPosition = Math.max(deliveryPosition, position);
-    }
+/** Sets the limit that the next state announces. */
+  void setReceiveLimit(long position) {
+    receiveLimit = position;
   }
 
-  boolean isDelivering() {
-    return !sender.hasSent(deliveryPosition);
-  }
-
-  /** Stops sending for {@code delayMillis}, and then continues from the peer's new holdings. */
-  void pauseSending(long delayMillis) {
-    paused = true;
-    resumeMillis = context.getNowMillis() + delayMillis;
-  }
-
-  /** Applies the peer's first state on a stream that the peer opened, and answers it. */
+/** Applies the peer's first state on a stream that the peer opened, and answers it. */
   void answerOpeningState(SessionState openingState) {
     receiver.inspectHoldings(openingState.getHoldings());
     Holdings holdings = openingState.getHoldings();
-    if (!holdings.hasLogEnd()) {
+    context.sources.recordHoldings(this, holdings);
+context.sources.update();
+if (!holdings.hasFrontierHash()) {
       // A peer without a valid cursor has a new or restored disk, so this side's cursor is void
       // too.
       sendState(describeHoldings(!holdings.hasCursor()));
@@ -223,19 +211,25 @@ final class Session implements ChannelHandler {
       context.progress.recordEqualLog(peer, holdings.getLogEnd());
       sendState(describeHoldings(false));
     } else {
+      hashMismatch = true;
       sendState(isWorthComparing() ? describeHoldings(false) : null);
+      return;
     }
     applyHoldings(holdings);
   }
 
   void applyHoldings(Holdings received) {
     Holdings holdings = context.holdings.expandHash(received);
-    peerSnapshotWeight = Math.max(peerSnapshotWeight, holdings.getSnapshotWeight());
+    context.sources.recordHoldings(this, holdings);
+peerSnapshotWeight = Math.max(peerSnapshotWeight, holdings.getSnapshotWeight());
     if (sender.applyHoldings(holdings)) {
       holdingsExpiryMillis = context.getNowMillis() + MAX_HOLDINGS_AGE_MILLIS;
-      paused &= resumeMillis != Long.MAX_VALUE;
+      
       updateSending();
-    } else if (!holdings.hasLogEnd() || isWorthComparing()) {
+    } else if (holdings.hasFrontierHash()) {
+      hashMismatch = true;
+      sendState(null);
+    } else {
       requestFrontier();
     }
   }
@@ -254,32 +248,31 @@ final class Session implements ChannelHandler {
 
   /** Sends whatever is due. The log must be durable. */
   void sendPending(long awaitedPosition, boolean holdControls) {
-    if (resumeMillis != Long.MAX_VALUE && context.isDue(resumeMillis)) {
-      resumeMillis = Long.MAX_VALUE;
-      requestFrontier();
-    }
-    if (isActive() && !isServingJoin() && duplicates.isReportDue()) {
+    // Tips from before the upstream's transfer has ended would make this peer repeat it.
+    if (tipsRequested && (isActive() || context.sessions.stream().noneMatch(other -> other.route.getActive() && !other.isCaughtUp()))) {
       sendState(describeHoldings(false));
     }
-    if (holdControls
+    // The end of a passive session's transfer needs no message.
+    if (receiveLimit != announcedReceiveLimit && (isActive() || receiveLimit != NO_LIMIT)) {
+      sendState(null);
+    }
+if (holdControls
         && !peerIsHost
         && !isServingJoin()
         && sender.lacksOnlyControls()
         && !confirmations.isReplyOwed()) {
       return;
     }
-    if (sending && trusted && !paused) {
-      sender.sendItems(Long.MAX_VALUE, Math.max(awaitedPosition, joinTargetPosition));
-      snapshotSender.sendOptionalChunks();
-    } else if (trusted && hasPeerHoldings()) {
-      if (sender.isInsideSnapshot() || redundancy.tryReserve(sender)) {
-        sender.sendItems(Long.MAX_VALUE, 0);
-      } else if (isDelivering()) {
-        sender.sendItems(deliveryPosition, 0);
-        context.topologyChanged |= !isDelivering();
-      }
-    }
     if (trusted) {
+      if (sending && (sendLimit == NO_LIMIT || sender.estimateBacklogBytes() <= MAX_UNLIMITED_BYTES)) {
+        sender.sendItems(Long.MAX_VALUE, Math.max(awaitedPosition, joinTargetPosition));
+        snapshotSender.sendOptionalChunks();
+      } else if (hasPeerHoldings()) {
+        long endPosition = sender.isInsideSnapshot() ? Long.MAX_VALUE : Math.max(sendLimit, redundancy.reservePrefix(sender));
+        if (endPosition > 0) {
+          sender.sendItems(endPosition, 0);
+        }
+      }
       sender.sendPositions();
       filter.reviewRefusals(isCaughtUp(), receiver.getPeerPosition());
     }
@@ -321,6 +314,8 @@ final class Session implements ChannelHandler {
     boolean wasActive = isActive();
     boolean reopened = hasOtherPaths(peerRoute, state.getRoute()) && redundancy.reopen();
     peerRoute = state.getRoute();
+tipsRequested |= state.getHashMismatch() && isWorthComparing();
+sendLimit = state.hasReceiveLimit() ? state.getReceiveLimit() : NO_LIMIT;
     context.topologyChanged = true;
     if (state.hasHoldings()) {
       receiver.inspectHoldings(state.getHoldings());
@@ -328,6 +323,7 @@ final class Session implements ChannelHandler {
     }
     updateSending();
     if ((isActive() || reopened) && !wasActive) {
+context.sources.update();
       sendState(describeUpdate());
     }
   }
@@ -336,10 +332,9 @@ final class Session implements ChannelHandler {
     confirmations.recordPeerPositions(batch.getStoredPosition(), batch.getReplicatedPosition());
     boolean restartRequested = receiver.isAwaitingRestart() && !batch.getRestarted();
     boolean wasCaughtUp = isCaughtUp();
-    long previousLogBytes = context.state.countLogBytes();
+    
     receiver.handleBatch(batch);
-    duplicates.recordReceivedBytes(
-        context.state.countLogBytes() - previousLogBytes, batch.getMore());
+    context.sources.recordBatch(this, batch);
     context.topologyChanged |= isCaughtUp() != wasCaughtUp;
     if (isCaughtUp()
         && context.state.getGate().isRebuilding()
@@ -394,15 +389,22 @@ final class Session implements ChannelHandler {
   }
 
   private void sendState(Holdings.@Nullable Builder holdings) {
+    SessionState.Builder state = SessionState.newBuilder().setRoute(route).setHashMismatch(hashMismatch);
+hashMismatch = false;
     if (holdings != null) {
-      duplicates.recordReport(holdings.getTipsCount());
+      state.setHoldings(holdings);
+    } else if (receiveLimit != announcedReceiveLimit && receiveLimit != 0) {
+      state.setHoldings(describeHoldings(false));
     }
-    SessionState.Builder state = SessionState.newBuilder().setRoute(route);
-    channel.sendMessage(
-        SyncMessage.newBuilder().setState(holdings == null ? state : state.setHoldings(holdings)));
+    if (receiveLimit != NO_LIMIT) {
+      state.setReceiveLimit(receiveLimit);
+    }
+    announcedReceiveLimit = receiveLimit;
+tipsRequested &= !state.hasHoldings() || state.getHoldings().hasFrontierHash();
+    channel.sendMessage(SyncMessage.newBuilder().setState(state));
   }
 
-  private void requestFrontier() {
+private void requestFrontier() {
     channel.sendMessage(
         SyncMessage.newBuilder().setFrontierRequest(FrontierRequest.getDefaultInstance()));
   }

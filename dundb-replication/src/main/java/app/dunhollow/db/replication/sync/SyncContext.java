@@ -50,6 +50,7 @@ final class SyncContext {
   final RecordRepair repair;
   final HostQuota quota;
   final DigestComparison digests = new DigestComparison(this);
+final BacklogSources sources = new BacklogSources(this);
   final LimitedAdmissions limitedAdmissions = new LimitedAdmissions(this);
 
   /** What this machine announces on a session that it does not need. */
@@ -61,7 +62,10 @@ final class SyncContext {
   /** Whether a peer other than a present host has had a session since the latest pass. */
   boolean usedByDevice;
 
-  boolean topologyChanged = true;
+  /** The peers that are connected or being dialed, and at least 1. */
+int peerCount = 1;
+
+boolean topologyChanged = true;
   @Nullable ReplicaError lastError;
 
   private final Map<MachineId, Long> earliestDialMillis = new HashMap<>();

@@ -57,5 +57,6 @@ abstract class Topology {
                 context, peer, context.createRoute(true, startsActive.test(peer))));
       }
     }
+    context.peerCount = Math.max(1, connected.size() + (int) context.dials.keySet().stream().filter(peer -> !connected.contains(peer)).count());
   }
 }
