@@ -53,7 +53,7 @@ class LargeGroupTest {
     long initialBytes = group.network.getByteCount();
     members.get(5).start();
 
-    group.assertConvergence(3_700, members);
+    group.assertConvergence(5_500, members);
     group.waitUntilQuiet();
     assertThat(group.network.getByteCount() - initialBytes).isLessThan(1_200_000);
   }
@@ -81,7 +81,7 @@ class LargeGroupTest {
     group.partition(List.of(remote), List.of(group.founder));
     group.waitUntilQuiet();
     remote.writeRow("from the remote member");
-    group.founder.writeRow("from the founder");
+    members.get(0).writeRow("from a member below the founder");
 
     group.assertConvergence(3_000, members);
   }

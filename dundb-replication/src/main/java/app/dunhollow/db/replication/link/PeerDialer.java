@@ -21,8 +21,8 @@ import java.util.stream.Collectors;
  */
 final class PeerDialer {
   /**
-   * Foreground rounds start at multiples of this tick time, whose phase differs between machines. So
-   * after a heal, no lower-ranked host gets a head start on the first.
+   * Foreground rounds start at multiples of this tick time, whose phase differs between machines.
+   * So after a heal, no lower-ranked host gets a head start on the first.
    */
   private static final long ROUND_INTERVAL_MILLIS = 1_000;
 
@@ -251,12 +251,17 @@ final class PeerDialer {
 
   private void scheduleNextRound() {
     if (hasPendingStreams() && !context.timer().isBackground()) {
-      nextRoundMillis = (context.timer().getTickTimeMillis() / ROUND_INTERVAL_MILLIS + 1) * ROUND_INTERVAL_MILLIS;
+      nextRoundMillis =
+          (context.timer().getTickTimeMillis() / ROUND_INTERVAL_MILLIS + 1) * ROUND_INTERVAL_MILLIS;
       return;
     }
     roundCount = Math.min(roundCount + 1, MAX_BACKOFF_EXPONENT);
-    long intervalMillis = Math.min((hasPendingStreams() ? ROUND_INTERVAL_MILLIS : DIRECT_PROBE_INTERVAL_MILLIS) << roundCount, MAX_INTERVAL_MILLIS);
-int jitterMillis = context.environment().random().nextInt((int) intervalMillis / 2);
+    long intervalMillis =
+        Math.min(
+            (hasPendingStreams() ? ROUND_INTERVAL_MILLIS : DIRECT_PROBE_INTERVAL_MILLIS)
+                << roundCount,
+            MAX_INTERVAL_MILLIS);
+    int jitterMillis = context.environment().random().nextInt((int) intervalMillis / 2);
     nextRoundMillis = context.timer().getTickTimeMillis() + intervalMillis - jitterMillis;
   }
 }

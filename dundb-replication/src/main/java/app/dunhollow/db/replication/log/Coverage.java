@@ -73,6 +73,20 @@ public final class Coverage {
     return Math.max(position, prefixEnd);
   }
 
+  /** Returns how many entries of the branches that end after {@code position} are not covered. */
+  public long countUncoveredEntries(long position) {
+    long entryCount = 0;
+    for (int branch = 0; branch < ancestry.getBranchCount(); branch++) {
+      BranchRecord record = ancestry.getBranch(branch);
+      if (record.getLastPosition() > position) {
+        entryCount +=
+            record.getLast().getSequence()
+                - Math.max(getSequence(branch), record.getFirstSequence() - 1);
+      }
+    }
+    return entryCount;
+  }
+
   private long getSequence(int branch) {
     return branch < sequences.length ? sequences[branch] : 0;
   }

@@ -25,6 +25,8 @@ public final class EntryLog {
   /** Lets the fan-out of a new entry to many peers proceed without a disk read. */
   private static final int MAX_CACHED_BYTES = 64 * 1024;
 
+  private static final int SIZE_SAMPLE_COUNT = 16;
+
   private final RecordStore store;
   private final Ancestry ancestry;
   private final NavigableMap<Long, LogItem> recentItems = new TreeMap<>();
@@ -77,6 +79,27 @@ public final class EntryLog {
   /** Returns the position and the sums of the item at {@code position}; its entry may be absent. */
   public LogItem getSummary(long position) {
     return position == getEnd() ? lastItem : getItem(position);
+  }
+
+  /** Returns the bytes of the entries after {@code startPosition}, up to {@code endPosition}. */
+  public long countBytes(long startPosition, long endPosition) {
+    LogItem start = getSummary(startPosition);
+    LogItem end = getSummary(endPosition);
+    return end.getTotalCommitBytes()
+        - start.getTotalCommitBytes()
+        + end.getTotalControlBytes()
+        - start.getTotalControlBytes();
+  }
+
+  /** Returns the mean size of the latest entries, or 0 if it is unknown. */
+  public int estimateEntryBytes() {
+    long itemCount = Math.min(getEnd(), SIZE_SAMPLE_COUNT);
+    try {
+      return itemCount == 0 ? 0 : (int) (countBytes(getEnd() - itemCount, getEnd()) / itemCount);
+    } catch (CorruptRecordException e) {
+      // A session must still start, because it can repair the item.
+      return 0;
+    }
   }
 
   /** Returns whether {@code prefix} is a prefix of this log, and not of an earlier disk's. */

@@ -1,10 +1,10 @@
 package app.dunhollow.db.replication.sync;
 
-import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.EntryId;
-import java.util.HashMap;
+import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.Holdings;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,8 +19,8 @@ import java.util.Map;
  * only guide this choice; nothing is skipped because of them. See journal/topology.md.
  */
 final class BacklogSources {
-  /** Fewer entries than this are not worth a message on each other session. */
-  private static final int MIN_LARGE_ENTRY_COUNT = 64;
+  /** Duplicates of a smaller backlog cost less than the round trip that ends a wait. */
+  private static final int MIN_LARGE_BYTES = 32 * 1024;
 
   /** In a classroom, those messages would cost more than the duplicates. */
   private static final int MAX_SUSPENDED_SESSION_COUNT = 128;
@@ -28,37 +28,57 @@ final class BacklogSources {
   /** A source that delivers no batch for a round trip and a margin no longer excludes others. */
   private static final long STALL_TIMEOUT_MILLIS = 3_000;
 
+  private static final long UPSTREAM_WAIT_MILLIS = 1_000;
+
+  private static final int MIN_SOLE_AUTHOR_COUNT = 3;
+
+  /** One sweep of low-priority dials, and the delay of an answer. */
+  private static final long AUTHORS_WAIT_MILLIS = 4_000;
+
   /** The entries that one peer has named, up to {@code endPosition} of its log. */
   private static final class Backlog {
     final List<EntryId> tips;
     final long endPosition;
+    final long entryBytes;
     boolean selected;
     long receivedPosition;
     long progressMillis;
 
-    Backlog(List<EntryId> tips, long endPosition) {
+    Backlog(List<EntryId> tips, Holdings holdings) {
       this.tips = tips;
-      this.endPosition = endPosition;
+      endPosition = holdings.getLogEnd().getPosition();
+      entryBytes = Math.max(1, holdings.getMeanEntryBytes());
     }
   }
 
   private final SyncContext context;
   private final Map<Session, Backlog> backlogs = new LinkedHashMap<>();
 
-  /** Whether the present transfers are so large that peers without a known backlog wait too. */
-  private boolean large;
+  /** The sources since the latest reconnect that had the entries of only one author. */
+  private int soleAuthorCount;
 
   BacklogSources(SyncContext context) {
     this.context = context;
   }
 
+  void recordReconnect() {
+    soleAuthorCount = 0;
+  }
+
   void recordHoldings(Session session, Holdings holdings) {
     Backlog previous = backlogs.get(session);
-    if ((previous == null || !previous.selected) && context.canSync() && context.isTrusted(session.getPeer())) {
+    if ((previous == null || !previous.selected)
+        && context.canSync()
+        && context.isTrusted(session.getPeer())) {
       List<EntryId> tips = EntryId.fromMessages(holdings.getTipsList());
       tips.removeIf(tip -> countMissingEntries(tip, Map.of()) == 0);
       if (!tips.isEmpty()) {
-        backlogs.put(session, new Backlog(tips, holdings.getLogEnd().getPosition()));
+        Backlog backlog = new Backlog(tips, holdings);
+        backlog.progressMillis = context.getNowMillis();
+        backlog.selected =
+            session.isReceivingUnasked()
+                && backlogs.values().stream().noneMatch(other -> other.selected);
+        backlogs.put(session, backlog);
       }
     }
   }
@@ -68,7 +88,6 @@ final class BacklogSources {
     if (backlog != null && batch.getPosition().getPosition() > backlog.receivedPosition) {
       backlog.receivedPosition = batch.getPosition().getPosition();
       backlog.progressMillis = context.getNowMillis();
-      large |= backlog.selected && batch.getMore() && batch.getEntriesCount() > 0;
     }
   }
 
@@ -83,52 +102,95 @@ final class BacklogSources {
       return;
     }
     removeFinishedBacklogs();
-    selectSources();
-    boolean suspending = large && !context.isHost() && context.sessions.size() <= MAX_SUSPENDED_SESSION_COUNT;
+    boolean suspending =
+        selectSources() >= MIN_LARGE_BYTES
+            && !context.isHost()
+            && context.sessions.size() <= MAX_SUSPENDED_SESSION_COUNT;
     for (Session session : context.sessions) {
       session.setReceiveLimit(computeLimit(session, suspending));
     }
   }
 
   private void removeFinishedBacklogs() {
-    for (Iterator<Map.Entry<Session, Backlog>> entries = backlogs.entrySet().iterator(); entries.hasNext(); ) {
+    for (Iterator<Map.Entry<Session, Backlog>> entries = backlogs.entrySet().iterator();
+        entries.hasNext(); ) {
       Map.Entry<Session, Backlog> entry = entries.next();
       Backlog backlog = entry.getValue();
       backlog.tips.removeIf(tip -> countMissingEntries(tip, Map.of()) == 0);
-      if (backlog.tips.isEmpty() || backlog.receivedPosition >= backlog.endPosition || entry.getKey().getChannel().isClosed()) {
+      if (backlog.tips.isEmpty()
+          || backlog.receivedPosition >= backlog.endPosition
+          || entry.getKey().getChannel().isClosed()) {
         context.topologyChanged |= !entry.getKey().isActive();
         entries.remove();
       }
     }
   }
 
-  /** Selects each backlog of which at least half is not on its way from another source. */
-  private void selectSources() {
+  /** Selects each backlog that has few duplicates, and returns the bytes that are on their way. */
+  private long selectSources() {
     Map<ChainId, Long> expectedSequences = new HashMap<>();
-    long expectedCount = 0;
+    long expectedBytes = 0;
     for (Backlog backlog : backlogs.values()) {
-      if (backlog.selected && !context.isDue(backlog.progressMillis + STALL_TIMEOUT_MILLIS)) {
-        expectedCount += expectEntries(backlog, expectedSequences);
+      if (backlog.selected && !hasStalled(backlog)) {
+        expectedBytes += expectEntries(backlog, expectedSequences);
       }
     }
     for (Map.Entry<Session, Backlog> entry : backlogs.entrySet()) {
       Backlog backlog = entry.getValue();
       if (!backlog.selected
           && canBeSource(entry.getKey())
-          && 2 * countMissingEntries(backlog, expectedSequences) >= countMissingEntries(backlog, Map.of())) {
+          && isWorthReceiving(entry.getKey(), backlog, expectedSequences)) {
         backlog.selected = true;
+        soleAuthorCount += backlog.tips.size() == 1 && !context.isHost() ? 1 : 0;
         backlog.progressMillis = context.getNowMillis();
-        context.isDue(backlog.progressMillis + STALL_TIMEOUT_MILLIS);
-        expectedCount += expectEntries(backlog, expectedSequences);
+        expectedBytes += hasStalled(backlog) ? 0 : expectEntries(backlog, expectedSequences);
       }
     }
-    large = expectedCount >= (large ? 1 : MIN_LARGE_ENTRY_COUNT);
+    return expectedBytes;
+  }
+
+  private boolean isWorthReceiving(
+      Session session, Backlog backlog, Map<ChainId, Long> expectedSequences) {
+    long newBytes = estimateMissingBytes(backlog, expectedSequences);
+    long duplicateBytes = estimateMissingBytes(backlog, Map.of()) - newBytes;
+    if (newBytes >= MIN_LARGE_BYTES
+        && (isAwaitingUpstream(session) || isAwaitingAuthors(backlog))) {
+      return false;
+    }
+    return session.isActive()
+        ? duplicateBytes <= Math.max(newBytes, MIN_LARGE_BYTES)
+        : newBytes > 0 && duplicateBytes <= Math.max(newBytes / 4, MIN_LARGE_BYTES);
+  }
+
+  /**
+   * The peer of an active dial sends its backlog unasked, at about the same time as others answer.
+   */
+  private boolean isAwaitingUpstream(Session session) {
+    return context.dials.values().stream()
+        .filter(OutgoingHandshake::isFirstActiveAttempt)
+        .anyMatch(dial -> !context.isDue(session.getStartMillis() + (isKnownOnline(dial.getPeer().id()) ? DeviceTopology.SLOWEST_CONNECT_MILLIS : UPSTREAM_WAIT_MILLIS)));
+  }
+
+  private boolean isKnownOnline(MachineId peer) {
+    return context.sessions.stream().anyMatch(session -> session.getPeerHub().id().equals(peer));
+  }
+
+  /** When many members were offline, each is about to send its own entries unasked. */
+  private boolean isAwaitingAuthors(Backlog backlog) {
+    return soleAuthorCount >= MIN_SOLE_AUTHOR_COUNT
+        && backlog.tips.size() > 1
+        && !context.isDue(context.reconnectMillis + AUTHORS_WAIT_MILLIS);
+  }
+
+  private boolean hasStalled(Backlog backlog) {
+    return context.isDue(backlog.progressMillis + STALL_TIMEOUT_MILLIS);
   }
 
   /** A host's uplink is fast, so it never waits for a member. */
   private long computeLimit(Session session, boolean suspending) {
     Backlog backlog = backlogs.get(session);
-    if ((backlog == null && !suspending) || context.state.getMembership().isHost(session.getPeer())) {
+    if ((backlog == null && !suspending)
+        || context.state.getMembership().isHost(session.getPeer())) {
       return Session.NO_LIMIT;
     }
     if (backlog != null && backlog.selected) {
@@ -141,15 +203,16 @@ final class BacklogSources {
     return session.isActive() || context.state.getMembership().getHosts().isEmpty();
   }
 
-  /** Adds {@code backlog} to {@code expectedSequences}, and returns how many entries that added. */
+  /** Adds {@code backlog} to {@code expectedSequences}, and returns how many bytes that added. */
   private long expectEntries(Backlog backlog, Map<ChainId, Long> expectedSequences) {
-    long entryCount = countMissingEntries(backlog, expectedSequences);
+    long byteCount = estimateMissingBytes(backlog, expectedSequences);
     backlog.tips.forEach(tip -> expectedSequences.merge(tip.chain(), tip.sequence(), Math::max));
-    return entryCount;
+    return byteCount;
   }
 
-  private long countMissingEntries(Backlog backlog, Map<ChainId, Long> expectedSequences) {
-    return backlog.tips.stream().mapToLong(tip -> countMissingEntries(tip, expectedSequences)).sum();
+  private long estimateMissingBytes(Backlog backlog, Map<ChainId, Long> expectedSequences) {
+    return backlog.entryBytes
+        * backlog.tips.stream().mapToLong(tip -> countMissingEntries(tip, expectedSequences)).sum();
   }
 
   /** Estimates the entries up to {@code tip} that are neither held nor expected. */

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class DeviceTopology extends Topology {
   private static final long OTHER_HOSTS_DELAY_MILLIS = 500;
   private static final long MEMBERS_DELAY_MILLIS = 2_000;
-  private static final long SLOWEST_CONNECT_MILLIS = 4_000;
+  static final long SLOWEST_CONNECT_MILLIS = 4_000;
   private static final long STABLE_UPSTREAM_MILLIS = 10_000;
   private static final long SWITCH_DELAY_MILLIS = 1_000;
 
@@ -37,7 +37,7 @@ final class DeviceTopology extends Topology {
   private final long startMillis;
   private final FleetHandover handover;
   private final MemberTree tree;
-  
+
   private final MemberSelector memberSelector;
   private final Comparator<MachineId> rankOrder =
       Comparator.<MachineId>comparingInt(this::getRankClass)
@@ -54,7 +54,7 @@ final class DeviceTopology extends Topology {
     super(context);
     handover = new FleetHandover(context);
     tree = new MemberTree(context);
-    
+
     memberSelector = new MemberSelector(context, rankOrder, tree);
     startMillis = context.getNowMillis();
     upstreamSinceMillis = startMillis;
@@ -68,7 +68,7 @@ final class DeviceTopology extends Topology {
     context.sessions.stream()
         .filter(Session::isTrusted)
         .forEach(session -> sessionsByPeer.putIfAbsent(session.getPeerInstance(), session));
-    
+
     selectUpstream(sessionsByPeer);
     memberSelector.update(upstream, sessionsByPeer.values());
     List<Endpoint> uninformedHosts = handover.listUninformedHosts();
@@ -77,7 +77,9 @@ final class DeviceTopology extends Topology {
     updateDials(
         candidates,
         indexSessions().keySet(),
-        peer -> (peer.equals(candidates.get(0)) || isExpectedHost(peer.endpoint())) && outranks(peer.id(), getHub().id()));
+        peer ->
+            (peer.equals(candidates.get(0)) || isExpectedHost(peer.endpoint()))
+                && outranks(peer.id(), getHub().id()));
     Set<MachineId> candidateIds = new HashSet<>();
     candidates.forEach(candidate -> candidateIds.add(candidate.id()));
     bridgeDeadlines.keySet().removeIf(session -> session.getChannel().isClosed());
@@ -102,7 +104,8 @@ final class DeviceTopology extends Topology {
         bridgeDeadlines.remove(session);
         Route route =
             context.createRoute(
-                candidateIds.contains(session.getPeer()) || context.sources.needsSession(session), false);
+                candidateIds.contains(session.getPeer()) || context.sources.needsSession(session),
+                false);
         session.setRoute(tree.addAnnouncement(route, session));
       }
     }
@@ -218,7 +221,8 @@ final class DeviceTopology extends Topology {
   /** Returns whether {@code peer} is a host, and the better ones are probably unreachable. */
   private boolean isExpectedHost(Endpoint peer) {
     return hosts.contains(peer)
-        && (peer.id().equals(memberSelector.getPreviousUpstream()) || hosts.subList(0, hosts.indexOf(peer)).stream().allMatch(this::hasDialFailed));
+        && (peer.id().equals(memberSelector.getPreviousUpstream())
+            || hosts.subList(0, hosts.indexOf(peer)).stream().allMatch(this::hasDialFailed));
   }
 
   /** A former host passes its entries to the present hosts itself, so it needs no bridge. */

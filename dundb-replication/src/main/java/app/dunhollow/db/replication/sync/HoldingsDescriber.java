@@ -1,6 +1,5 @@
 package app.dunhollow.db.replication.sync;
 
-import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Clock;
@@ -8,6 +7,7 @@ import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.proto.CursorRecord;
 import app.dunhollow.db.replication.proto.EntryReference;
 import app.dunhollow.db.replication.proto.Holdings;
+import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.replication.state.GroupState;
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -76,7 +76,8 @@ final class HoldingsDescriber {
   }
 
   Holdings.Builder describeByHash() {
-    return Holdings.newBuilder().setSnapshotWeight(state.getSnapshots().getCurrentWeight())
+    return Holdings.newBuilder()
+        .setSnapshotWeight(state.getSnapshots().getCurrentWeight())
         .setFrontierHash(getFrontierHash())
         .setLogEnd(state.getLog().getLastItem().getPosition());
   }
@@ -86,7 +87,8 @@ final class HoldingsDescriber {
   }
 
   boolean matchesFrontier(Holdings peerHoldings) {
-    return peerHoldings.hasFrontierHash() && peerHoldings.getFrontierHash().equals(getFrontierHash());
+    return peerHoldings.hasFrontierHash()
+        && peerHoldings.getFrontierHash().equals(getFrontierHash());
   }
 
   /**
@@ -101,9 +103,13 @@ final class HoldingsDescriber {
   private Holdings.Builder describeTips(CursorRecord cursor, boolean complete) {
     Holdings.Builder holdings =
         Holdings.newBuilder()
-            .setComplete(complete).setLogEnd(LogPosition.newBuilder().setPosition(state.getLog().getEnd()))
+            .setComplete(complete)
+            .setLogEnd(LogPosition.newBuilder().setPosition(state.getLog().getEnd()))
             .setSnapshotWeight(state.getSnapshots().getCurrentWeight())
             .addAllTips(listTipsAfter(complete ? 0 : cursor.getConfirmedPosition()));
+    if (holdings.getTipsCount() > 0) {
+      holdings.setMeanEntryBytes(state.getLog().estimateEntryBytes());
+    }
     return cursor.hasReceived() ? holdings.setCursor(cursor.getReceived()) : holdings;
   }
 

@@ -161,10 +161,10 @@ final class LogSender {
   }
 
   long getPosition() {
-return position;
-}
+    return position;
+  }
 
-boolean hasSentAll() {
+  boolean hasSentAll() {
     return hasSent(log.getEnd());
   }
 
@@ -177,7 +177,7 @@ boolean hasSentAll() {
     return staging || snapshots.isBlockingLog();
   }
 
-  /** Returns an upper bound of the bytes that are still to be sent. */
+  /** Estimates the bytes that are still to be sent, as if all entries had the same size. */
   long estimateBacklogBytes() {
     return estimateBacklogBytes(log.getEnd());
   }
@@ -186,12 +186,10 @@ boolean hasSentAll() {
     if (position >= endPosition) {
       return 0;
     }
-    LogItem last = log.getSummary(endPosition);
-    LogItem sent = log.getSummary(position);
-    return last.getTotalCommitBytes()
-        - sent.getTotalCommitBytes()
-        + last.getTotalControlBytes()
-        - sent.getTotalControlBytes()
+    long itemCount = endPosition - position;
+    return log.countBytes(position, endPosition)
+            / itemCount
+            * Math.min(itemCount, peerCoverage.countUncoveredEntries(position))
         + (log.getAncestry().hasSnapshotAfter(position)
             ? context.state.getSnapshots().countLogItemBytes()
             : 0);

@@ -1,8 +1,5 @@
 package app.dunhollow.db.replication.sync;
 
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.Map;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.link.DialPriority;
@@ -11,7 +8,10 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -42,13 +42,12 @@ final class MemberSelector {
   private final SyncContext context;
   private final Comparator<MachineId> rankOrder;
   private final MemberTree tree;
-  
 
   /** The other devices that have an address, as of {@link #membershipVersion}. */
   private final List<Endpoint> members = new ArrayList<>();
 
   private final List<Endpoint> bestRanked = new ArrayList<>();
-  
+
   /** The members that are dialed at low priority, and when each such dial ends. */
   private final Map<MachineId, Long> searchEndMillis = new LinkedHashMap<>();
 
@@ -56,18 +55,15 @@ final class MemberSelector {
   private int deviceCount;
   private List<MachineId> sample = List.of();
   private long nextSampleMillis;
-private long searchStartMillis;
+  private long searchStartMillis;
   private boolean root = true;
   private @Nullable MachineId previousUpstream;
 
-  MemberSelector(
-      SyncContext context,
-      Comparator<MachineId> rankOrder,
-      MemberTree tree) {
+  MemberSelector(SyncContext context, Comparator<MachineId> rankOrder, MemberTree tree) {
     this.context = context;
     this.rankOrder = rankOrder;
     this.tree = tree;
-    
+
     nextSampleMillis = context.getNowMillis();
   }
 
@@ -76,10 +72,9 @@ private long searchStartMillis;
     // Below a host, a device need not even list the members.
     if ((upstream == null || !upstream.isPeerHost()) && MemberTree.isTracked(countDevices())) {
       tree.update(upstream, sessions);
-      
+
     } else {
       tree.clear();
-      
     }
     if (root != (upstream == null)) {
       root = upstream == null;
@@ -96,10 +91,10 @@ private long searchStartMillis;
   }
 
   @Nullable MachineId getPreviousUpstream() {
-return previousUpstream;
-}
+    return previousUpstream;
+  }
 
-/** Returns the members to connect to, best first. A member can occur more than once. */
+  /** Returns the members to connect to, best first. A member can occur more than once. */
   List<Candidate> selectMembers(@Nullable Session upstream) {
     if (countDevices() <= MemberTree.MAX_MESH_DEVICE_COUNT) {
       List<Candidate> all = Candidate.listOf(members, DialPriority.NORMAL);
@@ -118,24 +113,31 @@ return previousUpstream;
     return selected;
   }
 
-  /** When trees merge, the dials between them go on, because their sessions share out the backlog. */
+  /**
+   * When trees merge, the dials between them go on, because their sessions share out the backlog.
+   */
   private void updateSearch() {
     Set<MachineId> searched = new LinkedHashSet<>(sample);
     if (MemberTree.isTracked(deviceCount)) {
       members.stream().map(Endpoint::id).filter(tree::isAssignedToSelf).forEach(searched::add);
     }
     long nowMillis = context.getNowMillis();
-    boolean lingers = context.state.getMembership().getHosts().isEmpty() && !context.holdings.wasIdleAt(searchStartMillis);
-    searchEndMillis.replaceAll((member, endMillis) -> Math.min(endMillis, nowMillis + (lingers ? LINGER_MILLIS : 0)));
+    boolean lingers =
+        context.state.getMembership().getHosts().isEmpty()
+            && !context.holdings.wasIdleAt(searchStartMillis);
+    searchEndMillis.replaceAll(
+        (member, endMillis) -> Math.min(endMillis, nowMillis + (lingers ? LINGER_MILLIS : 0)));
     for (MachineId member : searched) {
       if (searchEndMillis.put(member, Long.MAX_VALUE) == null && searchEndMillis.size() == 1) {
         searchStartMillis = nowMillis;
       }
     }
-    searchEndMillis.values().removeIf(endMillis -> endMillis != Long.MAX_VALUE && context.isDue(endMillis));
+    searchEndMillis
+        .values()
+        .removeIf(endMillis -> endMillis != Long.MAX_VALUE && context.isDue(endMillis));
   }
 
-private List<Endpoint> listLikelyUpstreams(@Nullable Session upstream) {
+  private List<Endpoint> listLikelyUpstreams(@Nullable Session upstream) {
     if (upstream != null && (upstream.isPeerHost() || isFounder(upstream.getPeer()))) {
       return List.of();
     }
@@ -172,11 +174,11 @@ private List<Endpoint> listLikelyUpstreams(@Nullable Session upstream) {
   }
 
   private int countDevices() {
-refreshMembers();
-return deviceCount;
-}
+    refreshMembers();
+    return deviceCount;
+  }
 
-private void refreshMembers() {
+  private void refreshMembers() {
     if (membershipVersion == context.state.getMembershipVersion()) {
       return;
     }

@@ -16,7 +16,7 @@ final class OutgoingHandshake implements ChannelHandler {
   /** Stale holdings are safe, but hide new entries from the peer and make it resend others. */
   private static final long REFRESH_INTERVAL_MILLIS = 500;
 
-private static final long INITIAL_BACKOFF_MILLIS = 250;
+  private static final long INITIAL_BACKOFF_MILLIS = 250;
   private static final int MAX_BACKOFF_EXPONENT = 8;
 
   private final SyncContext context;
@@ -24,15 +24,17 @@ private static final long INITIAL_BACKOFF_MILLIS = 250;
   private final Endpoint peer;
   private final Route route;
   private final Channel channel;
+  private final long startMillis;
   private volatile SyncMessage openingMessage;
   private long describedLogEnd;
-private long refreshMillis;
+  private long refreshMillis;
 
   OutgoingHandshake(SyncContext context, Candidate candidate, Route route) {
     this.context = context;
     this.state = context.state;
     this.peer = candidate.endpoint();
     this.route = route;
+    startMillis = context.getNowMillis();
     openingMessage = createOpeningMessage();
     channel = new Channel(context.executor);
     channel.setHandler(this);
@@ -47,9 +49,16 @@ private long refreshMillis;
     return channel;
   }
 
+  /** Returns whether the opening message is active, and its first attempt may still be answered. */
+  boolean isFirstActiveAttempt() {
+    return route.getActive()
+        && !channel.hasDialFailed()
+        && context.getNowMillis() - startMillis < DeviceTopology.SLOWEST_CONNECT_MILLIS;
+  }
+
   void refreshOpeningMessage() {
     if (state.getLog().getEnd() != describedLogEnd && context.isDue(refreshMillis)) {
-openingMessage = createOpeningMessage();
+      openingMessage = createOpeningMessage();
     }
   }
 
@@ -92,22 +101,23 @@ openingMessage = createOpeningMessage();
             .setProof(last.toBuilder().setHoldings(context.holdings.describeFrontier(peer.id()))));
   }
 
-  /** A fallback host gets only a hash, so that it does not repeat what the expected upstream sends. */
+  /**
+   * A fallback host gets only a hash, so that it does not repeat what the expected upstream sends.
+   */
   private Holdings.Builder describeHoldings() {
     if (route.getActive()) {
       return context.holdings.describeChanges(peer.id());
     }
-    return state.getMembership().isHost(peer.id()) ? context.holdings.describeByHash() : context.holdings.describeBriefly(peer.id());
+    return state.getMembership().isHost(peer.id())
+        ? context.holdings.describeByHash()
+        : context.holdings.describeBriefly(peer.id());
   }
 
   private SyncMessage createOpeningMessage() {
     describedLogEnd = state.getLog().getEnd();
-refreshMillis = context.getNowMillis() + REFRESH_INTERVAL_MILLIS;
+    refreshMillis = context.getNowMillis() + REFRESH_INTERVAL_MILLIS;
     SessionState.Builder opening =
-        SessionState.newBuilder()
-            .setRoute(route)
-            .setHoldings(
-                describeHoldings());
+        SessionState.newBuilder().setRoute(route).setHoldings(describeHoldings());
     if (!context.progress.getCursor(peer.id()).hasReceived()
         && state.getMembership().isHost(peer.id())) {
       opening.setFounding(state.getMembership().getFounding().toByteString());

@@ -14,7 +14,7 @@ final class RedundancyWindow {
   /** What all sessions of a group may send in one window: 4 s of a 1 Mbit/s uplink. */
   private static final long BUDGET_BYTES = 512 * 1024;
 
-  /** The same for a device's own entries, which in a group without hosts no faster peer has yet. */
+  /** The same for the entries that a device wrote offline, in a group without hosts. */
   private static final long OWN_ENTRIES_BUDGET_BYTES = 4 * 1024 * 1024;
 
   private static final long MAX_SESSION_BYTES = 128 * 1024;
@@ -37,11 +37,15 @@ final class RedundancyWindow {
     return ended;
   }
 
-  /** Reserves as much of the backlog of {@code sender} as the budget allows, and returns its end. */
-  long reservePrefix(LogSender sender) {
+  /**
+   * Reserves as much of the backlog of {@code session} as the budget allows, and returns its end.
+   */
+  long reservePrefix(Session session) {
+LogSender sender = session.getSender();
     if (context.getNowMillis() < endMillis && sender.hasSent(reservedPosition)) {
       long ownEnd = context.progress.getLastOwnPosition();
-      if (!tryReserve(sender, context.state.getLog().getEnd(), BUDGET_BYTES) && isMostlyOwn(sender.getPosition(), ownEnd)) {
+      if (!tryReserve(sender, context.state.getLog().getEnd(), BUDGET_BYTES)
+          && isMostlyOwn(sender.getPosition(), ownEnd) && context.findSession(session.getPeer()) == session) {
         tryReserve(sender, ownEnd, OWN_ENTRIES_BUDGET_BYTES);
       }
     }
@@ -60,7 +64,13 @@ final class RedundancyWindow {
 
   private boolean isMostlyOwn(long startPosition, long endPosition) {
     return startPosition < endPosition
+        && context.getNowMillis() < context.reconnectMillis + DURATION_MILLIS
         && context.state.getMembership().getHosts().isEmpty()
-        && 2 * context.state.getAncestry().countEntriesAfter(new ChainId(context.self, false), startPosition) > endPosition - startPosition;
+        && 2
+                * context
+                    .state
+                    .getAncestry()
+                    .countEntriesAfter(new ChainId(context.self, false), startPosition)
+            > endPosition - startPosition;
   }
 }

@@ -28,7 +28,7 @@ final class Session implements ChannelHandler {
   static final long NO_LIMIT = -1;
 
   /** A backlog up to this size, such as a new write, ignores the limit of an active session. */
-  private static final long MAX_UNLIMITED_BYTES = 16 * 1024;
+  private static final long MAX_UNLIMITED_BYTES = 8 * 1024;
 
   private final SyncContext context;
   private final Channel channel;
@@ -40,16 +40,15 @@ final class Session implements ChannelHandler {
   private final LogReceiver receiver;
   private final CommitFilter filter;
   private final RedundancyWindow redundancy;
-  
+
   private final long startMillis;
-  
 
   private Route route;
   private Route peerRoute;
   private long holdingsExpiryMillis = Long.MIN_VALUE;
   private boolean sending;
-private boolean hashMismatch;
-private boolean tipsRequested;
+  private boolean hashMismatch;
+  private boolean tipsRequested;
   private boolean trusted;
   private boolean peerIsHost;
   private long peerSnapshotWeight;
@@ -64,7 +63,7 @@ private boolean tipsRequested;
   private long announcedReceiveLimit = NO_LIMIT;
   private long sendLimit = NO_LIMIT;
 
-/** Takes over {@code channel}, on which this side has announced {@code route}. */
+  /** Takes over {@code channel}, on which this side has announced {@code route}. */
   Session(SyncContext context, Channel channel, Route route, Route peerRoute) {
     this.context = context;
     this.channel = channel;
@@ -72,7 +71,7 @@ private boolean tipsRequested;
     this.route = route;
     this.peerRoute = peerRoute;
     startMillis = context.getNowMillis();
-    
+
     redundancy = new RedundancyWindow(context);
     confirmations = new Confirmations(context, peer);
     snapshotSender = new SnapshotSender(channel);
@@ -82,6 +81,10 @@ private boolean tipsRequested;
     receiver = new LogReceiver(context, peer, sender, snapshotReceiver, filter);
     channel.setHandler(this);
     channel.getStream().markAuthorized();
+    if (context.sessions.isEmpty()) {
+      context.reconnectMillis = startMillis;
+      context.sources.recordReconnect();
+    }
     context.sessions.add(this);
     context.usedByDevice |= !context.state.getMembership().isHost(peer);
     context.topologyChanged = true;
@@ -185,25 +188,30 @@ private boolean tipsRequested;
       boolean reopened = hasOtherPaths(route, newRoute) && redundancy.reopen() && !sending;
       route = newRoute;
       updateSending();
-if (activated) {
-context.sources.update();
-}
+      if (activated) {
+        context.sources.update();
+      }
       sendState(activated || reopened ? describeUpdate() : null);
     }
   }
 
-/** Sets the limit that the next state announces. */
+  /** Returns whether this machine dialed with an active route, and the first answer is arriving. */
+  boolean isReceivingUnasked() {
+    return channel.isConnected() && route.getActive() && !hasPeerHoldings();
+  }
+
+  /** Sets the limit that the next state announces. */
   void setReceiveLimit(long position) {
     receiveLimit = position;
   }
 
-/** Applies the peer's first state on a stream that the peer opened, and answers it. */
+  /** Applies the peer's first state on a stream that the peer opened, and answers it. */
   void answerOpeningState(SessionState openingState) {
     receiver.inspectHoldings(openingState.getHoldings());
     Holdings holdings = openingState.getHoldings();
     context.sources.recordHoldings(this, holdings);
-context.sources.update();
-if (!holdings.hasFrontierHash()) {
+    context.sources.update();
+    if (!holdings.hasFrontierHash()) {
       // A peer without a valid cursor has a new or restored disk, so this side's cursor is void
       // too.
       sendState(describeHoldings(!holdings.hasCursor()));
@@ -221,10 +229,10 @@ if (!holdings.hasFrontierHash()) {
   void applyHoldings(Holdings received) {
     Holdings holdings = context.holdings.expandHash(received);
     context.sources.recordHoldings(this, holdings);
-peerSnapshotWeight = Math.max(peerSnapshotWeight, holdings.getSnapshotWeight());
+    peerSnapshotWeight = Math.max(peerSnapshotWeight, holdings.getSnapshotWeight());
     if (sender.applyHoldings(holdings)) {
       holdingsExpiryMillis = context.getNowMillis() + MAX_HOLDINGS_AGE_MILLIS;
-      
+
       updateSending();
     } else if (holdings.hasFrontierHash()) {
       hashMismatch = true;
@@ -249,14 +257,17 @@ peerSnapshotWeight = Math.max(peerSnapshotWeight, holdings.getSnapshotWeight());
   /** Sends whatever is due. The log must be durable. */
   void sendPending(long awaitedPosition, boolean holdControls) {
     // Tips from before the upstream's transfer has ended would make this peer repeat it.
-    if (tipsRequested && (isActive() || context.sessions.stream().noneMatch(other -> other.route.getActive() && !other.isCaughtUp()))) {
+    if (tipsRequested
+        && (isActive()
+            || context.sessions.stream()
+                .noneMatch(other -> other.route.getActive() && !other.isCaughtUp()))) {
       sendState(describeHoldings(false));
     }
     // The end of a passive session's transfer needs no message.
     if (receiveLimit != announcedReceiveLimit && (isActive() || receiveLimit != NO_LIMIT)) {
       sendState(null);
     }
-if (holdControls
+    if (holdControls
         && !peerIsHost
         && !isServingJoin()
         && sender.lacksOnlyControls()
@@ -264,11 +275,15 @@ if (holdControls
       return;
     }
     if (trusted) {
-      if (sending && (sendLimit == NO_LIMIT || sender.estimateBacklogBytes() <= MAX_UNLIMITED_BYTES)) {
+      if (sending
+          && (sendLimit == NO_LIMIT || sender.estimateBacklogBytes() <= MAX_UNLIMITED_BYTES)) {
         sender.sendItems(Long.MAX_VALUE, Math.max(awaitedPosition, joinTargetPosition));
         snapshotSender.sendOptionalChunks();
       } else if (hasPeerHoldings()) {
-        long endPosition = sender.isInsideSnapshot() ? Long.MAX_VALUE : Math.max(sendLimit, redundancy.reservePrefix(sender));
+        long endPosition =
+            sender.isInsideSnapshot()
+                ? Long.MAX_VALUE
+                : Math.max(sendLimit, redundancy.reservePrefix(this));
         if (endPosition > 0) {
           sender.sendItems(endPosition, 0);
         }
@@ -314,8 +329,8 @@ if (holdControls
     boolean wasActive = isActive();
     boolean reopened = hasOtherPaths(peerRoute, state.getRoute()) && redundancy.reopen();
     peerRoute = state.getRoute();
-tipsRequested |= state.getHashMismatch() && isWorthComparing();
-sendLimit = state.hasReceiveLimit() ? state.getReceiveLimit() : NO_LIMIT;
+    tipsRequested |= state.getHashMismatch() && isWorthComparing();
+    sendLimit = state.hasReceiveLimit() ? state.getReceiveLimit() : NO_LIMIT;
     context.topologyChanged = true;
     if (state.hasHoldings()) {
       receiver.inspectHoldings(state.getHoldings());
@@ -323,7 +338,7 @@ sendLimit = state.hasReceiveLimit() ? state.getReceiveLimit() : NO_LIMIT;
     }
     updateSending();
     if ((isActive() || reopened) && !wasActive) {
-context.sources.update();
+      context.sources.update();
       sendState(describeUpdate());
     }
   }
@@ -332,7 +347,7 @@ context.sources.update();
     confirmations.recordPeerPositions(batch.getStoredPosition(), batch.getReplicatedPosition());
     boolean restartRequested = receiver.isAwaitingRestart() && !batch.getRestarted();
     boolean wasCaughtUp = isCaughtUp();
-    
+
     receiver.handleBatch(batch);
     context.sources.recordBatch(this, batch);
     context.topologyChanged |= isCaughtUp() != wasCaughtUp;
@@ -389,8 +404,9 @@ context.sources.update();
   }
 
   private void sendState(Holdings.@Nullable Builder holdings) {
-    SessionState.Builder state = SessionState.newBuilder().setRoute(route).setHashMismatch(hashMismatch);
-hashMismatch = false;
+    SessionState.Builder state =
+        SessionState.newBuilder().setRoute(route).setHashMismatch(hashMismatch);
+    hashMismatch = false;
     if (holdings != null) {
       state.setHoldings(holdings);
     } else if (receiveLimit != announcedReceiveLimit && receiveLimit != 0) {
@@ -400,11 +416,11 @@ hashMismatch = false;
       state.setReceiveLimit(receiveLimit);
     }
     announcedReceiveLimit = receiveLimit;
-tipsRequested &= !state.hasHoldings() || state.getHoldings().hasFrontierHash();
+    tipsRequested &= !state.hasHoldings() || state.getHoldings().hasFrontierHash();
     channel.sendMessage(SyncMessage.newBuilder().setState(state));
   }
 
-private void requestFrontier() {
+  private void requestFrontier() {
     channel.sendMessage(
         SyncMessage.newBuilder().setFrontierRequest(FrontierRequest.getDefaultInstance()));
   }

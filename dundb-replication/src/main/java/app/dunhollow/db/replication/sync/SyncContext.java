@@ -50,7 +50,7 @@ final class SyncContext {
   final RecordRepair repair;
   final HostQuota quota;
   final DigestComparison digests = new DigestComparison(this);
-final BacklogSources sources = new BacklogSources(this);
+  final BacklogSources sources = new BacklogSources(this);
   final LimitedAdmissions limitedAdmissions = new LimitedAdmissions(this);
 
   /** What this machine announces on a session that it does not need. */
@@ -63,9 +63,12 @@ final BacklogSources sources = new BacklogSources(this);
   boolean usedByDevice;
 
   /** The peers that are connected or being dialed, and at least 1. */
-int peerCount = 1;
+  int peerCount = 1;
 
-boolean topologyChanged = true;
+  /** When this machine last went from no session to one. */
+  long reconnectMillis;
+
+  boolean topologyChanged = true;
   @Nullable ReplicaError lastError;
 
   private final Map<MachineId, Long> earliestDialMillis = new HashMap<>();
@@ -93,6 +96,11 @@ boolean topologyChanged = true;
     return needed || active
         ? defaultRoute.toBuilder().setNeeded(true).setActive(active).build()
         : defaultRoute;
+  }
+
+  /** Returns the oldest session with {@code peer}, or null. */
+  @Nullable Session findSession(MachineId peer) {
+    return sessions.stream().filter(session -> session.getPeer().equals(peer)).findFirst().orElse(null);
   }
 
   boolean isHost() {

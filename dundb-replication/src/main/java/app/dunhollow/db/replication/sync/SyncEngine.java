@@ -284,7 +284,7 @@ public final class SyncEngine {
       statusReporter.setConnectedPeerCount(currentTopology.indexSessions().size());
     }
     context.dials.values().forEach(OutgoingHandshake::refreshOpeningMessage);
-context.sources.update();
+    context.sources.update();
     long majorityPosition = hostTopology == null ? 0 : hostTopology.getMajorityPosition();
     long awaitedPosition =
         hostTopology == null

@@ -57,6 +57,13 @@ abstract class Topology {
                 context, peer, context.createRoute(true, startsActive.test(peer))));
       }
     }
-    context.peerCount = Math.max(1, connected.size() + (int) context.dials.keySet().stream().filter(peer -> !connected.contains(peer)).count());
+    context.peerCount =
+        Math.max(
+            1,
+            connected.size()
+                + (int)
+                    context.dials.keySet().stream()
+                        .filter(peer -> !connected.contains(peer))
+                        .count());
   }
 }

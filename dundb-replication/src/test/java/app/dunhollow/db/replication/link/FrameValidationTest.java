@@ -60,7 +60,7 @@ class FrameValidationTest extends LinkFixture {
 
   @Test
   void replayedFirstFrameIsNotAcceptedAndLeavesTheOriginalOpen() {
-server.network.followPeerHeartbeats();
+    server.network.followPeerHeartbeats();
     LinkFrame confirmation = LinkFrame.newBuilder().setRequestsSlowHeartbeats(true).build();
     dialServer(encodeSegment(OPEN)).sendFrame(FrameCodec.encodeFrame(confirmation));
     dialServer(encodeSegment(OPEN));
