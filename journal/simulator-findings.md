@@ -31,12 +31,28 @@ Seeds 2126, 4785, 5291, 8130, 8388, 8772 and 9308, of 1-10,000, failed `QUIESCEN
 hostless group of more than 16 members, each device replaced its sampled session every 30 s, and stored a
 cursor each time. A device now keeps a sample that is connected.
 
-## Open
+## Review of the checks that were changed after a failure
 
-On commit c437ffc, seeds 1-40,000 and 90,001-100,000 ran, and two failed: 31422 and 96704. In both, `QUIESCENCE`
-expects `caught_up` from a device that reports `AWAITING_CONFIRMATION`, which by design is not caught up. The
-check looks wrong rather than the product, but it has not been changed. Thirteen full heals needed the extra round
-trips below; the slowest took 13.0 s.
+The reviewer had written neither the simulator nor these changes, and compared each with the design.
+
+| Check | Verdict | Now |
+| --- | --- | --- |
+| Every backlog added three times its transfer time | Too wide. The design adds it once, and only if it does not fit into the budget. | As designed. |
+| 2 round trips after any replaced disk, for the rest of the run (seeds 456, 1932) | Not justified. A proof, a frontier and a snapshot request took one round trip each, but they can share a flight. | Removed. |
+| 2 round trips after any revocation, for the rest of the run | Not justified. No seed was recorded that needed it. | Removed. |
+| 3 s per machine while any link stays cut | Not justified: 130 s for 40 machines with one cut link. A hop costs its delay, because all handshakes can run at once. | The delay of the fastest path for each write, from four hops of 900 ms on. |
+| No budget for a device that was ever removed or given a role below admin | Too wide. A reader, or a device that was invited again, is a member. | Only while the records of its own component remove it or leave it unconfirmed. |
+| A device that reaches any host need not dial members | Too wide. | Only if that host reaches all the others, as designed. |
+| A dial to a cloned key does not count | Justified. I limited it to clones with one address, and seed 21 showed why that is wrong: a peer that is connected to one copy cannot tell a second copy from a new address. | Kept. |
+| Late writes of a former writer travel only through hosts and writers | Justified by the rule for removal. | Kept. |
+| 6 min to reach quiescence (seed 968) | Justified. No promise covers it, and an endless exchange still fails. | Kept. |
+| No join has to end while its donor knows any unconfirmed device | Too wide. | Removed. |
+| `FinalCheck.mayAdmit` (a9136d2) | As strict as before. Until c106722 an invitation named only hosts and the inviter, and both still have to admit. The edit exempts only the writers that c106722 added, for invitations that they may not admit. | Kept, in `QuiescenceCheck`. |
+| Five relay tests (93868bb, 195584a) | As strict as before, by reading the diffs. No assertion, timeout or payload changed, and the faults still act on the same socket. Only the route to the relay changed, because it now routes by the signed address; a new test covers that. | Kept. |
+| Seeds 31422 and 96704 expected `caught_up` | The check was wrong. In both, a device joins during the revocation of its invitation, and the only admin is erased. The device gets no new key, so it cannot know that it is current. The check excused it only if a row was missing. | It must report `AWAITING_CONFIRMATION` either way, and no connected admin may be left. |
+
+With the allowances removed, 4 of seeds 1-3,000 had a heal of 10.2-12.6 s. The simulator had also run hosts without
+their host list polls, so the path on which a host defers its sessions had never run. It failed in seed 405.
 
 ## Failures that became stated conditions
 
@@ -45,7 +61,6 @@ exact wording.
 
 | Seeds | What happened |
 | --- | --- |
-| 456, 1932 | A restored or cloned disk needed further round trips, and missed 10 s at 900 ms. In 6,000 seeds, 4 of 11,181 full heals with a backlog used the extra round trips; the slowest took 13.0 s. |
 | 81, 2184, 10136, 13195; 4848 (biased) | Late writes of a removed or demoted device stay on it, stop at a reader, or arrive after their successors. |
 | 874; 1009 (biased) | A reader that holds such a write erases its tables and syncs again. |
 | 12842 | Two clones of a group's only admitter each admitted a device with a single-use invitation. |

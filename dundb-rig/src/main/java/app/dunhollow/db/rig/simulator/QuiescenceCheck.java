@@ -73,7 +73,7 @@ final class QuiescenceCheck {
   private static boolean mayAdmit(SimulatedReplica donor, IssuedInvitation issued) {
     Membership membership = donor.getMembership();
     return membership.canVouch(donor.getId())
-        && MembershipChecker.listUnconfirmed(membership).isEmpty()
+        
         && membership.getInvitations().stream()
             .filter(view -> view.invitationId().equals(issued.invitationId()))
             .anyMatch(
