@@ -129,7 +129,7 @@ final class ConvergenceCheck {
   private static List<List<SimulatedReplica>> findMemberComponents(HealedGroup healed) {
     List<List<SimulatedReplica>> components =
         healed.connectivity().findComponents(healed.excluded());
-    if (!healed.group().hasRevocations) {
+    if (!healed.group().hasRevocations()) {
       return components;
     }
     boolean changed = false;

@@ -1,8 +1,12 @@
 package app.dunhollow.db.rig.simulator;
 
+import app.dunhollow.db.core.id.MachineId;
+import java.util.Set;
 import app.dunhollow.db.replication.JoinState;
+import app.dunhollow.db.replication.membership.Deletions;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.state.DeletionProgress;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
@@ -41,9 +45,62 @@ final class DeletionCheck {
     }
   }
 
+  /**
+   * Lets one admin delete the group while another removes it. Returns false if none outranks
+   * another.
+   */
+  boolean deleteAsRemovedAdmin() {
+    for (List<SimulatedReplica> component : new FinalCheck(group).getComponents()) {
+      List<DeviceReplica> admins =
+          group.getDevices().stream()
+              .filter(device -> component.contains(device) && device.canAdminister())
+              .toList();
+      if (admins.size() > 1
+          && new MembershipWorkload(group).removeOtherMember(admins.get(0), admins.get(1))) {
+        faults.injectFault(Fault.ISOLATION, admins.get(0).machine);
+        deleteUnderFaults(admins.get(1));
+        healAndWait();
+        world.trace.countState(RareState.DELETION_VOIDED);
+        FinalCheck.confirmDevicesAndCheck(group);
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void deleteGroup(DeviceReplica admin, List<SimulatedMachine> machines) {
     SimulatedMachine restored = choices.pickOne(machines);
     restored.saveBackup();
+    deleteUnderFaults(admin);
+    checkErasedAfterHeal(machines);
+    if (machines.size() > 1) {
+      world.trace.logEvent(restored + " is restored from before the deletion");
+      world.trace.countState(RareState.DELETED_GROUP_RESTORED);
+      restored.restoreBackup();
+      checkErasedAfterHeal(machines);
+    }
+    world.trace.logEvent("the retention period ends");
+    for (SimulatedMachine machine : machines) {
+      machine.setClockOffsetMillis(FaultInjector.YEAR_MILLIS + DeletionProgress.RETENTION_MILLIS);
+      machine.crash();
+    }
+    healAndWait();
+    List<SimulatedReplica> replicas = listReplicas(machines);
+    Set<MachineId> deletingDevices =
+        new Deletions(group.readMembership(replicas)).listDeletingDevices();
+    for (SimulatedReplica replica : replicas) {
+      // A device that has reached only the deleting member may hold the last copy of its commits.
+      if (replica instanceof HostReplica
+          || deletingDevices.contains(replica.getId())
+          || replicas.stream()
+              .map(SimulatedReplica::getId)
+              .anyMatch(peer -> !peer.equals(replica.getId()) && !deletingDevices.contains(peer))) {
+        checkLogErased(replica);
+      }
+    }
+  }
+
+  private void deleteUnderFaults(DeviceReplica admin) {
     world.trace.logEvent(admin + " deletes the group");
     world.trace.countState(RareState.GROUP_DELETED);
     group.deleted = true;
@@ -53,33 +110,41 @@ final class DeletionCheck {
         .getMembership()
         .editMembership(MembershipEditor::createDeletion);
     for (int step = choices.drawInt(0, 6); step > 0; step--) {
-      faults.injectFault(choices.pickOne(Fault.TRANSIENT), choices.pickOne(machines));
-      choices
-          .pickMatching(group.getDevices(), device -> device.machine.isResponsive())
-          .ifPresent(rows::attemptWrite);
+      faults.injectFault(choices.pickOne(Fault.TRANSIENT), choices.pickOne(world.getMachines()));
+      rows.writeOnAnyDevice(group);
       world.scheduler.advanceTime(choices.drawLogUniform(MAX_STEP_MILLIS));
-    }
-    checkErasedAfterHeal(machines);
-    if (machines.size() > 1) {
-      world.trace.logEvent(restored + " is restored from before the deletion");
-      world.trace.countState(RareState.DELETED_GROUP_RESTORED);
-      restored.restoreBackup();
-      checkErasedAfterHeal(machines);
     }
   }
 
-  private void checkErasedAfterHeal(List<SimulatedMachine> machines) {
+  private void healAndWait() {
     faults.heal(/* fullNetworkPercent= */ 100, /* machinePercent= */ 100);
     world.scheduler.advanceTime(HealBudget.PROMISED_MILLIS);
     new QuiescenceCheck(world).waitUntilQuiet();
-    group.getReplicas().stream()
-        .filter(replica -> machines.contains(replica.machine))
-        .forEach(DeletionCheck::checkErased);
   }
 
-  private static void checkErased(SimulatedReplica replica) {
-    Invariant.DELETION_IS_FINAL.check(
-        replica.getMembership().isDeleted(), () -> replica + " has not learned of the deletion");
+  /** The encrypted log may stay while a machine that the group once had has not confirmed. */
+  private void checkErasedAfterHeal(List<SimulatedMachine> machines) {
+    healAndWait();
+    List<SimulatedReplica> replicas = listReplicas(machines);
+    replicas.forEach(DeletionCheck::checkTablesErased);
+    Deletions deletions = new Deletions(group.readMembership(replicas));
+    for (SimulatedReplica replica : replicas) {
+      Invariant.DELETION_IS_FINAL.check(
+          deletions.createReceipt(replica.getId()) == null,
+          () -> replica + " has not confirmed the deletion");
+    }
+    if (deletions.isAcknowledgedByAll()) {
+      replicas.forEach(DeletionCheck::checkLogErased);
+    }
+  }
+
+  private List<SimulatedReplica> listReplicas(List<SimulatedMachine> machines) {
+    return group.getReplicas().stream()
+        .filter(replica -> machines.contains(replica.machine))
+        .toList();
+  }
+
+  private static void checkLogErased(SimulatedReplica replica) {
     int commitCount =
         replica.readRecords(RecordType.LOG, LogItem.parser()).size()
             - replica.readRecords(RecordType.CONTROL, LogItem.parser()).size();
@@ -89,12 +154,18 @@ final class DeletionCheck {
     Invariant.DELETION_IS_FINAL.check(
         commitCount == 0 && chunkKeys.isEmpty(),
         () -> replica + " keeps " + commitCount + " commits and " + chunkKeys.size() + " chunks");
+  }
+
+  private static void checkTablesErased(SimulatedReplica replica) {
+    Invariant.DELETION_IS_FINAL.check(
+        replica.getMembership().isDeleted(), () -> replica + " has not learned of the deletion");
     if (replica instanceof DeviceReplica device) {
+      DeviceView view = device.getDatabase().readView();
       Invariant.DELETION_IS_FINAL.check(
           device.reportsDeletion()
               && device.getState() == JoinState.REMOVED
-              && device.observe().equals(DeviceView.createEmpty()),
-          () -> device + " shows " + device.observe() + " with " + device.getStatus());
+              && view.equals(DeviceView.createEmpty()),
+          () -> device + " shows " + view + " with " + device.getStatus());
     }
   }
 }

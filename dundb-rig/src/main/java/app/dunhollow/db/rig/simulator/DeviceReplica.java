@@ -12,8 +12,12 @@ import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.ReplicaStatus;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.store.RecordType;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +63,7 @@ final class DeviceReplica extends SimulatedReplica {
             group.getId(),
             device.directory.resolve("group" + world.groups.indexOf(group) + ".db"),
             store -> new FaultyStore(store, this),
-            this::observeOpenedGate);
+            this::observeStatus);
     observedCommitCount = -1;
     database.getEngine().resumeGroup();
     observe();
@@ -141,11 +145,11 @@ final class DeviceReplica extends SimulatedReplica {
       return view;
     }
     observedCommitCount = device.getCommitCount();
-    DeviceView current = getDatabase().readView();
     if (group.deleted && reportsDeletion()) {
-      view = current;
+      // The rows must return if the deletion proves void.
       return view;
     }
+    DeviceView current = getDatabase().readView();
     if (synced) {
       BitSet missing = WriteLedger.findMissing(view.writes(), current.writes());
       Invariant.DURABLE_WRITES.check(
@@ -153,7 +157,7 @@ final class DeviceReplica extends SimulatedReplica {
       Invariant.WRITABLE_ONCE_SYNCED.check(
           getState() == JoinState.WRITABLE
               || (getState() == JoinState.READ_ONLY && world.scenario.changesMembership())
-              || (getState() == JoinState.REMOVED && group.hasRevocations),
+              || (getState() == JoinState.REMOVED && group.hasRevocations()),
           () -> this + " had synced, and is now " + getState());
     } else if (isMember()) {
       checkOpenedGate(current);
@@ -166,7 +170,8 @@ final class DeviceReplica extends SimulatedReplica {
           view,
           write ->
               getDatabase().isAwaitingKey()
-                  || group.findRestrictedDevices().contains(write.author()));
+                  || group.findRestrictedDevices().contains(write.author()),
+          group.hasRevocations() ? readControlHashes() : Set.of());
     }
     return view;
   }
@@ -213,11 +218,21 @@ final class DeviceReplica extends SimulatedReplica {
 
   /** A reader that holds a refused commit of a removed device erases its copy and syncs again. */
   private boolean mayRebuild() {
-    return (reader || getState() == JoinState.READ_ONLY) && group.hasRevocations;
+    return (reader || getState() == JoinState.READ_ONLY) && group.hasRevocations();
+  }
+
+  private Set<ByteString> readControlHashes() {
+    return new HashSet<>(
+        readRecords(RecordType.CONTROL, LogItem.parser()).stream().map(LogItem::getHash).toList());
   }
 
   /** Checks the gate in the millisecond in which it opens, before later data can hide a fault. */
-  private void observeOpenedGate() {
+  private void observeStatus() {
+    ReplicaError error = getStatus().lastError();
+    if (error != null && error.code().equals("TABLES_DIVERGED")) {
+      world.scheduler.execute(
+          () -> Invariant.EQUAL_WRITES_EQUAL_ROWS.check(false, () -> this + " reports " + error));
+    }
     if (!synced && isMember()) {
       world.scheduler.execute(this::observe);
     }

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Injects the faults that the scenario enables, and ends them. */
 final class FaultInjector {
-  private static final long YEAR_MILLIS = TimeUnit.DAYS.toMillis(365);
+  static final long YEAR_MILLIS = TimeUnit.DAYS.toMillis(365);
 
   private final World world;
   private final Choices choices;

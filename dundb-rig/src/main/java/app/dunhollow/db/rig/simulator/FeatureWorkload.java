@@ -39,12 +39,14 @@ final class FeatureWorkload {
   /** Runs the scenarios that start from converged groups. */
   void runFinalScenarios() {
     world.findChoices(Feature.BACKGROUND_MODE).ifPresent(this::healInBackground);
-    world
-        .findChoices(Feature.DELETION)
-        .ifPresent(
-            choices ->
-                new DeletionCheck(choices.pickOne(world.groups), choices, rows, faults)
-                    .deleteGroup());
+    world.findChoices(Feature.DELETION).ifPresent(this::deleteGroup);
+  }
+
+  private void deleteGroup(Choices choices) {
+    DeletionCheck check = new DeletionCheck(choices.pickOne(world.groups), choices, rows, faults);
+    if (choices.drawPercent(30) || !check.deleteAsRemovedAdmin()) {
+      check.deleteGroup();
+    }
   }
 
   private void runAction(Feature feature, int percent, Consumer<Choices> action) {

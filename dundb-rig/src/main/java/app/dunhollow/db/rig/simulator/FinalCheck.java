@@ -41,7 +41,15 @@ final class FinalCheck {
     return components;
   }
 
-  void checkFinalState() {
+  /** Lets the admins confirm the devices that wait for it, and checks the result. */
+  static void confirmDevicesAndCheck(SimulatedGroup group) {
+    if (new MembershipWorkload(group).confirmDevices()) {
+      new QuiescenceCheck(group.world).waitUntilQuiet();
+    }
+    new FinalCheck(group).checkFinalState();
+  }
+
+  private void checkFinalState() {
     world.trace.countStateIf(components.size() > 1, RareState.ENDED_WITHOUT_KNOWN_ADDRESS);
     for (DeviceReplica device : group.getDevices()) {
       if (device.isMember() && removed.contains(device.getId())) {
@@ -55,6 +63,7 @@ final class FinalCheck {
       MembershipChecker.checkEqualMembership(component);
       checkEqualWrites(component);
       checkOwners(component.get(0));
+      MembershipChecker.checkUseLimits(component.get(0));
     }
     BitSet surviving = new BitSet();
     group.getReplicas().forEach(replica -> surviving.or(replica.getHeldWrites()));
@@ -145,10 +154,14 @@ final class FinalCheck {
       boolean justified =
           switch (code) {
             case "INVITATION_EXHAUSTED" -> limited;
-            // No lifetime ends in a simulation, but the hosts that count the uses can be replaced.
+            // No lifetime ends in a simulation, but the admitters can lose their count of the uses.
             case "INVITATION_EXPIRED" ->
-                limited && world.features.containsKey(Feature.FLEET_CHANGES);
-            default -> group.hasRevocations;
+                limited
+                    && (world.hasReplacedDisks
+                        || world.trace.hasReached(RareState.CLOCK_JUMPED)
+                        || world.features.containsKey(Feature.FLEET_CHANGES));
+            case "GROUP_DELETED" -> group.deleted;
+            default -> group.hasRevocations();
           };
       Invariant.JOIN_COMPLETES.check(justified, () -> device + " was rejected with " + code);
       world.trace.countState(

@@ -63,6 +63,25 @@ final class MembershipChecker {
         () -> "No admin remains: " + expected);
   }
 
+  /** Requires that no invitation has more present devices than uses, whatever disks were lost. */
+  static void checkUseLimits(SimulatedReplica replica) {
+    for (TrackedInvitation invitation : replica.group.invitations) {
+      int maxUses = invitation.options().maxUses();
+      long deviceCount =
+          invitation.admittedDevices().stream()
+              .filter(
+                  device ->
+                      !replica.group.repeatedJoiners.contains(device)
+                          && replica.getMembership().getRole(device) != null)
+              .count();
+      Invariant.USE_LIMIT.check(
+          maxUses == 0 || deviceCount <= maxUses,
+          () ->
+              "%s has %d devices from %s, maxUses=%d"
+                  .formatted(replica, deviceCount, invitation.issued(), maxUses));
+    }
+  }
+
   private static List<?> describeMembership(SimulatedReplica machine) {
     return machine.hasFounding()
         ? List.of(machine.getMembership().getMembers(), machine.getMembership().getInvitations())

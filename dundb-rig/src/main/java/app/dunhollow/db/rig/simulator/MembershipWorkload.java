@@ -1,5 +1,7 @@
 package app.dunhollow.db.rig.simulator;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.error.InvalidRequestException;
@@ -74,6 +76,26 @@ final class MembershipWorkload {
       writeRevocation(admin.get(), target);
     } catch (PermissionDeniedException | NotFoundException | InvalidRequestException e) {
       world.trace.logEvent(admin.get() + " may not change " + target + ": " + e.getMessage());
+    }
+  }
+
+  /**
+   * Returns false if {@code admin} may not remove the member of {@code target}, or is that member.
+   */
+  boolean removeOtherMember(DeviceReplica admin, DeviceReplica target) {
+    String memberId = requireNonNull(admin.getMembership().getMemberId(target.getId()));
+    if (memberId.equals(admin.getMembership().getMemberId(admin.getId()))) {
+      return false;
+    }
+    try {
+      appendRevocation(
+          admin,
+          "removes " + target,
+          createEditor(admin).createMemberRemoval(memberId),
+          RareState.DEVICE_REMOVED);
+      return true;
+    } catch (PermissionDeniedException e) {
+      return false;
     }
   }
 
@@ -217,7 +239,7 @@ final class MembershipWorkload {
 
   private void appendRevocation(
       DeviceReplica author, String description, ByteString record, RareState state) {
-    group.hasRevocations = true;
+    group.revocationWritten = true;
     appendRecord(author, description, record, state);
     group.recordRestrictions(author.getMembership());
   }

@@ -2,6 +2,7 @@ package app.dunhollow.db.rig.simulator;
 
 import app.dunhollow.db.core.net.VirtualLink;
 import app.dunhollow.db.replication.JoinState;
+import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.invitation.IssuedInvitation;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.Role;
@@ -65,15 +66,20 @@ final class QuiescenceCheck {
             donor ->
                 donor.hasFounding()
                     && mayAdmit(donor, issued)
+                    && !awaitsConfirmation(joiner, donor)
                     && issued.invitation().getDonors().stream()
                         .anyMatch(endpoint -> connectivity.isReachableAt(donor.machine, endpoint)));
+  }
+
+  private static boolean awaitsConfirmation(DeviceReplica joiner, SimulatedReplica donor) {
+    return donor.getMembership().isUnconfirmed(joiner.getId())
+        && ReplicaError.AWAITING_CONFIRMATION.equals(joiner.getStatus().lastError());
   }
 
   /** A fallback writer admits only with an unlimited invitation for a writer or a reader. */
   private static boolean mayAdmit(SimulatedReplica donor, IssuedInvitation issued) {
     Membership membership = donor.getMembership();
     return membership.canVouch(donor.getId())
-        
         && membership.getInvitations().stream()
             .filter(view -> view.invitationId().equals(issued.invitationId()))
             .anyMatch(

@@ -1,5 +1,6 @@
 package app.dunhollow.db.rig.simulator;
 
+import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -13,8 +14,10 @@ import java.util.function.Predicate;
  * no versions, so it shares no logic with the merge.
  */
 final class RowChecker {
+  private record History(BitSet writes, Set<ByteString> controlHashes) {}
+
   private final WriteLedger ledger;
-  private final Map<BitSet, DeviceView> viewsByWrites = new HashMap<>();
+  private final Map<History, DeviceView> viewsByHistory = new HashMap<>();
 
   RowChecker(WriteLedger ledger) {
     this.ledger = ledger;
@@ -25,8 +28,13 @@ final class RowChecker {
    *
    * @param mayArriveLate the writes that can be missing before their successors: their key has not
    *     arrived, or their author has lost its role and no writer has vouched for them yet
+   * @param controlHashes the device's control records, which decide whether a drop is void
    */
-  void checkView(String device, DeviceView view, Predicate<Write> mayArriveLate) {
+  void checkView(
+      String device,
+      DeviceView view,
+      Predicate<Write> mayArriveLate,
+      Set<ByteString> controlHashes) {
     List<Write> held = view.writes().stream().mapToObj(ledger::getWrite).toList();
     for (Write write : held) {
       BitSet missing = WriteLedger.findMissing(write.seen(), view.writes());
@@ -46,7 +54,10 @@ final class RowChecker {
           row == null ? canBeAbsent(changes) : canBePresent(row, changes),
           () -> device + " shows " + row + " for item " + itemKey + " after " + changes);
     }
-    DeviceView expected = viewsByWrites.computeIfAbsent(view.writes(), writes -> view);
+    boolean holdsDrop = held.stream().anyMatch(write -> write.kind() == Write.Kind.DROP_SCRATCH);
+    DeviceView expected =
+        viewsByHistory.computeIfAbsent(
+            new History(view.writes(), holdsDrop ? controlHashes : Set.of()), unused -> view);
     Invariant.EQUAL_WRITES_EQUAL_ROWS.check(
         expected.equals(view), () -> device + " shows " + view + ", expected " + expected);
   }

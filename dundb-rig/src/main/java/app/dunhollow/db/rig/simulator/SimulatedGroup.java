@@ -39,7 +39,7 @@ final class SimulatedGroup {
   final Set<MachineId> repeatedJoiners = new HashSet<>();
 
   /** Whether a removal, role change or revocation has been written; any of them can rotate keys. */
-  boolean hasRevocations;
+  boolean revocationWritten;
 
   /** Whether an admin has written a deletion. */
   boolean deleted;
@@ -79,11 +79,22 @@ final class SimulatedGroup {
     return world.hostList == null ? List.of() : world.hostList.selectHostIds(getId());
   }
 
-  /** Returns false once the record of a use may have been lost by a majority of its admitters. */
+  /**
+   * Also counts a surplus admission after a disk loss, which is void without any removal record.
+   */
+  boolean hasRevocations() {
+    return revocationWritten
+        || (world.hasReplacedDisks
+            && invitations.stream().anyMatch(invitation -> invitation.options().maxUses() > 0));
+  }
+
+  /** Returns false once a majority of the admitters may have lost a use without knowing it. */
   boolean canCountUses(TrackedInvitation invitation) {
     return invitation.hostCount() == 0
-        ? !world.hasReplacedDisks
-        : world.hostDiskLossCount <= (invitation.hostCount() - 1) / 2;
+        ? !world.trace.hasReached(RareState.DEVICE_RESTORED)
+            && !world.trace.hasReached(RareState.DEVICE_CLONED)
+        : !world.trace.hasReached(RareState.HOST_RESTORED)
+            || world.hostDiskLossCount <= (invitation.hostCount() - 1) / 2;
   }
 
   /** Returns the membership that the stored control records of {@code replicas} give together. */
@@ -105,7 +116,7 @@ final class SimulatedGroup {
    * Their commits can be refused.
    */
   Set<MachineId> findRestrictedDevices() {
-    if (hasRevocations) {
+    if (hasRevocations()) {
       recordRestrictions(readMembership(getReplicas()));
     }
     return restrictedDevices;

@@ -20,6 +20,11 @@ final class SimulatedHost extends SimulatedMachine {
   private @Nullable HostList storedList;
   private @Nullable HostList backupList;
 
+  /** Null until a process has opened the disk. */
+  private @Nullable Long diskCreatedAtMillis;
+
+  private @Nullable Long backupCreatedAtMillis;
+
   SimulatedHost(World world, String name, Identity identity, Choices choices) {
     super(world, name, identity, formatAddress(name), choices);
   }
@@ -45,19 +50,27 @@ final class SimulatedHost extends SimulatedMachine {
     crash();
     replicas.values().forEach(HostReplica::eraseStore);
     storedList = null;
+    diskCreatedAtMillis = null;
   }
 
   @Override
   void startProcess(Machine machine) {
+    if (diskCreatedAtMillis == null) {
+      diskCreatedAtMillis = machine.startedAtMillis();
+    }
     var unused =
         new HostService(
-            machine, getHostList(), new SimulatedHostStorage(this), list -> storedList = list);
+            machine.withDiskCreatedAt(diskCreatedAtMillis),
+            getHostList(),
+            new SimulatedHostStorage(this),
+            list -> storedList = list);
   }
 
   @Override
   void saveBackup() {
     replicas.values().forEach(HostReplica::saveBackup);
     backupList = getHostList();
+    backupCreatedAtMillis = diskCreatedAtMillis;
   }
 
   @Override
@@ -70,5 +83,6 @@ final class SimulatedHost extends SimulatedMachine {
     crash();
     replicas.values().forEach(HostReplica::restoreBackup);
     storedList = requireNonNull(backupList);
+    diskCreatedAtMillis = backupCreatedAtMillis;
   }
 }

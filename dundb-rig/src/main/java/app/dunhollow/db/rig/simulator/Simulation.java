@@ -94,14 +94,8 @@ public final class Simulation {
     }
     faults.heal(/* fullNetworkPercent= */ 100, /* machinePercent= */ 100);
     new ConvergenceCheck(world).awaitWithinBudget(() -> {});
-    QuiescenceCheck quiescence = new QuiescenceCheck(world);
-    quiescence.waitUntilQuiet();
-    for (SimulatedGroup checkedGroup : world.groups) {
-      if (new MembershipWorkload(checkedGroup).confirmDevices()) {
-        quiescence.waitUntilQuiet();
-      }
-      new FinalCheck(checkedGroup).checkFinalState();
-    }
+    new QuiescenceCheck(world).waitUntilQuiet();
+    world.groups.forEach(FinalCheck::confirmDevicesAndCheck);
     features.runFinalScenarios();
   }
 

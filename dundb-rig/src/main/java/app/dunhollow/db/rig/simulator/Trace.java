@@ -45,6 +45,10 @@ final class Trace {
     stateCounts.merge(state, 1L, Long::sum);
   }
 
+  boolean hasReached(RareState state) {
+    return stateCounts.containsKey(state);
+  }
+
   void countStateIf(boolean reached, RareState state) {
     if (reached) {
       countState(state);

@@ -8,6 +8,7 @@ import app.dunhollow.db.core.id.MachineId;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -26,7 +27,7 @@ class RowCheckerTest {
 
   @Test
   void eitherConcurrentUpdateMayWinButNotBoth() {
-    checker.checkView("first", createView(1L, 0, 1, 2), write -> false);
+    checker.checkView("first", createView(1L, 0, 1, 2), write -> false, Set.of());
 
     assertViolates(Invariant.EQUAL_WRITES_EQUAL_ROWS, createView(2L, 0, 1, 2));
   }
@@ -73,7 +74,7 @@ class RowCheckerTest {
   }
 
   private void assertViolates(Invariant expected, DeviceView view) {
-    assertThatThrownBy(() -> checker.checkView("device", view, write -> false))
+    assertThatThrownBy(() -> checker.checkView("device", view, write -> false, Set.of()))
         .isInstanceOfSatisfying(
             Invariant.Violation.class,
             violation -> assertThat(violation.invariant).isEqualTo(expected));
