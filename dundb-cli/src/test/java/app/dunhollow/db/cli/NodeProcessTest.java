@@ -1,8 +1,5 @@
 package app.dunhollow.db.cli;
 
-import java.util.ArrayList;
-import app.dunhollow.db.tables.Limits;
-import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.Device;
@@ -17,14 +14,17 @@ import app.dunhollow.db.rig.cluster.Tasks;
 import app.dunhollow.db.server.node.ApiToken;
 import app.dunhollow.db.server.node.http.HttpServer;
 import app.dunhollow.db.server.node.json.JsonObject;
+import app.dunhollow.db.tables.Limits;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -175,41 +175,67 @@ class NodeProcessTest {
     String numbers = "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT %d) ";
     List<String> groupIds = new ArrayList<>(List.of(groupId));
     while (groupIds.size() < 3) {
-      groupIds.add(client.createGroup("test", List.of("CREATE TABLE notes (id TEXT PRIMARY KEY, body)")));
+      groupIds.add(
+          client.createGroup("test", List.of("CREATE TABLE notes (id TEXT PRIMARY KEY, body)")));
     }
-    Map<String, Integer> limitsBySql = Map.of(
-        "SELECT 1" + " ".repeat(Limits.MAX_STATEMENT_CHARACTERS), Limits.MAX_STATEMENT_CHARACTERS,
-        "SELECT 1" + ",1".repeat(Limits.MAX_STATEMENT_TOKENS), Limits.MAX_STATEMENT_TOKENS,
-        "CREATE VIEW v AS SELECT 1" + " ".repeat(Limits.MAX_DEFINITION_CHARACTERS), Limits.MAX_DEFINITION_CHARACTERS,
-        "INSERT INTO notes VALUES (hex(zeroblob(4096)), '')", Limits.MAX_KEY_BYTES,
-        "INSERT INTO notes VALUES ('a', randomblob(9e8))", Limits.MAX_ROW_BYTES,
-        numbers.formatted(8) + "INSERT INTO notes SELECT i, printf('漢%.*c', 5e6, 'x') FROM n", Limits.MAX_COMMIT_BYTES,
-        numbers.formatted(200_000) + "INSERT INTO notes SELECT i, hex(zeroblob(120)) FROM n", Limits.MAX_COMMIT_ROWS,
-        "SELECT 1" + ", zeroblob(1e7)".repeat(20), Limits.MAX_RESULT_ROW_BYTES,
-        "SELECT 1" + ", randomblob(1e7)".repeat(1_000), Limits.MAX_STATEMENT_VALUE_BYTES,
-        numbers.formatted(-1) + "SELECT printf('漢%.*c', 1e3, 'x') FROM n", Limits.MAX_RESULT_BYTES);
+    Map<String, Integer> limitsBySql =
+        Map.of(
+            "SELECT 1" + " ".repeat(Limits.MAX_STATEMENT_CHARACTERS),
+            Limits.MAX_STATEMENT_CHARACTERS,
+            "SELECT 1" + ",1".repeat(Limits.MAX_STATEMENT_TOKENS),
+            Limits.MAX_STATEMENT_TOKENS,
+            "CREATE VIEW v AS SELECT 1" + " ".repeat(Limits.MAX_DEFINITION_CHARACTERS),
+            Limits.MAX_DEFINITION_CHARACTERS,
+            "INSERT INTO notes VALUES (hex(zeroblob(4096)), '')",
+            Limits.MAX_KEY_BYTES,
+            "INSERT INTO notes VALUES ('a', randomblob(9e8))",
+            Limits.MAX_ROW_BYTES,
+            numbers.formatted(8) + "INSERT INTO notes SELECT i, printf('漢%.*c', 5e6, 'x') FROM n",
+            Limits.MAX_COMMIT_BYTES,
+            numbers.formatted(200_000) + "INSERT INTO notes SELECT i, hex(zeroblob(120)) FROM n",
+            Limits.MAX_COMMIT_ROWS,
+            "SELECT 1" + ", zeroblob(1e7)".repeat(20),
+            Limits.MAX_RESULT_ROW_BYTES,
+            "SELECT 1" + ", randomblob(1e7)".repeat(1_000),
+            Limits.MAX_STATEMENT_VALUE_BYTES,
+            numbers.formatted(-1) + "SELECT printf('漢%.*c', 1e3, 'x') FROM n",
+            Limits.MAX_RESULT_BYTES);
 
-    limitsBySql.forEach((sql, limit) -> Tasks.runInParallel(groupIds, id -> {
-      DeviceClient.Response response = client.execute(id, sql);
-      assertThat(response.getErrorCode()).isEqualTo("LIMIT_EXCEEDED");
-      assertThat(response.body().path("message").asText()).contains(limit.toString());
-    }));
+    limitsBySql.forEach(
+        (sql, limit) ->
+            Tasks.runInParallel(
+                groupIds,
+                id -> {
+                  DeviceClient.Response response = client.execute(id, sql);
+                  assertThat(response.getErrorCode()).isEqualTo("LIMIT_EXCEEDED");
+                  assertThat(response.body().path("message").asText()).contains(limit.toString());
+                }));
   }
 
   @Test
   void answersConcurrentQueriesOfLargeRows() {
-    client.execute(groupId, "INSERT INTO notes VALUES ('a', printf('%.*c', 5e6, char(10)))").requireSuccess();
+    client
+        .execute(groupId, "INSERT INTO notes VALUES ('a', printf('%.*c', 5e6, char(10)))")
+        .requireSuccess();
     Statement query = Statement.of("SELECT body FROM notes");
 
-    Tasks.runInParallel(IntStream.range(0, 60).boxed().toList(), index -> {
-      boolean isQuery = index % 2 == 0;
-      try (InputStream body = client.openStream("POST", DeviceClient.getGroupPath(groupId, isQuery ? "query" : "execute"),
-          isQuery ? query : Map.of("statements", List.of(query))).body()) {
-        assertThat(body.transferTo(OutputStream.nullOutputStream())).isBetween(10_000_000L, 10_000_200L);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    });
+    Tasks.runInParallel(
+        IntStream.range(0, 60).boxed().toList(),
+        index -> {
+          boolean isQuery = index % 2 == 0;
+          try (InputStream body =
+              client
+                  .openStream(
+                      "POST",
+                      DeviceClient.getGroupPath(groupId, isQuery ? "query" : "execute"),
+                      isQuery ? query : Map.of("statements", List.of(query)))
+                  .body()) {
+            assertThat(body.transferTo(OutputStream.nullOutputStream()))
+                .isBetween(10_000_000L, 10_000_200L);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
   }
 
   @Test

@@ -47,6 +47,12 @@ final class JoinWarmUp {
       "WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < ?)"
           + " INSERT INTO items SELECT uuid(), 'item ' || uuid(), n, n / 3.0 FROM numbers";
 
+  /** Cells, NULLs and tombstones take other branches than inserted values do. */
+  private static final List<String> EDITS =
+      List.of(
+          "UPDATE items SET name = 'the edited item, ' || size, weight = NULL WHERE size % 3 = 0",
+          "DELETE FROM items WHERE size % 10 = 0");
+
   /** Enough for the founder to build a snapshot. */
   private static final int ROW_COUNT = 500;
 
@@ -110,6 +116,8 @@ final class JoinWarmUp {
     }
     founder.foundGroup(founding, "Warm-up", SCHEMA);
     insertRows(founder, ROW_COUNT);
+    CommitReceipt.awaitReceipt(
+        founder.runTransaction(null, transaction -> EDITS.forEach(transaction::execute)));
     String invitation = founder.getMembership().createInvitation(InvitationOptions.DEFAULT).text();
     if (scheduler.runUntil(() -> cancelled, VIRTUAL_STEP_MILLIS)) {
       return false;

@@ -213,6 +213,26 @@ class JoinTest {
     group.assertWithin(30_000, () -> joiners.stream().allMatch(TestMachine::isWritable));
   }
 
+  @Test
+  void burstOfJoinsIsBatchedAndALaterWriteIsNot() {
+    TestGroup group = new TestGroup(1, 50);
+    TestMachine member = group.addMember();
+    Invitation invitation = group.founder.createInvitation();
+    int initialCommitCount = member.disk.commitCount;
+    for (int index = 0; index < 60; index++) {
+      group.startJoin(invitation);
+      group.scheduler.advanceTime(100);
+    }
+    group.waitUntilQuiet();
+
+    assertThat(member.replica.getMembership().getDevices()).hasSize(62);
+    assertThat(member.disk.commitCount - initialCommitCount).isLessThan(40);
+    for (String row : List.of("first", "second")) {
+      group.founder.writeRow(row);
+      group.assertConvergence(110, List.of(group.founder, member));
+    }
+  }
+
   /** Writes 400 KB, and waits for the snapshot and the invitation to spread. */
   private static Invitation loadGroup(TestGroup group) {
     group.founder.writeRows("row", 40, 10_000);

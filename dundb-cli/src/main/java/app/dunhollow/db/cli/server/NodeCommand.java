@@ -29,6 +29,7 @@ public final class NodeCommand extends ServerCommand {
     Device device = closeOnStop(network.createBuilder(directory, 0).open());
     ApiServer server =
         closeOnStop(new ApiServer(address, ApiToken.loadOrCreate(directory), Map.of("", device)));
+    server.startWarmUp();
     closeOnStop(new ApiUrlFile(directory, server.getLocalUrl()));
     return "http=%s device=%s addresses=%s"
         .formatted(server.getAddress(), device.getId(), String.join(",", device.getAddresses()));

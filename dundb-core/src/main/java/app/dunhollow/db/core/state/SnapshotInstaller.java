@@ -18,6 +18,14 @@ public interface SnapshotInstaller {
   /** Merges the chunk at {@code chunkIndex}; the header has index 0. */
   void installChunk(int chunkIndex, ByteString chunk);
 
+  /**
+   * Does the part of {@link #installChunk} that needs no table, and returns the rest. Thread-safe,
+   * and may run ahead of the earlier chunks' merges.
+   */
+  default Runnable decodeChunk(int chunkIndex, ByteString chunk) {
+    return () -> installChunk(chunkIndex, chunk);
+  }
+
   /** Ends the merge; returns false if the snapshot was invalid or a table is incomplete. */
   boolean finish();
 }

@@ -4,6 +4,7 @@ import static app.dunhollow.db.replication.log.RefusedInputException.checkInput;
 
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.crypto.SignatureVerifier;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
@@ -130,7 +131,11 @@ public final class Entry {
   }
 
   public boolean hasValidSignature() {
-    return Identity.verifySignature(getAuthor(), signedHash, message.getSignature());
+    return checkSignature(Identity::verifySignature);
+  }
+
+  public boolean checkSignature(SignatureVerifier verifier) {
+    return verifier.acceptSignature(getAuthor(), signedHash, message.getSignature());
   }
 
   public ByteString toByteString() {

@@ -3,6 +3,8 @@ package app.dunhollow.db.replication.membership;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.crypto.SignatureVerifier;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Endpoint;
@@ -76,13 +78,24 @@ public final class Membership {
   /** Returns whether a control entry from the authenticated {@code forwarder} may be stored. */
   public boolean acceptsRecord(MachineId author, ByteString payload, MachineId forwarder) {
     ControlRecord content = parseRecord(payload);
-    return content != null && new RecordFilter(this).acceptsRecord(author, content, forwarder);
+    return content != null
+        && new RecordFilter(this, Identity::verifySignature)
+            .acceptsRecord(author, content, forwarder);
   }
 
   /** Checks a record whose forwarder is trusted, such as a donor that an invitation names. */
   public boolean acceptsRecord(MachineId author, ByteString payload) {
+    return acceptsDonorRecord(author, payload, Identity::verifySignature);
+  }
+
+  /**
+   * Checks a record from a trusted forwarder, and passes its join proof to {@code proofVerifier}.
+   */
+  public boolean acceptsDonorRecord(
+      MachineId author, ByteString payload, SignatureVerifier proofVerifier) {
     ControlRecord content = parseRecord(payload);
-    return content != null && new RecordFilter(this).acceptsRecord(author, content, null);
+    return content != null
+        && new RecordFilter(this, proofVerifier).acceptsRecord(author, content, null);
   }
 
   /**

@@ -1,6 +1,6 @@
 package app.dunhollow.db.replication.membership;
 
-import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.crypto.SignatureVerifier;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.fleet.GroupHosting;
 import app.dunhollow.db.replication.fleet.HostList;
@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
 final class RecordFilter {
   private final Membership membership;
   private final AuthorityGraph graph;
+  private final SignatureVerifier proofVerifier;
 
-  RecordFilter(Membership membership) {
+  RecordFilter(Membership membership, SignatureVerifier proofVerifier) {
+    this.proofVerifier = proofVerifier;
     this.membership = membership;
     graph = membership.getGraph();
   }
@@ -52,7 +54,7 @@ final class RecordFilter {
   private boolean hasValidProof(AdmissionRecord admission) {
     InvitationGrant invitation = graph.invitationsByRecord.get(admission.getInvitationRecord());
     return invitation != null
-        && Identity.verifySignature(
+        && proofVerifier.acceptSignature(
             invitation.publicKey,
             JoinProofs.computeSignedHash(
                 graph.groupId, new MachineId(admission.getDevice()), admission.getGeneration()),

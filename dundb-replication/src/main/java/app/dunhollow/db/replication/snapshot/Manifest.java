@@ -91,6 +91,10 @@ public final class Manifest {
     return byteCount;
   }
 
+  public int getChunkBytes(int index) {
+    return body.getChunks(index).getByteCount();
+  }
+
   /** Returns the size of the first {@code chunkCount} chunks. */
   public long countBytes(int chunkCount) {
     return body.getChunksList().stream()

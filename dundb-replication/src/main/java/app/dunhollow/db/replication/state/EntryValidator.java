@@ -2,6 +2,9 @@ package app.dunhollow.db.replication.state;
 
 import static app.dunhollow.db.replication.log.RefusedInputException.checkInput;
 
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.crypto.SignatureBatch;
+import app.dunhollow.db.core.crypto.SignatureVerifier;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
@@ -36,25 +39,31 @@ public final class EntryValidator {
     serializedEntries.forEach(bytes -> entries.add(Entry.parse(state.getGroupId(), bytes)));
     boolean fromHost = state.hasFounding() && state.getMembership().isHost(forwarder);
     Set<EntryId> authenticatedParents = new HashSet<>();
+    SignatureBatch signatures = state.createSignatureBatch();
     for (int index = entries.size() - 1; index >= 0; index--) {
       Entry entry = entries.get(index);
-      checkInput(
-          authenticatedParents.remove(entry.getId())
-              || state.getAncestry().containsEntry(entry.getId())
-              || entry.hasValidSignature(),
-          "Entry has an invalid signature");
+      if (!authenticatedParents.remove(entry.getId())
+          && !state.getAncestry().containsEntry(entry.getId())) {
+        entry.checkSignature(signatures);
+      }
       if (fromHost) {
         authenticatedParents.addAll(entry.getParents());
       }
     }
+    checkInput(signatures.verifyAll(), "Entry has an invalid signature");
     return entries;
   }
 
   /** Checks that {@code membership} accepts the authenticated control record {@code entry}. */
   public void checkControlRecord(Entry entry, Membership membership) {
+    checkControlRecord(entry, membership, Identity::verifySignature);
+  }
+
+  /** A joiner passes the join proof in {@code entry} to {@code proofVerifier}. */
+  void checkControlRecord(Entry entry, Membership membership, SignatureVerifier proofVerifier) {
     checkAccepted(
         state.getGate().getPhase() == GateRecord.Phase.JOINING
-            ? membership.acceptsRecord(entry.getAuthor(), entry.getPayload())
+            ? membership.acceptsDonorRecord(entry.getAuthor(), entry.getPayload(), proofVerifier)
             : membership.acceptsRecord(entry.getAuthor(), entry.getPayload(), forwarder),
         entry.getAuthor());
   }

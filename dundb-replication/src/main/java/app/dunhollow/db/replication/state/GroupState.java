@@ -2,6 +2,7 @@ package app.dunhollow.db.replication.state;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.crypto.SignatureBatch;
 import app.dunhollow.db.core.crypto.SymmetricKey;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
@@ -79,8 +80,7 @@ public final class GroupState {
     applier =
         tables == null
             ? null
-            : new LogApplier(
-                groupId, machine.identity().getId(), log, store, snapshots, deletion, tables);
+            : new LogApplier(groupId, machine, log, store, snapshots, deletion, tables);
     if (!gate.getFounding().isEmpty()) {
       initializeMembership(Founding.parseTrusted(gate.getFounding()));
       log.readControlItems().forEach(item -> addControlItem(getMembership(), item));
@@ -103,6 +103,10 @@ public final class GroupState {
 
   public GroupId getGroupId() {
     return groupId;
+  }
+
+  SignatureBatch createSignatureBatch() {
+    return new SignatureBatch(machine.environment().scheduler());
   }
 
   public RecordStore getStore() {

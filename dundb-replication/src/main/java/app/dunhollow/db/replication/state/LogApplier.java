@@ -3,9 +3,11 @@ package app.dunhollow.db.replication.state;
 import app.dunhollow.db.core.crypto.SymmetricKey;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.runtime.Scheduler;
 import app.dunhollow.db.core.state.ReplicatedState;
 import app.dunhollow.db.core.state.SnapshotInstaller;
 import app.dunhollow.db.core.state.SnapshotSource;
+import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.keys.KeyRing;
 import app.dunhollow.db.replication.log.Coverage;
 import app.dunhollow.db.replication.log.Entry;
@@ -13,6 +15,7 @@ import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.DeletionState;
 import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.snapshot.ChunkPipeline;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.store.CorruptRecordException;
@@ -37,6 +40,7 @@ public final class LogApplier {
 
   private final GroupId groupId;
   private final MachineId self;
+  private final Scheduler scheduler;
   private final EntryLog log;
   private final RecordStore store;
   private final SnapshotStore snapshots;
@@ -51,18 +55,19 @@ public final class LogApplier {
   private @Nullable BigInteger awaitedCommitCount;
 
   /** The installer of the partly installed snapshot. */
-  private @Nullable SnapshotInstaller earlyInstaller;
+  private @Nullable ChunkPipeline earlyInstaller;
 
   LogApplier(
       GroupId groupId,
-      MachineId self,
+      Machine machine,
       EntryLog log,
       RecordStore store,
       SnapshotStore snapshots,
       DeletionProgress deletion,
       ReplicatedState tables) {
     this.groupId = groupId;
-    this.self = self;
+    self = machine.identity().getId();
+    scheduler = machine.environment().scheduler();
     this.log = log;
     this.store = store;
     this.snapshots = snapshots;
@@ -101,9 +106,9 @@ public final class LogApplier {
   public void installNextChunk(StoredSnapshot snapshot, SymmetricKey key) {
     int index = snapshot.getState().getInstalledChunkCount();
     try {
-      SnapshotInstaller installer = getEarlyInstaller(snapshot, key);
+      ChunkPipeline pipeline = getEarlyInstaller(snapshot, key);
       if (index > 0) {
-        installer.installChunk(index, decrypt(key, snapshot.readChunk(index)));
+        pipeline.installChunk(index);
       }
     } catch (CorruptRecordException e) {
       discardEarlyInstall();
@@ -114,7 +119,7 @@ public final class LogApplier {
 
   /** Ends an early installation, and undoes it if the snapshot is invalid. */
   boolean finishEarlyInstall(StoredSnapshot snapshot, @Nullable SymmetricKey key) {
-    boolean valid = key != null && getEarlyInstaller(snapshot, key).finish();
+    boolean valid = key != null && getEarlyInstaller(snapshot, key).getInstaller().finish();
     earlyInstaller = null;
     if (!valid) {
       discardEarlyInstall();
@@ -192,10 +197,11 @@ public final class LogApplier {
       return;
     }
     markApplied(position);
-    SnapshotInstaller installer = beginSnapshot(snapshot, key);
+    ChunkPipeline pipeline = beginSnapshot(snapshot, key);
+    SnapshotInstaller installer = pipeline.getInstaller();
     addConcurrentCommits(snapshot, installer, keyRing);
     for (int index = 1; index < snapshot.getStoredChunkCount(); index++) {
-      installer.installChunk(index, decrypt(key, snapshot.readChunk(index)));
+      pipeline.installChunk(index);
     }
     if (!installer.finish()) {
       LOG.warn(
@@ -277,17 +283,19 @@ public final class LogApplier {
     }
   }
 
-  private SnapshotInstaller getEarlyInstaller(StoredSnapshot snapshot, SymmetricKey key) {
+  private ChunkPipeline getEarlyInstaller(StoredSnapshot snapshot, SymmetricKey key) {
     if (earlyInstaller == null) {
       earlyInstaller = beginSnapshot(snapshot, key);
     }
     return earlyInstaller;
   }
 
-  private SnapshotInstaller beginSnapshot(StoredSnapshot snapshot, SymmetricKey key) {
-    return tables.beginSnapshot(
-        decrypt(key, snapshot.readChunk(0)),
-        Frontiers.countCommits(snapshot.getManifest().getFrontier()));
+  private ChunkPipeline beginSnapshot(StoredSnapshot snapshot, SymmetricKey key) {
+    SnapshotInstaller installer =
+        tables.beginSnapshot(
+            decrypt(key, snapshot.readChunk(0)),
+            Frontiers.countCommits(snapshot.getManifest().getFrontier()));
+    return new ChunkPipeline(snapshot, installer, chunk -> decrypt(key, chunk), scheduler);
   }
 
   /** A signed but undecryptable payload becomes an empty one, which the tables report. */

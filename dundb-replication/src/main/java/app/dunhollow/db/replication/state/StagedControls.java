@@ -1,7 +1,7 @@
 package app.dunhollow.db.replication.state;
 
+import app.dunhollow.db.core.crypto.SignatureBatch;
 import app.dunhollow.db.core.id.MachineId;
-import app.dunhollow.db.replication.log.Ancestry;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.RefusedInputException;
@@ -20,7 +20,6 @@ public final class StagedControls {
   private static final int MAX_STAGED_BYTES = 64 * 1024 * 1024;
 
   private final EntryValidator validator;
-  private final Ancestry ancestry;
   private final Membership membership;
   private final Map<EntryId, Entry> entries = new LinkedHashMap<>();
   private final GroupState state;
@@ -30,7 +29,6 @@ public final class StagedControls {
   /** Stages records on top of {@code membership}, which this object modifies. */
   public StagedControls(GroupState state, MachineId forwarder, Membership membership) {
     this.validator = new EntryValidator(state, forwarder);
-    this.ancestry = state.getAncestry();
     this.membership = membership;
     this.state = state;
     membershipVersion = state.getMembershipVersion();
@@ -48,25 +46,28 @@ public final class StagedControls {
     return membership;
   }
 
+  /** Verifies and stages entries. After a refusal, this object must be discarded. */
   public void addEntries(List<ByteString> serializedEntries) {
     serializedEntries.forEach(bytes -> byteCount += bytes.size());
     RefusedInputException.checkInput(
         byteCount <= MAX_STAGED_BYTES, "Too many staged control records");
+    SignatureBatch proofs = state.createSignatureBatch();
     for (Entry entry : validator.authenticateEntries(serializedEntries)) {
       RefusedInputException.checkInput(
           entry.isControl() && entry.getParents().stream().allMatch(this::containsEntry),
           "Staged entry is not a control record, or follows a gap");
       if (!containsEntry(entry.getId())) {
-        validator.checkControlRecord(entry, membership);
+        validator.checkControlRecord(entry, membership, proofs);
         entries.put(entry.getId(), entry);
       }
       membership.addRecord(entry.getId().hash(), entry.getAuthor(), entry.getPayload());
     }
+    RefusedInputException.checkInput(proofs.verifyAll(), "Admission has an invalid join proof");
   }
 
   /** Returns whether {@code id} is staged or in the log. */
   public boolean containsEntry(EntryId id) {
-    return entries.containsKey(id) || ancestry.containsEntry(id);
+    return entries.containsKey(id) || state.getAncestry().containsEntry(id);
   }
 
   public Collection<Entry> getEntries() {

@@ -28,8 +28,10 @@ final class Donor {
   private final GroupState state;
   private final JoinTransfers transfers;
   private final JoinQueue queue;
+  private final FanOutPacer pacer;
 
-  Donor(SyncContext context) {
+  Donor(SyncContext context, FanOutPacer pacer) {
+    this.pacer = pacer;
     this.context = context;
     this.state = context.state;
     transfers = new JoinTransfers(context);
@@ -106,6 +108,7 @@ final class Donor {
     Session session =
         new Session(context, channel, Route.getDefaultInstance(), Session.ACTIVE_ROUTE);
     session.markJoinTarget();
+    pacer.recordJoin();
     context.lastJoinMillis = context.getNowMillis();
     session.applyHoldings(request.getHoldings());
     StoredSnapshot snapshot = selectSnapshot(request);

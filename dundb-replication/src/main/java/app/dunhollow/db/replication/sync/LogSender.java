@@ -53,7 +53,6 @@ final class LogSender {
 
   private boolean restarted;
   private boolean endAnnounced;
-  private long announcedCommitBytes;
 
   LogSender(
       SyncContext context, Channel channel, Confirmations confirmations, SnapshotSender snapshots) {
@@ -144,9 +143,9 @@ final class LogSender {
     }
   }
 
-  /** Returns whether the peer was told the end of the log, and no commit has followed. */
-  boolean lacksOnlyControls() {
-    return endAnnounced && announcedCommitBytes == log.getLastItem().getTotalCommitBytes();
+  /** Returns whether the latest batch reached what was then the end of the log. */
+  boolean hasAnnouncedEnd() {
+    return endAnnounced;
   }
 
   /** Returns whether the peer has named entries that this log lacked. */
@@ -284,7 +283,6 @@ final class LogSender {
       batch.setConfirmationRequested(true);
     }
     endAnnounced = hasSentAll();
-    announcedCommitBytes = log.getLastItem().getTotalCommitBytes();
     batch
         .setPosition(announcedPosition)
         .setMore(!endAnnounced)

@@ -209,15 +209,15 @@ final class Session implements ChannelHandler {
   }
 
   /** Sends whatever is due. The log must be durable. */
-  void sendPending(long awaitedPosition, boolean holdControls) {
+  void sendPending(long awaitedPosition, boolean holdFanOut) {
     if (resumeMillis != Long.MAX_VALUE && context.isDue(resumeMillis)) {
       resumeMillis = Long.MAX_VALUE;
       requestFrontier();
     }
-    if (holdControls
+    if (holdFanOut
         && !peerIsHost
         && !isServingJoin()
-        && sender.lacksOnlyControls()
+        && sender.hasAnnouncedEnd()
         && !confirmations.isReplyOwed()) {
       return;
     }

@@ -28,11 +28,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SyncEngine {
   private static final long PROGRESS_SAVE_DELAY_MILLIS = 1_000;
-  private static final int MIN_SESSIONS_FOR_HOLD = 100;
-  private static final long CONTROL_HOLD_MILLIS = 1_000;
 
   private final SyncContext context;
   private final GroupState state;
+  private final FanOutPacer pacer;
   private final Donor donor;
   private final MemberDuties duties;
   private final SnapshotScheduler snapshotScheduler;
@@ -43,8 +42,6 @@ public final class SyncEngine {
   private @Nullable ReinstatementProbe reinstatementProbe;
   private GateRecord.Phase phase = GateRecord.Phase.NONE;
   private long membershipVersion;
-  private long releasedLogEnd;
-  private long releaseMillis = Long.MAX_VALUE;
   private long progressSaveMillis = Long.MAX_VALUE;
 
   /**
@@ -56,7 +53,8 @@ public final class SyncEngine {
       Machine machine, GroupState state, @Nullable HostPolicy hostPolicy, Executor executor) {
     this.state = state;
     context = new SyncContext(machine, state, hostPolicy, executor);
-    donor = new Donor(context);
+    pacer = new FanOutPacer(context);
+    donor = new Donor(context, pacer);
     duties = new MemberDuties(context);
     snapshotScheduler = new SnapshotScheduler(context);
     statusReporter = new StatusReporter(context);
@@ -255,23 +253,6 @@ public final class SyncEngine {
     context.topologyChanged = true;
   }
 
-  /**
-   * In a classroom, each admission would cost every member a message and an fsync. So a machine
-   * with many sessions lets control records wait briefly for the next commit.
-   */
-  private boolean isHoldingControls() {
-    long logEnd = state.getLog().getEnd();
-    if (context.sessions.size() >= MIN_SESSIONS_FOR_HOLD && logEnd != releasedLogEnd) {
-      releaseMillis = Math.min(releaseMillis, context.getNowMillis() + CONTROL_HOLD_MILLIS);
-      if (!context.isDue(releaseMillis)) {
-        return true;
-      }
-    }
-    releasedLogEnd = logEnd;
-    releaseMillis = Long.MAX_VALUE;
-    return false;
-  }
-
   private void updateSessions(Topology currentTopology) {
     if (hostTopology != null) {
       hostTopology.detectChanges();
@@ -288,12 +269,12 @@ public final class SyncEngine {
         hostTopology == null
             ? context.progress.getUnreplicatedEnd()
             : hostTopology.getAwaitedPosition();
-    boolean holdControls = isHoldingControls();
+    boolean holdFanOut = !pacer.tryRelease();
     for (Session session : context.sessions) {
       session.getConfirmations().recordMajorityPosition(majorityPosition);
       try {
         session.sendPending(
-            hostTopology == null || session.isPeerHost() ? awaitedPosition : 0, holdControls);
+            hostTopology == null || session.isPeerHost() ? awaitedPosition : 0, holdFanOut);
       } catch (CorruptRecordException e) {
         // The sender stays at the corrupt record, and continues when a peer has replaced it.
         context.repair.scheduleRepair(e, context.getNowMillis());

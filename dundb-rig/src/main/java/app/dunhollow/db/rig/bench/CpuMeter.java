@@ -1,23 +1,32 @@
 package app.dunhollow.db.rig.bench;
 
 import app.dunhollow.db.rig.cluster.ChildProcess;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
 
 /** Measures the CPU time that some processes have used since this object was created. */
 final class CpuMeter {
-  private final List<ChildProcess> processes;
-  private final long startMillis;
+  private final Map<ChildProcess, Duration> startTimes = new HashMap<>();
 
   CpuMeter(List<ChildProcess> processes) {
-    this.processes = processes;
-    startMillis = sumCpuMillis(processes);
+    processes.forEach(process -> startTimes.put(process, process.getCpuTime()));
   }
 
+  /** Returns the sum over the processes. */
   double getMillisPer(int operationCount) {
-    return (double) (sumCpuMillis(processes) - startMillis) / operationCount;
+    return (double) listUsedMillis().sum() / operationCount;
   }
 
-  private static long sumCpuMillis(List<ChildProcess> processes) {
-    return processes.stream().mapToLong(process -> process.getCpuTime().toMillis()).sum();
+  /** Returns the time of the busiest process. */
+  double getGreatestMillisPer(int operationCount) {
+    return (double) listUsedMillis().max().orElse(0) / operationCount;
+  }
+
+  private LongStream listUsedMillis() {
+    return startTimes.entrySet().stream()
+        .mapToLong(start -> start.getKey().getCpuTime().minus(start.getValue()).toMillis());
   }
 }

@@ -51,6 +51,10 @@ final class DatasetGroup {
     return invitation;
   }
 
+  int getTableCount() {
+    return tables.size();
+  }
+
   DatasetSummary getSummary() {
     return summary;
   }

@@ -79,6 +79,12 @@ final class JoinBenchCommand implements Callable<Integer> {
   int donorWarmupJoinCount;
 
   @Option(
+      names = "--rounds",
+      description =
+          "Runs of the scenario in the same JVMs, each with a new group. The last one is the result.")
+  int roundCount = 1;
+
+  @Option(
       names = "--joiner-jvm-option",
       paramLabel = "OPTION",
       description = "Option for the joiners' JVMs, such as a heap limit; repeatable.")
@@ -125,6 +131,11 @@ final class JoinBenchCommand implements Callable<Integer> {
     if (interruptionCount > 0 && (!coldJvm || arrivalWindowSeconds > 0 || joinerCount < 2)) {
       throw new IllegalArgumentException(
           "--interruptions needs --cold-jvm, --arrival-window-s 0 and at least 2 --joiners");
+    }
+    requireAtLeast("--rounds", roundCount, 1);
+    if (roundCount > 1 && (coldJvm || killHost)) {
+      throw new IllegalArgumentException(
+          "--cold-jvm and --kill-host need --rounds 1, but it is " + roundCount);
     }
     if (killHost && donor != Donor.HOSTS) {
       throw new IllegalArgumentException("--kill-host needs --donor hosts, but it is " + donor);

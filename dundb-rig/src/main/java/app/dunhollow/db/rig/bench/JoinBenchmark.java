@@ -57,6 +57,24 @@ final class JoinBenchmark {
     testbed.addJvmOptions(options.joinerJvmOptions);
     startJoiners();
     DatasetGroup group = prepareGroup(founder, dataset);
+    for (int round = 1; round < options.roundCount; round++) {
+      for (String line : measureRound(founder, group).formatLines()) {
+        LOGGER.info("Round {}: {}", round, line);
+      }
+      forgetGroup(group);
+      group = loadGroup(founder, dataset);
+    }
+    return measureRound(founder, group);
+  }
+
+  /** Leaves the joiners with no data and no connection that the next round could reuse. */
+  private void forgetGroup(DatasetGroup group) {
+    members.parallelStream().forEach(member -> member.client().forgetGroup(group.getGroupId()));
+    members.clear();
+    joiners.forEach(joiner -> testbed.getNetwork().resetLinks(joiner.machine()::equals));
+  }
+
+  private JoinReport measureRound(EmulatedDevice founder, DatasetGroup group) {
     configureLinks(founder);
     Tasks.sleep(Duration.ofSeconds(options.settleSeconds));
 
@@ -66,6 +84,7 @@ final class JoinBenchmark {
             ? testbed.getHosts().stream().map(Testbed.Server::machine).toList()
             : List.of(founder.machine());
     donorMachines.forEach(EmulatedMachine::resetCounters);
+    joiners.forEach(joiner -> joiner.machine().resetCounters());
     CpuMeter donorCpu =
         new CpuMeter(
             options.donor == Donor.HOSTS
@@ -80,6 +99,7 @@ final class JoinBenchmark {
     Tasks.sleep(Duration.ofMillis(2L * options.delayRange.maxMillis() + 100));
     JoinReport.CpuMillis cpuMillis =
         new JoinReport.CpuMillis(
+            donorCpu.getGreatestMillisPer(samples.size()),
             donorCpu.getMillisPer(samples.size()),
             relayCpu.getMillisPer(samples.size()),
             joinerCpu.getMillisPer(samples.size()));
@@ -88,7 +108,7 @@ final class JoinBenchmark {
     members.add(founder);
     verifyMembers(group);
     return new JoinReport(
-        JoinReport.Parameters.of(options, dataset.getTables().size(), group.getSummary()),
+        JoinReport.Parameters.of(options, group.getTableCount(), group.getSummary()),
         Distribution.of(samples, Sample::seconds),
         Distribution.of(samples, Sample::floorSeconds),
         Distribution.of(samples, sample -> sample.seconds() / sample.floorSeconds()),

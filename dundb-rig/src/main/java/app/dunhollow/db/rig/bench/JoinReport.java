@@ -32,8 +32,8 @@ record JoinReport(
   record Sample(
       long delayMillis, double seconds, double floorSeconds, long receivedBytes, long sentBytes) {}
 
-  /** Whole-process CPU time; {@code donor} is the sum over all hosts, or the founder's. */
-  record CpuMillis(double donor, double relay, double joiner) {}
+  /** Whole-process CPU time; {@code donor} is the founder's or the busiest host's. */
+  record CpuMillis(double donor, double allDonors, double relay, double joiner) {}
 
   record Parameters(
       long seed,
@@ -99,8 +99,9 @@ record JoinReport(
         "donor's sent bytes per join: " + donorSentBytesPerJoin,
         String.format(
             Locale.ROOT,
-            "CPU per join (ms): donor %.1f, relay %.1f, joiner %.1f",
+            "CPU per join (ms): donor %.1f, all donors %.1f, relay %.1f, joiner %.1f",
             cpuMillisPerJoin.donor(),
+            cpuMillisPerJoin.allDonors(),
             cpuMillisPerJoin.relay(),
             cpuMillisPerJoin.joiner()),
         "unfinished joins: " + unfinishedCount);

@@ -6,6 +6,7 @@ import app.dunhollow.db.server.command.ServerCommand;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -26,28 +27,37 @@ public final class RigProxyCommand extends ServerCommand {
       description = "Address of a TCP server; repeatable.")
   List<String> targetAddresses = new ArrayList<>();
 
-  @Option(names = "--delay-ms", description = "One-way delay.")
-  int delayMillis = 50;
+  @Option(
+      names = "--delay-ms",
+      paramLabel = "N|MIN-MAX",
+      converter = DelayRange.Converter.class,
+      description = "One-way delay, drawn per connection.")
+  DelayRange delayRange = new DelayRange(50, 50);
+
+  @Option(names = "--seed", description = "Seed of the delays.")
+  long seed;
 
   @Option(names = "--bandwidth-mbit", description = "Cap per connection, each way; 0 is unlimited.")
   double bandwidthMegabits = 20;
 
   @Override
   protected String start() {
-    requireAtLeast("--delay-ms", delayMillis, 0);
     requireAtLeast("--bandwidth-mbit", bandwidthMegabits, 0);
     NetworkEmulator network = closeOnStop(new NetworkEmulator());
+    Random random = new Random(seed);
     List<String> listenAddresses = new ArrayList<>();
     for (String targetAddress : targetAddresses) {
       network.addMachine(targetAddress, targetAddress);
       listenAddresses.add(
-          "127.0.0.1:" + network.forwardPort("127.0.0.1:0", targetAddress, this::configureLink));
+          "127.0.0.1:"
+              + network.forwardPort(
+                  "127.0.0.1:0", targetAddress, client -> configureLink(client, random)));
     }
     return "listen=" + String.join(",", listenAddresses);
   }
 
-  private void configureLink(EmulatedMachine client) {
-    client.setDelay(Duration.ofMillis(delayMillis));
+  private void configureLink(EmulatedMachine client, Random random) {
+    client.setDelay(Duration.ofMillis(delayRange.drawMillis(random)));
     client.setBandwidth(bandwidthMegabits, bandwidthMegabits);
   }
 }

@@ -11,6 +11,7 @@ import java.util.Map;
 public final class ApiServer implements AutoCloseable {
   private final WorkerPools pools = new WorkerPools();
   private final HttpServer server;
+  private final ApiToken token;
 
   /**
    * Starts to serve at {@code address}, whose port may be 0.
@@ -20,6 +21,7 @@ public final class ApiServer implements AutoCloseable {
    * @throws app.dunhollow.db.error.InvalidRequestException if the address cannot be bound
    */
   public ApiServer(InetSocketAddress address, ApiToken token, Map<String, Device> devicesByPrefix) {
+    this.token = token;
     server = new HttpServer(address, new ApiDispatcher(devicesByPrefix, token, pools));
   }
 
@@ -30,12 +32,19 @@ public final class ApiServer implements AutoCloseable {
 
   /** Returns the URL at which a client on this machine reaches the server. */
   public String getLocalUrl() {
+    return "http://" + NetUtil.toSocketAddressString(getLocalAddress());
+  }
+
+  /** Prepares a new process for its first request, in the background. */
+  public void startWarmUp() {
+    ApiWarmUp.start(getLocalAddress(), token);
+  }
+
+  private InetSocketAddress getLocalAddress() {
     InetSocketAddress bound = server.getAddress();
-    InetAddress host =
-        bound.getAddress().isAnyLocalAddress()
-            ? InetAddress.getLoopbackAddress()
-            : bound.getAddress();
-    return "http://" + NetUtil.toSocketAddressString(new InetSocketAddress(host, bound.getPort()));
+    return bound.getAddress().isAnyLocalAddress()
+        ? new InetSocketAddress(InetAddress.getLoopbackAddress(), bound.getPort())
+        : bound;
   }
 
   @Override

@@ -1,7 +1,6 @@
 package app.dunhollow.db.tables.snapshot;
 
 import static app.dunhollow.db.tables.row.MalformedDataException.checkData;
-import static app.dunhollow.db.tables.row.MalformedDataException.checkRange;
 
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.id.Bytes;
@@ -10,11 +9,10 @@ import app.dunhollow.db.core.state.SnapshotInstaller;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.merge.Merger;
 import app.dunhollow.db.tables.merge.SnapshotCausality;
-import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.SchemaChange;
-import app.dunhollow.db.tables.snapshot.column.ColumnReader;
+import app.dunhollow.db.tables.snapshot.ChunkDecoder.DecodedSegment;
 import app.dunhollow.db.tables.snapshot.column.Vocabulary;
 import app.dunhollow.db.tables.snapshot.format.Author;
 import app.dunhollow.db.tables.snapshot.format.HeaderBody;
@@ -28,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges a snapshot into the tables one chunk at a time, and checks each table against its
@@ -42,13 +41,14 @@ public final class SnapshotMerger implements SnapshotInstaller {
   private final Merger merger;
   private final Runnable markUncommitted;
   private final String progressProperty;
-  private final RowHasher hasher = new RowHasher();
-  private final List<MachineId> authors = new ArrayList<>();
   private final SnapshotCausality causality;
   private final BigInteger commitCount;
   private final InstallProgress.Builder progress = InstallProgress.newBuilder();
   private HeaderBody header = HeaderBody.getDefaultInstance();
-  private Vocabulary vocabulary = Vocabulary.parse(new byte[0]);
+
+  /** Null if the header is invalid. */
+  private @Nullable ChunkDecoder decoder;
+
   private boolean invalid;
 
   /** Merges the catalog of {@code headerChunk}, and loads the progress of an earlier installer. */
@@ -84,13 +84,27 @@ public final class SnapshotMerger implements SnapshotInstaller {
 
   @Override
   public void installChunk(int chunkIndex, ByteString chunk) {
+    decodeChunk(chunkIndex, chunk).run();
+  }
+
+  @Override
+  public Runnable decodeChunk(int chunkIndex, ByteString chunk) {
+    try {
+      List<DecodedSegment> segments = decoder == null ? List.of() : decoder.decodeChunk(chunk);
+      return () -> mergeChunk(chunkIndex, segments);
+    } catch (MalformedDataException e) {
+      return () -> reportInvalid(chunkIndex, e);
+    }
+  }
+
+  private void mergeChunk(int chunkIndex, List<DecodedSegment> segments) {
     if (invalid || chunkIndex <= progress.getChunkIndex()) {
       return;
     }
     markUncommitted.run();
     try {
       checkData(chunkIndex == progress.getChunkIndex() + 1, "The previous chunk is missing");
-      mergeChunk(new ColumnReader(vocabulary, chunk, ChunkLimits.MAX_VALUE_BYTES));
+      segments.forEach(this::mergeSegment);
       store.writeProperty(
           progressProperty, progress.setChunkIndex(chunkIndex).build().toByteString());
     } catch (MalformedDataException e) {
@@ -126,7 +140,8 @@ public final class SnapshotMerger implements SnapshotInstaller {
 
   private void mergeHeader(ByteString headerChunk) {
     header = SnapshotHeader.decodeHeader(headerChunk);
-    vocabulary = Vocabulary.parse(header.getVocabulary().toByteArray());
+    Vocabulary vocabulary = Vocabulary.parse(header.getVocabulary().toByteArray());
+    List<MachineId> authors = new ArrayList<>();
     for (Author author : header.getAuthorsList()) {
       checkData(author.getMachineId().size() == MachineId.LENGTH, "Author id has a wrong length");
       authors.add(new MachineId(author.getMachineId()));
@@ -140,30 +155,21 @@ public final class SnapshotMerger implements SnapshotInstaller {
     changes.forEach(store::checkChange);
     causality.addLosses(header.getLossIdsList(), header.getLossTimestampsList());
     store.mergeSchema(changes);
+    decoder = new ChunkDecoder(vocabulary, authors, header.getColumnIdsList(), commitCount);
     if (header.hasGroupName()) {
       merger.mergeGroupName(header.getGroupName());
     }
   }
 
-  private void mergeChunk(ColumnReader reader) {
-    VersionDictionary dictionary = VersionDictionary.readFrom(reader, authors, commitCount);
-    int remainingFieldCount = ChunkLimits.MAX_FIELD_COUNT;
-    int segmentCount = reader.readCount(ChunkLimits.MAX_FIELD_COUNT);
-    for (int index = 0; index < segmentCount; index++) {
-      checkData(
-          progress.getCompleteTableCount() < header.getTablesCount(), "Rows follow the last table");
-      SegmentReader segment = new SegmentReader(reader, header.getColumnIdsList());
-      remainingFieldCount -= checkRange("Field count", segment.countFields(), remainingFieldCount);
-      List<KeyedRow> rows = segment.readRows(dictionary);
-      long digest = progress.getDigest();
-      for (KeyedRow row : rows) {
-        digest += hasher.computeHash(row, segment.getColumnIds());
-      }
-      ByteString tableId = header.getTables(progress.getCompleteTableCount()).getGenesis();
-      progress.setRowCount(progress.getRowCount() + rows.size()).setDigest(digest);
-      verifyCompleteTables();
-      merger.mergeSortedRows(tableId, rows, causality);
-    }
+  private void mergeSegment(DecodedSegment segment) {
+    checkData(
+        progress.getCompleteTableCount() < header.getTablesCount(), "Rows follow the last table");
+    ByteString tableId = header.getTables(progress.getCompleteTableCount()).getGenesis();
+    progress
+        .setRowCount(progress.getRowCount() + segment.rows().size())
+        .setDigest(progress.getDigest() + segment.digest());
+    verifyCompleteTables();
+    merger.mergeSortedRows(tableId, segment.rows(), causality);
   }
 
   /** Checks the tables whose rows have all been read, and moves on to the next incomplete one. */
@@ -182,6 +188,9 @@ public final class SnapshotMerger implements SnapshotInstaller {
   }
 
   private void reportInvalid(int chunkIndex, Exception cause) {
+    if (invalid) {
+      return;
+    }
     invalid = true;
     merger.reportInvalidSnapshot(
         "Snapshot chunk " + chunkIndex + " is invalid: " + cause.getMessage());

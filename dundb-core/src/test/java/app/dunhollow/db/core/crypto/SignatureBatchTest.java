@@ -1,0 +1,35 @@
+package app.dunhollow.db.core.crypto;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.core.runtime.Scheduler;
+import app.dunhollow.db.core.runtime.ThreadPoolScheduler;
+import app.dunhollow.db.core.runtime.VirtualScheduler;
+import com.google.protobuf.ByteString;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SignatureBatchTest {
+  private static final int SIGNATURE_COUNT = 50;
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0, 15, 16, 47, 49})
+  void findsOneInvalidSignatureWithAndWithoutFreeThreads(int invalidIndex) {
+    try (ThreadPoolScheduler threads = new ThreadPoolScheduler(8)) {
+      assertThat(verifyBatch(threads, invalidIndex)).isEqualTo(invalidIndex < 0);
+    }
+    assertThat(verifyBatch(new VirtualScheduler(), invalidIndex)).isEqualTo(invalidIndex < 0);
+  }
+
+  private static boolean verifyBatch(Scheduler scheduler, int invalidIndex) {
+    Identity signer = Identity.generate(new Random(1));
+    SignatureBatch batch = new SignatureBatch(scheduler);
+    for (int index = 0; index < SIGNATURE_COUNT; index++) {
+      ByteString hash = Hashes.computeHash("test/" + index);
+      ByteString signedHash = index == invalidIndex ? Hashes.computeHash("other") : hash;
+      batch.acceptSignature(signer.getId(), hash, signer.signHash(signedHash));
+    }
+    return batch.verifyAll();
+  }
+}
