@@ -55,12 +55,17 @@ final class HostTopology extends Topology {
     syncDeadlineMillis = Long.MAX_VALUE;
   }
 
-  /** Requests a sync if a device has added an entry or a snapshot, or a record is corrupt. */
+  /**
+   * Requests a sync if a device has added an entry or a snapshot or awaits a majority, or a record
+   * is corrupt.
+   */
   void detectChanges() {
     long version = computeContentVersion();
     if (!syncRequested
         && context.usedByDevice
-        && (version != contentVersion || context.repair.isPending())) {
+        && (version != contentVersion
+            || context.progress.getAwaitedPosition() > 0
+            || context.repair.isPending())) {
       requestSync();
       context.topologyChanged = true;
     }
@@ -166,6 +171,9 @@ final class HostTopology extends Topology {
       syncDeadlineMillis =
           Math.min(syncDeadlineMillis, context.getNowMillis() + SYNC_TIMEOUT_MILLIS);
       syncRequested = !reachableHostsCaughtUp && !context.isDue(syncDeadlineMillis);
+      if (!syncRequested) {
+        context.progress.setAwaitedPosition(0);
+      }
     }
     unreachableMillis.keySet().removeIf(host -> !isNeeded(host));
     otherHosts.removeIf(host -> !isNeeded(host.id()));

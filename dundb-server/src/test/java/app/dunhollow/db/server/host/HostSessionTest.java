@@ -33,6 +33,50 @@ class HostSessionTest {
   }
 
   @Test
+  void equalSummariesSpareAReconnectTheSyncAfterARestartButNotAJoin() {
+    founder.stop();
+    upstream.kill();
+    upstream.start();
+    fleet.scheduler.advanceTime(10_000);
+
+    founder.start();
+    fleet.scheduler.advanceTime(2_000);
+    assertThat(founder.replica.getStatus().caughtUp()).isTrue();
+    assertThat(listHostsWithLoadedGroup()).containsExactly(upstream);
+
+    founder.startJoiner().awaitWritable();
+    assertThat(listHostsWithLoadedGroup()).hasSize(3);
+  }
+
+  @Test
+  void writeSoonAfterTheEndOfASyncIsReplicatedAtOnce() {
+    for (int index = 0; index < 3; index++) {
+      founder.writeText("write " + index);
+      assertThat(fleet.scheduler.runUntil(() -> founder.replica.getStatus().replicated(), 300))
+          .isTrue();
+      founder.replica.close();
+      fleet.scheduler.advanceTime(200);
+      founder.stop();
+      founder.start();
+    }
+  }
+
+  @Test
+  void settledHostConfirmsAWriteWhoseFirstConfirmationWasLost() {
+    founder.writeText("second");
+    fleet.scheduler.advanceTime(25);
+    founder.stop();
+    fleet.scheduler.advanceTime(30_000);
+    fleet.awaitSettled(List.of(founder));
+
+    founder.start();
+
+    assertThat(founder.replica.getStatus().replicated()).isFalse();
+    assertThat(fleet.scheduler.runUntil(() -> founder.replica.getStatus().replicated(), 1_000))
+        .isTrue();
+  }
+
+  @Test
   void idleDeviceReceivesWritesFromTheOtherSideOfAHostSplit() {
     fleet.hosts.forEach(host -> fleet.network.cutLinks(upstream.transport, host.transport));
     VirtualDevice joiner = founder.startJoiner();
