@@ -39,6 +39,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final OpenConnections connections = new OpenConnections();
   private final AtomicReference<@Nullable Function<Connection, ConnectionListener>> acceptor =
       new AtomicReference<>();
+  private final PendingHandshakes pendingHandshakes = new PendingHandshakes();
   private final AtomicBoolean closed = new AtomicBoolean();
   private final TransportThreads threads;
   private final MachineId localId;
@@ -96,7 +97,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     Connection.checkFrameSize(firstFrame);
     EventLoop loop = threads.getEventLoops().next();
     OutgoingConnection connection =
-        new OutgoingConnection(loop, connections, peer, address, listener);
+        new OutgoingConnection(loop, connections, pendingHandshakes, peer, address, listener);
     EventLoops.submitTask(loop, () -> connection.connect(dialer, handshaker, firstFrame));
     return connection;
   }

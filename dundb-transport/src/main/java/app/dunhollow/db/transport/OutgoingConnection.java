@@ -4,6 +4,7 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.ConnectionListener;
 import app.dunhollow.db.transport.noise.Handshaker;
+import app.dunhollow.db.transport.packet.EventLoops;
 import app.dunhollow.db.transport.packet.Failures;
 import app.dunhollow.db.transport.packet.Requests;
 import app.dunhollow.db.transport.socket.PacketSocket;
@@ -14,36 +15,43 @@ import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The dialing end of a connection, direct or through a relay. */
 final class OutgoingConnection extends SecureConnection {
   private final EventLoop loop;
-  private final MachineId peer;
-  private final Address address;
+  private final PendingHandshakes pendingHandshakes;
+  private final PendingHandshakes.Target target;
   private final ConnectionListener listener;
   private Handshaker.@Nullable Initiation initiation;
 
   OutgoingConnection(
       EventLoop loop,
       OpenConnections openConnections,
+      PendingHandshakes pendingHandshakes,
       MachineId peer,
       Address address,
       ConnectionListener listener) {
     super(loop, openConnections);
     this.loop = loop;
-    this.peer = peer;
-    this.address = address;
+    this.pendingHandshakes = pendingHandshakes;
+    target = new PendingHandshakes.Target(peer, address);
     this.listener = listener;
     setListener(listener);
   }
 
   /** Opens the socket, and sends the first flight once it connects. Runs on the event loop. */
   void connect(SocketDialer dialer, Handshaker handshaker, ByteString firstFrame) {
+    long dialMillis = getNowMillis();
     try {
       attachChannel(
           dialer.openSocket(
-              address, loop, socket -> sendFirstFlight(socket, handshaker, firstFrame)));
+              target.address(),
+              loop,
+              socket ->
+                  scheduleFirstFlight(
+                      dialMillis, () -> sendFirstFlight(socket, handshaker, firstFrame))));
     } catch (IOException e) {
       onClose(Failures.describeFailure(e));
     }
@@ -51,7 +59,7 @@ final class OutgoingConnection extends SecureConnection {
 
   @Override
   public MachineId getPeer() {
-    return peer;
+    return target.peer();
   }
 
   @Override
@@ -61,27 +69,45 @@ final class OutgoingConnection extends SecureConnection {
     }
     setCipher(initiation.completeHandshake(packet));
     initiation = null;
+    pendingHandshakes.endHandshake(target, this);
     listener.onOpen();
   }
 
   @Override
   public void onClose(String reason) {
-    super.onClose(reason + ": address=" + address);
+    pendingHandshakes.endHandshake(target, this);
+    super.onClose(reason + ": address=" + target.address());
+  }
+
+  private void scheduleFirstFlight(long dialMillis, Runnable send) {
+    long delayMillis = pendingHandshakes.beginHandshake(target, this, dialMillis, getNowMillis());
+    if (delayMillis == 0) {
+      send.run();
+    } else {
+      EventLoops.scheduleTask(loop, delayMillis, send);
+    }
+  }
+
+  private long getNowMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(loop.ticker().nanoTime());
   }
 
   private void sendFirstFlight(PacketSocket socket, Handshaker handshaker, ByteString firstFrame) {
+    if (isClosed()) {
+      return;
+    }
     try {
-      initiation = handshaker.initiateHandshake(peer, firstFrame);
+      initiation = handshaker.initiateHandshake(target.peer(), firstFrame);
     } catch (IOException e) {
       socket.abort(Failures.describeFailure(e));
       return;
     }
     Request request = initiation.getRequest();
-    if (address.isRelayed()) {
+    if (target.address().isRelayed()) {
       Forward.Builder forward =
           Forward.newBuilder()
-              .setTarget(peer.bytes())
-              .setRelayAddress(address.uri())
+              .setTarget(target.peer().bytes())
+              .setRelayAddress(target.address().uri())
               .setPacket(request.toByteString());
       request = Requests.createRequest().setForward(forward).build();
     }

@@ -1,7 +1,6 @@
 package app.dunhollow.db.rig.simulator;
 
 import app.dunhollow.db.core.id.MachineId;
-import java.util.Set;
 import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.membership.Deletions;
 import app.dunhollow.db.replication.membership.MembershipEditor;
@@ -13,6 +12,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Deletes a converged group under faults, and requires that no stale disk brings it back. */
 final class DeletionCheck {

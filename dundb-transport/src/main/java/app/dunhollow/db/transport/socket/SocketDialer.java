@@ -111,8 +111,9 @@ public final class SocketDialer {
         selector.selectAddress(candidates, channel.eventLoop().ticker().nanoTime());
     InetSocketAddress remoteAddress = new InetSocketAddress(candidate, getFirstHop(target).port());
     if (proxy != null) {
-      // The handler queues writes until the proxy has connected to the target.
-      channel.pipeline().addFirst(proxy.createHandler(remoteAddress), new TunnelActivation());
+      channel
+          .pipeline()
+          .addFirst(proxy.createHandler(remoteAddress), new TunnelActivation(onConnected));
       InetAddress literal = NetUtil.createInetAddressFromIpAddressString(target.host());
       remoteAddress =
           literal == null
@@ -125,7 +126,9 @@ public final class SocketDialer {
         result -> {
           if (result.isSuccess()) {
             selector.recordSuccess(candidate);
-            onConnected.run();
+            if (proxy == null) {
+              onConnected.run();
+            }
           } else {
             socket.abort(Failures.describeFailure(result.cause()));
           }

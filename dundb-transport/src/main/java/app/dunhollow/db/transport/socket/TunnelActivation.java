@@ -9,6 +9,12 @@ import io.netty.handler.proxy.ProxyConnectionEvent;
  * otherwise generate key pairs for every attempt that the target never answers.
  */
 final class TunnelActivation extends ChannelInboundHandlerAdapter {
+  private final Runnable onConnected;
+
+  TunnelActivation(Runnable onConnected) {
+    this.onConnected = onConnected;
+  }
+
   @Override
   public void channelActive(ChannelHandlerContext context) {
     // Only the connection to the proxy is open.
@@ -18,6 +24,7 @@ final class TunnelActivation extends ChannelInboundHandlerAdapter {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ProxyConnectionEvent) {
       context.fireChannelActive();
+      onConnected.run();
     }
     context.fireUserEventTriggered(event);
   }

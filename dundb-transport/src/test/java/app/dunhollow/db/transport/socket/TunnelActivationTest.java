@@ -16,7 +16,7 @@ class TunnelActivationTest {
     AtomicInteger activationCount = new AtomicInteger();
     EmbeddedChannel channel =
         new EmbeddedChannel(
-            new TunnelActivation(),
+            new TunnelActivation(() -> {}),
             new ChannelInboundHandlerAdapter() {
               @Override
               public void channelActive(ChannelHandlerContext context) {
