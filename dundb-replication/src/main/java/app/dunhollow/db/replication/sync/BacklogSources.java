@@ -168,7 +168,13 @@ final class BacklogSources {
   private boolean isAwaitingUpstream(Session session) {
     return context.dials.values().stream()
         .filter(OutgoingHandshake::isFirstActiveAttempt)
-        .anyMatch(dial -> !context.isDue(session.getStartMillis() + (isKnownOnline(dial.getPeer().id()) ? DeviceTopology.SLOWEST_CONNECT_MILLIS : UPSTREAM_WAIT_MILLIS)));
+        .anyMatch(
+            dial ->
+                !context.isDue(
+                    session.getStartMillis()
+                        + (isKnownOnline(dial.getPeer().id())
+                            ? DeviceTopology.SLOWEST_CONNECT_MILLIS
+                            : UPSTREAM_WAIT_MILLIS)));
   }
 
   private boolean isKnownOnline(MachineId peer) {

@@ -255,7 +255,7 @@ final class Session implements ChannelHandler {
   }
 
   /** Sends whatever is due. The log must be durable. */
-  void sendPending(long awaitedPosition, boolean holdControls) {
+  void sendPending(long awaitedPosition, boolean holdFanOut) {
     // Tips from before the upstream's transfer has ended would make this peer repeat it.
     if (tipsRequested
         && (isActive()
@@ -267,10 +267,10 @@ final class Session implements ChannelHandler {
     if (receiveLimit != announcedReceiveLimit && (isActive() || receiveLimit != NO_LIMIT)) {
       sendState(null);
     }
-    if (holdControls
+    if (holdFanOut
         && !peerIsHost
         && !isServingJoin()
-        && sender.lacksOnlyControls()
+        && sender.hasAnnouncedEnd()
         && !confirmations.isReplyOwed()) {
       return;
     }

@@ -100,7 +100,10 @@ final class SyncContext {
 
   /** Returns the oldest session with {@code peer}, or null. */
   @Nullable Session findSession(MachineId peer) {
-    return sessions.stream().filter(session -> session.getPeer().equals(peer)).findFirst().orElse(null);
+    return sessions.stream()
+        .filter(session -> session.getPeer().equals(peer))
+        .findFirst()
+        .orElse(null);
   }
 
   boolean isHost() {
