@@ -26,6 +26,9 @@ import java.util.Set;
 final class LogSender {
   private static final int BATCH_BYTES = 32 * 1024;
 
+  /** Resending this much takes less time than the round trip after a false assumption. */
+  private static final int MAX_FORK_RESEND_BYTES = 256 * 1024;
+
   /** How long positions may wait for a batch that is sent for another reason. */
   private static final long POSITION_DELAY_MILLIS = 2_000;
 
@@ -238,12 +241,17 @@ final class LogSender {
       for (EntryId tip : log.getAncestry().getTips(peerTip.chain())) {
         if (tip.sequence() < peerTip.sequence()
             && !unprovedChains.contains(tip.chain())
-            && !peerCoverage.containsEntry(tip)) {
+            && !peerCoverage.containsEntry(tip) && !mayHaveForked(tip.chain())) {
           peerCoverage.addEntry(tip);
           unsentAssumptions.add(tip);
         }
       }
     }
+  }
+
+  /** A peer is further along this machine's own chain only if this disk was restored or cloned. */
+  private boolean mayHaveForked(ChainId chain) {
+    return chain.author().equals(context.self) && estimateBacklogBytes() <= MAX_FORK_RESEND_BYTES;
   }
 
   private void restart() {

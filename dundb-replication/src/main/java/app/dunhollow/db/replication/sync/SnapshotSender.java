@@ -13,7 +13,7 @@ final class SnapshotSender {
   /**
    * A snapshot up to this size is cheaper to send unasked than to wait a round trip for a request.
    */
-  private static final long MAX_PUSHED_BYTES = 128 * 1024;
+  private static final long MAX_PUSHED_BYTES = 1024 * 1024;
 
   /** The chunks from {@code nextIndex} to {@code endIndex} are still to be sent. */
   private static final class Offer {
