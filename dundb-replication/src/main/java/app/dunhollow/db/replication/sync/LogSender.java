@@ -241,7 +241,8 @@ final class LogSender {
       for (EntryId tip : log.getAncestry().getTips(peerTip.chain())) {
         if (tip.sequence() < peerTip.sequence()
             && !unprovedChains.contains(tip.chain())
-            && !peerCoverage.containsEntry(tip) && !mayHaveForked(tip.chain())) {
+            && !peerCoverage.containsEntry(tip)
+            && !mayHaveForked(tip.chain())) {
           peerCoverage.addEntry(tip);
           unsentAssumptions.add(tip);
         }
