@@ -38,15 +38,14 @@ final class RedundancyWindow {
   }
 
   /**
-   * Reserves as much of the backlog of {@code session} as the budget allows, and returns its end.
+   * Reserves as much of the backlog of {@code sender} as the budget allows, and returns its end.
    */
-  long reservePrefix(Session session) {
-    LogSender sender = session.getSender();
+  long reservePrefix(LogSender sender) {
     if (context.getNowMillis() < endMillis && sender.hasSent(reservedPosition)) {
       long ownEnd = context.progress.getLastOwnPosition();
       if (!tryReserve(sender, context.state.getLog().getEnd(), BUDGET_BYTES)
           && isMostlyOwn(sender.getPosition(), ownEnd)
-          && context.findSession(session.getPeer()) == session) {
+          ) {
         tryReserve(sender, ownEnd, OWN_ENTRIES_BUDGET_BYTES);
       }
     }

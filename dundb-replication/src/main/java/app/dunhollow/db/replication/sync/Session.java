@@ -63,6 +63,9 @@ final class Session implements ChannelHandler {
   private long announcedReceiveLimit = NO_LIMIT;
   private long sendLimit = NO_LIMIT;
 
+/** The end of the prefix that this session has begun to send. */
+private long targetPosition;
+
   /** Takes over {@code channel}, on which this side has announced {@code route}. */
   Session(SyncContext context, Channel channel, Route route, Route peerRoute) {
     this.context = context;
@@ -278,14 +281,16 @@ final class Session implements ChannelHandler {
       if (sending
           && (sendLimit == NO_LIMIT || sender.estimateBacklogBytes() <= MAX_UNLIMITED_BYTES)) {
         sender.sendItems(Long.MAX_VALUE, Math.max(awaitedPosition, joinTargetPosition));
-        snapshotSender.sendOptionalChunks();
+        targetPosition = context.state.getLog().getEnd();
+snapshotSender.sendOptionalChunks();
       } else if (hasPeerHoldings()) {
         long endPosition =
             sender.isInsideSnapshot()
                 ? Long.MAX_VALUE
-                : Math.max(sendLimit, redundancy.reservePrefix(this));
-        if (endPosition > 0) {
-          sender.sendItems(endPosition, 0);
+                : Math.max(sendLimit, redundancy.reservePrefix(sender));
+        if (endPosition > 0 && !isSentBySibling(endPosition)) {
+          targetPosition = endPosition;
+sender.sendItems(endPosition, 0);
         }
       }
       sender.sendPositions();
@@ -371,6 +376,17 @@ final class Session implements ChannelHandler {
             && (sending
                 || context.getNowMillis() < holdingsExpiryMillis
                 || (hasPeerHoldings() && sender.estimateBacklogBytes() <= MAX_BLIND_RESEND_BYTES));
+  }
+
+  /** Two machines that dialed each other have two sessions, of which one may carry a large backlog. */
+  private boolean isSentBySibling(long endPosition) {
+    return !sender.hasSent(endPosition)
+        && !sender.isInsideSnapshot()
+        && context.sessions.stream()
+            .anyMatch(other -> other.getPeerInstance().equals(getPeerInstance())
+                && other.sender.getPosition() > sender.getPosition()
+                && other.targetPosition >= endPosition)
+        && sender.estimateBacklogBytes(endPosition) > MAX_UNLIMITED_BYTES;
   }
 
   private boolean hasPeerHoldings() {

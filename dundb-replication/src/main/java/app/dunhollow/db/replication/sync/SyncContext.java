@@ -98,14 +98,6 @@ final class SyncContext {
         : defaultRoute;
   }
 
-  /** Returns the oldest session with {@code peer}, or null. */
-  @Nullable Session findSession(MachineId peer) {
-    return sessions.stream()
-        .filter(session -> session.getPeer().equals(peer))
-        .findFirst()
-        .orElse(null);
-  }
-
   boolean isHost() {
     return hostPolicy != null;
   }
