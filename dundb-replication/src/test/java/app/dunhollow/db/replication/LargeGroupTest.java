@@ -45,17 +45,17 @@ class LargeGroupTest {
   }
 
   @Test
-  void singleReturningMemberReceivesItsBacklogOnce() {
-    members.get(5).powerOff();
+  void singleReturningMemberReceivesItsBacklogOnlyFromTheFounder() {
+    TestMachine returning = members.get(5);
+    returning.powerOff();
     group.waitUntilQuiet();
     group.founder.writeRows("row", 10, 100_000);
     group.waitUntilQuiet();
-    long initialBytes = group.network.getByteCount();
-    members.get(5).start();
+    returning.start();
 
     group.assertConvergence(5_500, members);
     group.waitUntilQuiet();
-    assertThat(group.network.getByteCount() - initialBytes).isLessThan(1_200_000);
+    assertThat(members.stream().mapToLong(member -> group.getLink(member, returning).getByteCount()).sum()).isLessThan(200_000);
   }
 
   @Test

@@ -174,7 +174,7 @@ final class BacklogSources {
                 !context.isDue(
                     session.getStartMillis()
                         + (isKnownOnline(dial.getPeer().id())
-                            ? DeviceTopology.SLOWEST_CONNECT_MILLIS
+                            ? OutgoingHandshake.SLOWEST_ANSWER_MILLIS
                             : UPSTREAM_WAIT_MILLIS)));
   }
 

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class DeviceTopology extends Topology {
   private static final long OTHER_HOSTS_DELAY_MILLIS = 500;
   private static final long MEMBERS_DELAY_MILLIS = 2_000;
-  static final long SLOWEST_CONNECT_MILLIS = 4_000;
+  private static final long SLOWEST_CONNECT_MILLIS = 4_000;
   private static final long STABLE_UPSTREAM_MILLIS = 10_000;
   private static final long SWITCH_DELAY_MILLIS = 1_000;
 

@@ -13,6 +13,9 @@ import java.util.List;
 
 /** The start of a sync stream that this machine opened, until the peer answers with its state. */
 final class OutgoingHandshake implements ChannelHandler {
+  /** Three round trips at 900 ms, if the stream moves to a connection that the peer opened. */
+  static final long SLOWEST_ANSWER_MILLIS = 5_500;
+
   /** Stale holdings are safe, but hide new entries from the peer and make it resend others. */
   private static final long REFRESH_INTERVAL_MILLIS = 500;
 
@@ -53,7 +56,7 @@ final class OutgoingHandshake implements ChannelHandler {
   boolean isFirstActiveAttempt() {
     return route.getActive()
         && !channel.hasDialFailed()
-        && context.getNowMillis() - startMillis < DeviceTopology.SLOWEST_CONNECT_MILLIS;
+        && context.getNowMillis() - startMillis < SLOWEST_ANSWER_MILLIS;
   }
 
   void refreshOpeningMessage() {
