@@ -23,9 +23,14 @@ import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +55,11 @@ public final class LogApplier {
 
   /** Log position to the missing key's id, which is empty if the entry waits for no key. */
   private final Map<Long, ByteString> unappliedItems = new TreeMap<>();
+
+  private final List<CorruptRecordException> readFailures = new ArrayList<>(0);
+
+  /** The unapplied items that have a corrupt record. */
+  private final Set<Long> unreadablePositions = new HashSet<>();
 
   /** The least commit count for which an unapplied commit waits, if any does. */
   private @Nullable BigInteger awaitedCommitCount;
@@ -80,10 +90,14 @@ public final class LogApplier {
         (key, keyId) -> unappliedItems.put(RecordType.readNumber(key), keyId) == null);
   }
 
-  /** Returns whether an item waits for a content key whose id matches {@code filter}. */
+  /**
+   * Returns whether an item waits for a content key whose id matches {@code filter}. A corrupt item
+   * matches every filter, because its key is unknown.
+   */
   public boolean isWaitingForKey(Predicate<ByteString> filter) {
-    return unappliedItems.values().stream()
-        .anyMatch(keyId -> !keyId.isEmpty() && filter.test(keyId));
+    return !unreadablePositions.isEmpty()
+        || unappliedItems.values().stream()
+            .anyMatch(keyId -> !keyId.isEmpty() && filter.test(keyId));
   }
 
   /** Returns a view of the tables, or null if they do not hold every item of the log. */
@@ -197,9 +211,17 @@ public final class LogApplier {
       return;
     }
     markApplied(position);
+
     ChunkPipeline pipeline = beginSnapshot(snapshot, key);
     SnapshotInstaller installer = pipeline.getInstaller();
-    addConcurrentCommits(snapshot, installer, keyRing);
+
+    try {
+      addConcurrentCommits(snapshot, installer, keyRing);
+    } catch (CorruptRecordException e) {
+      installer.addConcurrentCommit(self, ByteString.EMPTY);
+      readFailures.add(e);
+    }
+
     for (int index = 1; index < snapshot.getStoredChunkCount(); index++) {
       pipeline.installChunk(index);
     }
@@ -227,10 +249,31 @@ public final class LogApplier {
     }
   }
 
+  /** Returns the corrupt records that could not be applied since the last call. */
+  public List<CorruptRecordException> takeReadFailures() {
+    List<CorruptRecordException> failures = List.copyOf(readFailures);
+    readFailures.clear();
+    return failures;
+  }
+
   private void applyItem(long position, KeyRing keyRing) {
+    try {
+      readAndApplyItem(position, keyRing);
+      unreadablePositions.remove(position);
+    } catch (CorruptRecordException e) {
+      deferItem(position, ByteString.EMPTY);
+      readFailures.add(e);
+      unreadablePositions.add(position);
+    }
+  }
+
+  private void readAndApplyItem(long position, KeyRing keyRing) {
     LogItem item = log.getItem(position);
     if (item.getSnapshotSlot() != 0) {
-      applySnapshot(snapshots.getBySlot(item.getSnapshotSlot()), position, keyRing);
+      StoredSnapshot snapshot = snapshots.getBySlot(item.getSnapshotSlot());
+      // A corrupt chunk must be found before any row of the snapshot is installed.
+      IntStream.range(0, snapshot.getStoredChunkCount()).forEach(snapshot::readChunk);
+      applySnapshot(snapshot, position, keyRing);
       return;
     }
     Entry entry = Entry.parse(groupId, item.getEntry());

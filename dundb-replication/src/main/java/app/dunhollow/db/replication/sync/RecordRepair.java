@@ -1,8 +1,6 @@
 package app.dunhollow.db.replication.sync;
 
 import app.dunhollow.db.core.id.Bytes;
-import org.jspecify.annotations.Nullable;
-import java.util.TreeMap;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.RefusedInputException;
@@ -11,12 +9,14 @@ import app.dunhollow.db.replication.proto.RepairRequest;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.state.LogApplier;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
-import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,12 +26,14 @@ final class RecordRepair {
   private static final long REQUEST_INTERVAL_MILLIS = 2_000;
 
   /** Damage is often local, and each entry that is found later costs another round trip. */
-private static final int NEIGHBOR_CHECK_COUNT = 64;
+  private static final int NEIGHBOR_CHECK_COUNT = 64;
 
-private final GroupState state;
+  private final GroupState state;
 
-  /** The request for each corrupt record, in key order: an entry is rebuilt from its predecessor. */
-private final Map<ByteString, RepairRequest> requests = new TreeMap<>(Bytes.ORDER);
+  /**
+   * The request for each corrupt record, in key order: an entry is rebuilt from its predecessor.
+   */
+  private final Map<ByteString, RepairRequest> requests = new TreeMap<>(Bytes.ORDER);
 
   private long nextRequestMillis;
 
@@ -47,22 +49,35 @@ private final Map<ByteString, RepairRequest> requests = new TreeMap<>(Bytes.ORDE
     if (requests.containsKey(key)) {
       return;
     }
-    if (!addRequest(key)) { throw failure; }
-LOG.warn("{}, groupId={}; fetching it from a peer", failure.getMessage(), state.getGroupId());
-nextRequestMillis = nowMillis;
-if (RecordType.LOG.matchesKey(key)) {
- long position = RecordType.readNumber(key);
- long endPosition = Math.min(state.getLog().getEnd(), position + NEIGHBOR_CHECK_COUNT);
- LongStream.rangeClosed(Math.max(1, position - NEIGHBOR_CHECK_COUNT), endPosition).mapToObj(RecordType.LOG::createKey).filter(neighbor -> !isReadable(neighbor)).forEach(this::addRequest);
-}
-}
+    if (!addRequest(key)) {
+      throw failure;
+    }
+    LOG.warn("{}, groupId={}; fetching it from a peer", failure.getMessage(), state.getGroupId());
+    nextRequestMillis = nowMillis;
+    if (RecordType.LOG.matchesKey(key)) {
+      long position = RecordType.readNumber(key);
+      long endPosition = Math.min(state.getLog().getEnd(), position + NEIGHBOR_CHECK_COUNT);
+      LongStream.rangeClosed(Math.max(1, position - NEIGHBOR_CHECK_COUNT), endPosition)
+          .mapToObj(RecordType.LOG::createKey)
+          .filter(neighbor -> !isReadable(neighbor))
+          .forEach(this::addRequest);
+    }
+  }
 
   boolean isPending() {
     return !requests.isEmpty();
   }
 
   void sendRequests(SyncContext context) {
- requests.entrySet().removeIf(pending -> isObsolete(pending.getKey(), pending.getValue()));
+    if (requests.entrySet().removeIf(pending -> isObsolete(pending.getKey(), pending.getValue()))) {
+      state.retryUnapplied();
+    }
+    LogApplier applier = state.getApplier();
+    if (applier != null) {
+      applier
+          .takeReadFailures()
+          .forEach(failure -> scheduleRepair(failure, context.getNowMillis()));
+    }
     while (!requests.isEmpty() && !context.sessions.isEmpty() && context.isDue(nextRequestMillis)) {
       nextRequestMillis = context.getNowMillis() + REQUEST_INTERVAL_MILLIS;
       for (Session session : context.sessions) {
@@ -82,8 +97,12 @@ if (RecordType.LOG.matchesKey(key)) {
       return;
     }
     ByteString content = null;
-try { content = findContent(request); } catch (CorruptRecordException e) { scheduleRepair(e, 0); }
-if (content != null) {
+    try {
+      content = findContent(request);
+    } catch (CorruptRecordException e) {
+      scheduleRepair(e, 0);
+    }
+    if (content != null) {
       session
           .getChannel()
           .sendMessage(
@@ -97,42 +116,63 @@ if (content != null) {
     RepairRequest request = reply.getRequest();
     for (Map.Entry<ByteString, RepairRequest> pending : requests.entrySet()) {
       if (pending.getValue().equals(request)) {
-        try { replaceRecord(pending.getKey(), request, reply.getContent()); requests.remove(pending.getKey());
-} catch (CorruptRecordException predecessorFailure) { scheduleRepair(predecessorFailure, 0); }
+        try {
+          replaceRecord(pending.getKey(), request, reply.getContent());
+        } catch (CorruptRecordException predecessorFailure) {
+          scheduleRepair(predecessorFailure, 0);
+        }
         return;
       }
     }
   }
 
   /** Returns false if the record of {@code key} is of a kind that no peer can supply. */
-private boolean addRequest(ByteString key) {
+  private boolean addRequest(ByteString key) {
     RepairRequest.Builder request = RepairRequest.newBuilder();
-    EntryId id = RecordType.LOG.matchesKey(key) ? state.getAncestry().findEntryAt(RecordType.readNumber(key)) : null;
+    EntryId id =
+        RecordType.LOG.matchesKey(key)
+            ? state.getAncestry().findEntryAt(RecordType.readNumber(key))
+            : null;
     if (id != null) {
       request.setEntry(id.toMessage());
     } else if (RecordType.CHUNK.matchesKey(key)) {
-      request.setSnapshotId(state.getSnapshots().getBySlot(RecordType.readNumber(key)).getManifest().getId()).setChunkIndex((int) RecordType.readNumber(key.substring(Long.BYTES)));
-    } else { return false; }
+      request
+          .setSnapshotId(
+              state.getSnapshots().getBySlot(RecordType.readNumber(key)).getManifest().getId())
+          .setChunkIndex((int) RecordType.readNumber(key.substring(Long.BYTES)));
+    } else {
+      return false;
+    }
     requests.put(key, request.build());
     return true;
-}
+  }
 
-/** A read error can be transient, and a newer snapshot can replace the corrupt one. */
-private boolean isObsolete(ByteString key, RepairRequest request) {
- return isReadable(key) || (!request.hasEntry() && state.getSnapshots().findById(request.getSnapshotId()) == null);
-}
+  /** A record can also become readable by itself, or be deleted with a superseded snapshot. */
+  private boolean isObsolete(ByteString key, RepairRequest request) {
+    return isReadable(key)
+        || (!request.hasEntry() && state.getSnapshots().findById(request.getSnapshotId()) == null);
+  }
 
-private boolean isReadable(ByteString key) {
- try { return state.getStore().findBytes(key) != null; } catch (CorruptRecordException e) { return false; }
-}
+  private boolean isReadable(ByteString key) {
+    try {
+      return state.getStore().findBytes(key) != null;
+    } catch (CorruptRecordException e) {
+      return false;
+    }
+  }
 
-private @Nullable ByteString findContent(RepairRequest request) {
- if (request.hasEntry()) { return state.getLog().findEntryBytes(EntryId.fromMessage(request.getEntry())); }
- StoredSnapshot snapshot = state.getSnapshots().findById(request.getSnapshotId());
- return snapshot != null && Integer.compareUnsigned(request.getChunkIndex(), snapshot.getStoredChunkCount()) < 0 ? snapshot.readChunk(request.getChunkIndex()) : null;
-}
+  private @Nullable ByteString findContent(RepairRequest request) {
+    if (request.hasEntry()) {
+      return state.getLog().findEntryBytes(EntryId.fromMessage(request.getEntry()));
+    }
+    StoredSnapshot snapshot = state.getSnapshots().findById(request.getSnapshotId());
+    return snapshot != null
+            && Integer.compareUnsigned(request.getChunkIndex(), snapshot.getStoredChunkCount()) < 0
+        ? snapshot.readChunk(request.getChunkIndex())
+        : null;
+  }
 
-private void replaceRecord(ByteString key, RepairRequest request, ByteString content) {
+  private void replaceRecord(ByteString key, RepairRequest request, ByteString content) {
     StoredSnapshot snapshot = state.getSnapshots().findById(request.getSnapshotId());
     if (request.hasEntry()) {
       Entry entry = Entry.parse(state.getGroupId(), content);

@@ -116,15 +116,19 @@ final class DeletionCheck {
   }
 
   /** A clone of {@code remover} can make the deletion final, by confirming it with the same key. */
-private void checkDeletionIsVoid(DeviceReplica remover) {
- if (remover.reportsDeletion()) {
-  Invariant.DELETION_IS_FINAL.check(world.devices.stream().filter(device -> device.getId().equals(remover.getId())).count() > 1, () -> "An admin whom " + remover + " had removed has deleted the group");
- } else {
-  world.trace.countState(RareState.DELETION_VOIDED); FinalCheck.confirmDevicesAndCheck(group);
- }
-}
+  private void checkDeletionIsVoid(DeviceReplica remover) {
+    if (remover.reportsDeletion()) {
+      Invariant.DELETION_IS_FINAL.check(
+          world.devices.stream().filter(device -> device.getId().equals(remover.getId())).count()
+              > 1,
+          () -> "An admin whom " + remover + " had removed has deleted the group");
+    } else {
+      world.trace.countState(RareState.DELETION_VOIDED);
+      FinalCheck.confirmDevicesAndCheck(group);
+    }
+  }
 
-private void healAndWait() {
+  private void healAndWait() {
     faults.heal(/* fullNetworkPercent= */ 100, /* machinePercent= */ 100);
     world.scheduler.advanceTime(HealBudget.PROMISED_MILLIS);
     new QuiescenceCheck(world).waitUntilQuiet();

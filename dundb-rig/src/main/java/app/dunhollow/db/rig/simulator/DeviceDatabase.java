@@ -89,7 +89,7 @@ final class DeviceDatabase {
     return runQuery("SELECT * FROM items").columns().contains(column);
   }
 
-  boolean isAwaitingKey() {
+  boolean hasUnappliedItems() {
     List<ByteString> keyIds = new ArrayList<>();
     new RecordStore(database).scanBytes(RecordType.UNAPPLIED, 0, (key, keyId) -> keyIds.add(keyId));
     return !keyIds.isEmpty();

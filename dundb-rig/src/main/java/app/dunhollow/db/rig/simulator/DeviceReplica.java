@@ -145,8 +145,9 @@ final class DeviceReplica extends SimulatedReplica {
       return view;
     }
     observedCommitCount = device.getCommitCount();
-    if (group.deleted && reportsDeletion()) {
-      // The rows must return if the deletion proves void.
+    if (group.deleted
+        && (reportsDeletion() || (!corruptKeys.isEmpty() && getDatabase().hasUnappliedItems()))) {
+      // The rows must return if the deletion proves void, once the log is readable.
       return view;
     }
     DeviceView current = getDatabase().readView();
@@ -169,7 +170,7 @@ final class DeviceReplica extends SimulatedReplica {
           toString(),
           view,
           write ->
-              getDatabase().isAwaitingKey()
+              getDatabase().hasUnappliedItems()
                   || group.findRestrictedDevices().contains(write.author()),
           group.hasRevocations() ? readControlHashes() : Set.of());
     }
