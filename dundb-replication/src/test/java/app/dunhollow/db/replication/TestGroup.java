@@ -67,6 +67,23 @@ public final class TestGroup {
     founder.replica.found(founding, ByteString.copyFromUtf8("catalog"));
   }
 
+  /** Creates an empty network for the group of {@code original}; see {@link #startCopy}. */
+  public TestGroup(TestGroup original) {
+    network.setDefaultDelayMillis(1);
+    scheduler.advanceTime(original.scheduler.getMonotonicMillis());
+    groupId = original.groupId;
+    hostList = original.hostList;
+    founder = createCopy(original.founder);
+  }
+
+  /** Starts a machine with the key, address and disk of {@code original}, from another network. */
+  public TestMachine startCopy(TestMachine original) {
+    TestMachine copy = original.identity == founder.identity ? founder : createCopy(original);
+    copy.disk = original.disk.copy();
+    copy.start();
+    return copy;
+  }
+
   /** Starts a new device that has redeemed {@code invitation}. */
   public TestMachine startJoin(Invitation invitation) {
     TestMachine joiner = createMachine(Identity.generate(random), false);
@@ -145,6 +162,14 @@ public final class TestGroup {
             devices.stream()
                 .allMatch(device -> device.disk.getRows().size() == expectedRows.size()));
     devices.forEach(device -> assertThat(device.disk.getRows()).isEqualTo(expectedRows));
+  }
+
+  private TestMachine createCopy(TestMachine original) {
+    return new TestMachine(
+        this,
+        original.identity,
+        original.transport.getLocalAddresses().get(0),
+        hostList.findHost(original.identity.getId()) != null);
   }
 
   private TestMachine createMachine(Identity identity, boolean host) {

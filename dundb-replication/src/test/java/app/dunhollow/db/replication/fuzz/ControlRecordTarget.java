@@ -2,14 +2,22 @@ package app.dunhollow.db.replication.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.keys.KeyRing;
+import app.dunhollow.db.replication.membership.AdmissionDecision;
+import app.dunhollow.db.replication.membership.AdmissionRequest;
+import app.dunhollow.db.replication.membership.Attestations;
 import app.dunhollow.db.replication.membership.ControlGroup;
 import app.dunhollow.db.replication.membership.ControlReplica;
 import app.dunhollow.db.replication.membership.ControlReplica.ControlEntry;
+import app.dunhollow.db.replication.membership.Deletions;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.membership.wire.DropRecord;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -41,7 +49,37 @@ final class ControlRecordTarget implements FuzzTarget {
     founder.syncFrom(admin, unconfirmed, tablet);
     founder.applyEdit(editor -> editor.createConfirmation(unconfirmed.getId()));
     founder.applyEdit(editor -> editor.createFleetChange(group.fleet));
-    founder.applyEdit(MembershipEditor::createLeave);
+    Invitation limited =
+        founder.issueInvitation(new InvitationOptions(Role.ADMIN, 1_000, 1, false)).invitation();
+    for (ControlReplica host : group.hosts) {
+      host.syncFrom(founder);
+    }
+    for (ControlReplica host : group.hosts.subList(0, 2)) {
+      MachineId joiner = group.createDevice().getId();
+      AdmissionDecision decision =
+          new AdmissionRequest(
+                  host.membership,
+                  host.getId(),
+                  new Endpoint(joiner, List.of()),
+                  limited.createJoinProof(joiner),
+                  1)
+              .createAdmission();
+      host.appendRecord(((AdmissionDecision.Admit) decision).controlRecord());
+      founder.syncFrom(host);
+    }
+    ByteString departure = new MembershipEditor(founder.membership, founder.getId()).createLeave();
+    founder.applyEdit(editor -> editor.createDropAuthorization(DropRecord.getDefaultInstance()));
+    founder.applyEdit(MembershipEditor::createDeletion);
+    writer.syncFrom(founder);
+    writer.appendRecord(new Deletions(writer.membership).createReceipt(writer.getId()));
+    founder.syncFrom(writer);
+    founder.appendRecord(departure);
+    for (ControlReplica host : group.hosts.subList(0, 2)) {
+      Attestations attestations = new Attestations(host.membership);
+      host.syncFrom(founder);
+      attestations.createRecords(host.getId()).forEach(host::appendRecord);
+      founder.syncFrom(host);
+    }
     history = founder.getEntries();
   }
 
@@ -68,6 +106,7 @@ final class ControlRecordTarget implements FuzzTarget {
     assertThat(forward.getMembers()).isEqualTo(backward.getMembers());
     assertThat(forward.getInvitations()).isEqualTo(backward.getInvitations());
     assertThat(forward.getHosts()).isEqualTo(backward.getHosts());
+    assertThat(forward.isDeleted()).isEqualTo(backward.isDeleted());
     new KeyRing(forward, group.founder.identity, List.of()).getEncryptionKeyId();
   }
 }

@@ -19,9 +19,11 @@ import java.util.List;
 
 /** A peer that sends arbitrary sync messages to one machine of a {@link TestGroup}. */
 public final class ModifiedPeer implements StreamListener {
+  private static final long EFFECT_MILLIS = 200;
+
   public final List<SyncMessage> receivedMessages = new ArrayList<>();
   private final TestGroup group;
-  private final PeerStream stream;
+  private PeerStream stream;
 
   /** Opens a stream to {@code target} with the key {@code identity}. */
   public ModifiedPeer(TestGroup group, Identity identity, TestMachine target, SyncMessage opening) {
@@ -35,7 +37,20 @@ public final class ModifiedPeer implements StreamListener {
             target.transport.getEndpoint(),
             () -> OpeningMessage.encode(group.groupId, opening),
             this);
-    group.scheduler.advanceTime(500);
+    group.scheduler.advanceTime(EFFECT_MILLIS);
+  }
+
+  /** Takes the key and address of {@code machine}, and accepts the first stream to it. */
+  public ModifiedPeer(TestGroup group, TestMachine machine) {
+    this.group = group;
+    new MultiplexedNetwork(
+            group.network.attach(machine.identity.getId(), machine.transport.getLocalAddresses()),
+            group.environment)
+        .acceptStreams(
+            (accepted, opening) -> {
+              stream = stream == null ? accepted : stream;
+              return this;
+            });
   }
 
   /** Returns the opening of an active session by a peer that holds nothing. */
@@ -48,10 +63,19 @@ public final class ModifiedPeer implements StreamListener {
         .build();
   }
 
+  /** Sends {@code messages} 1 ms apart, so that each is committed, and waits for their effects. */
+  public void sendMessages(List<ByteString> messages) {
+    for (ByteString message : messages) {
+      stream.sendMessage(message);
+      group.scheduler.advanceTime(1);
+    }
+    group.scheduler.advanceTime(EFFECT_MILLIS);
+  }
+
   /** Sends {@code message} and waits for its effects. */
   public void sendMessage(ByteString message) {
     stream.sendMessage(message);
-    group.scheduler.advanceTime(500);
+    group.scheduler.advanceTime(EFFECT_MILLIS);
   }
 
   @Override
