@@ -451,6 +451,16 @@ paths:
         '204':
           description: No content
         default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/key-rotation:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: rotateKey
+      summary: Encrypt later commits under a new content key. Needs an admin.
+      responses:
+        '204':
+          description: No content
+        default: {$ref: '#/components/responses/Error'}
   /v1/groups/{group_id}/leave:
     parameters:
       - {name: group_id, in: path, required: true, schema: {type: string}}

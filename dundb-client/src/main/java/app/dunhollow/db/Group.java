@@ -203,6 +203,12 @@ public interface Group {
   void confirmDevice(String deviceId);
 
   /**
+   * Encrypts later commits under a new content key, for example after a copy of the present one has
+   * leaked. A removal or revocation does this by itself. Needs an admin.
+   */
+  void rotateKey();
+
+  /**
    * Makes this device the most senior admin, on the authority of {@link
    * RecoverableGroup#recoveryKey}. A device that is not a member passes the key to {@link
    * Device#joinGroup} instead.
@@ -233,8 +239,9 @@ public interface Group {
   void forget(boolean discardUnreplicated);
 
   /**
-   * Deletes this group for everyone: hosts and members erase it as they learn. {@link
-   * #awaitReplicated} tells when the deletion has left this device. Needs an admin.
+   * Deletes this group for everyone: members erase their tables as they learn, and the encrypted
+   * log follows once every machine has learned, or after 30 days. {@link #awaitReplicated} tells
+   * when the deletion has left this device. Needs an admin.
    */
   void delete();
 }

@@ -261,6 +261,11 @@ final class DefaultGroup implements Group {
   }
 
   @Override
+  public void rotateKey() {
+    membership.rotateKey();
+  }
+
+  @Override
   public void recoverAdmin(String recoveryKey) {
     membership.recoverAdmin(Invitation.parse(recoveryKey));
   }

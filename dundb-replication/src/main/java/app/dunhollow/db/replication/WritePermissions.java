@@ -29,10 +29,11 @@ record WritePermissions(GroupState state, MachineId self, JoinState joinState) {
       throw new NotYetSyncedException(
           "Write rejected, not yet synced: groupId=" + state.getGroupId() + ", state=" + joinState);
     }
-    Role role =
-        phase == GateRecord.Phase.SYNCED && !state.getMembership().isDeleted()
-            ? state.getMembership().getRole(self)
-            : null;
+    if (state.hasFounding() && state.getMembership().isDeleted()) {
+      throw new PermissionDeniedException(
+          "Write rejected, an admin has deleted the group: groupId=" + state.getGroupId());
+    }
+    Role role = phase == GateRecord.Phase.SYNCED ? state.getMembership().getRole(self) : null;
     if (role == null) {
       throw new PermissionDeniedException(
           "Write rejected, this device is not a member: groupId="

@@ -82,6 +82,14 @@ public final class MembershipOperations {
     editMembership(editor -> editor.createRoleChange(memberId, toMembershipRole(role)));
   }
 
+  public void rotateKey() {
+    editMembership(
+        editor -> {
+          editor.checkAdmin("Rotating the key");
+          return replica.getKeyRing().createRotationRecord(machine.environment().random());
+        });
+  }
+
   public void recoverAdmin(Invitation recoveryKey) {
     updateReplica(
         () ->

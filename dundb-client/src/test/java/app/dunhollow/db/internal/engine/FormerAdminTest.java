@@ -1,6 +1,7 @@
 package app.dunhollow.db.internal.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import app.dunhollow.db.GroupState;
 import app.dunhollow.db.InvitationOptions;
@@ -13,12 +14,14 @@ import app.dunhollow.db.core.net.VirtualNetwork;
 import app.dunhollow.db.core.net.VirtualTransport;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
+import app.dunhollow.db.error.PermissionDeniedException;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.ReplicaRouter;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.link.MultiplexedNetwork;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.MembershipEditor;
+import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -137,6 +140,22 @@ class FormerAdminTest {
       assertThat(device.getReader().getGroupName()).isEqualTo("Home");
       assertThat(queryIds(device, "note_ids")).containsExactly("first", "offline");
     }
+  }
+
+  @Test
+  void onlyAnAdminRotatesTheKey() {
+    ByteString firstKeyId = writer.getReplica().getKeyRing().getEncryptionKeyId();
+    admin.getMembership().rotateKey();
+    execute(admin, null, "INSERT INTO chores (id) VALUES ('cook')");
+    demoteAdmin();
+    scheduler.advanceTime(30_000);
+
+    assertThat(writer.getReplica().getKeyRing().getEncryptionKeyId())
+        .isNotNull()
+        .isNotEqualTo(firstKeyId);
+    assertThat(queryIds(writer, "chores")).containsExactly("cook");
+    assertThatThrownBy(admin.getMembership()::rotateKey)
+        .isInstanceOf(PermissionDeniedException.class);
   }
 
   private void demoteAdmin() {

@@ -40,6 +40,27 @@ public final class AdmissionRequest {
     this.wallMillis = wallMillis;
   }
 
+  /**
+   * Completes {@code joinProof} for a device that has records of the group. A joiner sends no
+   * entries, so a donor may not know of its departure, and would then write no new admission.
+   */
+  public static ByteString addEndedGrants(
+      ByteString joinProof, Membership membership, MachineId joiner) {
+    JoinProof.Builder proof = parseProof(joinProof).toBuilder();
+    if (membership.isRemoved(joiner)) {
+      for (DeviceGrant grant : membership.getGraph().getGrants(joiner)) {
+        boolean renewable =
+            grant.invitation != null
+                && grant.invitation.getInvitationId().equals(proof.getInvitationId())
+                && membership.getResolution().lacksOnlyAdmission(grant);
+        if (!renewable) {
+          proof.addEndedGrants(grant.id);
+        }
+      }
+    }
+    return proof.build().toByteString();
+  }
+
   /** Parks a request for which {@link #findUseLimit} returns a limit. */
   public AdmissionDecision decide() {
     AdmissionDecision outcome = checkPreconditions();
@@ -96,7 +117,7 @@ public final class AdmissionRequest {
     if (invitation == null && proof.getSignature().size() == Identity.SIGNATURE_LENGTH) {
       return new AdmissionDecision.Park();
     }
-    if (membership.getRole(joiner.id()) != null) {
+    if (membership.getRole(joiner.id()) != null && !hasEndedAllGrants()) {
       return decideForMember();
     }
     if (invitation == null || !verifyProof(invitation)) {
@@ -116,7 +137,10 @@ public final class AdmissionRequest {
       return AdmissionDecision.Reject.forExhaustion(invitation.terms.getMaxUses());
     }
     if (membership.getGraph().getGrants(joiner.id()).stream()
-        .anyMatch(grant -> grant.invitation == invitation && !lacksOnlyAdmission(grant))) {
+        .anyMatch(
+            grant ->
+                grant.invitation == invitation
+                    && !membership.getResolution().lacksOnlyAdmission(grant))) {
       return new AdmissionDecision.Reject(
           "INVITATION_REVOKED",
           "This device was removed after it used the invitation; it needs a new one");
@@ -162,13 +186,12 @@ public final class AdmissionRequest {
             .toByteString());
   }
 
-  /** Returns whether nobody removed {@code grant}, but the departure of its donor made it void. */
-  private boolean lacksOnlyAdmission(DeviceGrant grant) {
-    Resolution resolution = membership.getResolution();
-    return !resolution.isValid(grant)
-        && !resolution.excludedNodes.contains(grant)
-        && membership.getGraph().revocations.stream()
-            .noneMatch(revocation -> revocation.devices().contains(grant));
+  private boolean hasEndedAllGrants() {
+    return membership.getGraph().getGrants(joiner.id()).stream()
+        .allMatch(
+            grant ->
+                !membership.getResolution().isActive(grant)
+                    || proof.getEndedGrantsList().contains(grant.id));
   }
 
   private boolean hasAdmitterMajority(InvitationGrant invitation) {

@@ -12,16 +12,17 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Keeps a resignation from voiding what its author did earlier. The author chooses which of its
- * records a resignation lists as seen, so other machines attest the omitted ones that they had
- * stored before it. See journal/membership-resolution.md.
+ * Keeps a revocation from voiding earlier records that it does not list as seen. Other machines
+ * attest that they had stored them before it. That covers all that a revocation omits, because its
+ * author chooses that list freely, and the removals that a removed admin had already delivered. See
+ * journal/membership-resolution.md.
  */
 public final class Attestations {
   private final Membership membership;
   private final AuthorityGraph graph;
   private int reviewedCount;
 
-  /** Reviews the resignations that are added to {@code membership} from now on. */
+  /** Reviews the revocations that are added to {@code membership} from now on. */
   public Attestations(Membership membership) {
     this.membership = membership;
     graph = membership.getGraph();
@@ -29,15 +30,14 @@ public final class Attestations {
   }
 
   /**
-   * Returns the attestations that {@code self} owes for the resignations since the last call. Hosts
+   * Returns the attestations that {@code self} owes for the revocations since the last call. Hosts
    * attest; without hosts, the most senior remaining admin device does.
    */
   public List<ByteString> createRecords(MachineId self) {
     List<ByteString> records = new ArrayList<>(0);
     for (; reviewedCount < graph.revocations.size(); reviewedCount++) {
       Revocation revocation = graph.revocations.get(reviewedCount);
-      List<ByteString> omittedIds =
-          revocation.isResignation() ? listOmittedIds(revocation) : List.of();
+      List<ByteString> omittedIds = listOmittedIds(revocation);
       if (!omittedIds.isEmpty() && isWitness(self)) {
         records.add(
             membership
@@ -45,7 +45,7 @@ public final class Attestations {
                     membership.isHost(self) ? null : membership.getResolution().findAuthority(self))
                 .setAttestation(
                     AttestationRecord.newBuilder()
-                        .setResignationRecord(revocation.source().id)
+                        .setRevocationRecord(revocation.source().id)
                         .addAllPreceding(omittedIds))
                 .build()
                 .toByteString());
@@ -56,13 +56,13 @@ public final class Attestations {
 
   /**
    * Returns the ids that an admin, or a majority of the hosts of one host list, has attested for
-   * {@code resignation}.
+   * {@code revocation}.
    */
   static Set<ByteString> findAttestedIds(
-      AuthorityGraph graph, Resolution resolution, Revocation resignation) {
+      AuthorityGraph graph, Resolution resolution, Revocation revocation) {
     Set<ByteString> attestedIds = new HashSet<>();
     Map<ByteString, Set<MachineId>> hostsById = new HashMap<>();
-    for (RecordNode record : graph.attestations.getOrDefault(resignation.source().id, List.of())) {
+    for (RecordNode record : graph.attestations.getOrDefault(revocation.source().id, List.of())) {
       List<ByteString> ids = record.content.getAttestation().getPrecedingList();
       if (record.authority == null) {
         ids.forEach(
@@ -81,23 +81,6 @@ public final class Attestations {
     return attestedIds;
   }
 
-  /**
-   * Returns the void revocations that this machine stored before a resignation which omits them.
-   * The attestations that restore them may still be on their way.
-   */
-  static List<Revocation> listOmittedRevocations(AuthorityGraph graph, Resolution resolution) {
-    List<Revocation> omitted = new ArrayList<>(graph.revocations);
-    omitted.removeIf(revocation -> resolution.isValid(revocation.source()));
-    Set<ByteString> omittedIds = new HashSet<>();
-    for (Revocation revocation : graph.revocations) {
-      if (!omitted.isEmpty() && revocation.isResignation()) {
-        omittedIds.addAll(listOmittedIds(revocation));
-      }
-    }
-    omitted.removeIf(revocation -> !omittedIds.contains(revocation.source().id));
-    return omitted;
-  }
-
   private boolean isWitness(MachineId self) {
     if (!membership.getHosts().isEmpty()) {
       return membership.isHost(self);
@@ -110,31 +93,39 @@ public final class Attestations {
             .noneMatch(grant -> resolution.isProtected(grant, authority));
   }
 
-  /**
-   * A deletion is never attested, so a stale witness cannot let a former admin delete the group.
-   */
-  private static List<ByteString> listOmittedIds(Revocation resignation) {
-    int resignationIndex = resignation.source().arrivalIndex;
+  private static List<ByteString> listOmittedIds(Revocation revocation) {
+    int arrivalIndex = revocation.source().arrivalIndex;
     Set<ByteString> ids = new LinkedHashSet<>();
-    List<Node> grants = new ArrayList<>(resignation.devices());
-    grants.addAll(resignation.roles());
+    List<Node> grants = new ArrayList<>(revocation.devices());
+    grants.addAll(revocation.roles());
     for (Node grant : grants) {
       for (Node dependent : grant.dependents) {
         if (dependent instanceof RecordNode record
-            && record.arrivalIndex < resignationIndex
-            && !record.content.hasDeletion()) {
+            && record.arrivalIndex < arrivalIndex
+            && canAttest(record, revocation)) {
           ids.add(record.id);
         }
       }
     }
-    for (InvitationGrant invitation : resignation.invitations()) {
+    for (InvitationGrant invitation : revocation.invitations()) {
       for (DeviceGrant grant : invitation.admitted) {
-        if (((RecordNode) grant.dependencies.get(0)).arrivalIndex < resignationIndex) {
+        if (revocation.isResignation()
+            && ((RecordNode) grant.dependencies.get(0)).arrivalIndex < arrivalIndex) {
           ids.add(grant.id);
         }
       }
     }
-    ids.removeAll(resignation.seenIds());
+    ids.removeAll(revocation.seenIds());
     return List.copyOf(ids);
+  }
+
+  /**
+   * A deletion is never attested, so a stale witness cannot let a former admin delete the group.
+   */
+  private static boolean canAttest(RecordNode record, Revocation revocation) {
+    List<ByteString> removedGrants = record.content.getRevocation().getDeviceGrantsList();
+    return revocation.isResignation()
+        ? !record.content.hasDeletion()
+        : !removedGrants.isEmpty() && !removedGrants.contains(record.content.getDeviceGrant());
   }
 }

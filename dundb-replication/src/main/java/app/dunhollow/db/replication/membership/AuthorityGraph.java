@@ -49,7 +49,7 @@ final class AuthorityGraph {
   /** In arrival order. */
   final List<InvitationGrant> limitedInvitations = new ArrayList<>(0);
 
-  /** Keyed by the record id of the resignation. */
+  /** Keyed by the record id of the revocation. */
   final Map<ByteString, List<RecordNode>> attestations = new HashMap<>();
 
   /** For each device with a key request: the invitations that it presented. */

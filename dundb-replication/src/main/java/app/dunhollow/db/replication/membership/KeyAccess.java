@@ -61,12 +61,12 @@ public final class KeyAccess {
 
   /**
    * Returns the entitled holders to which this device seals keys. That excludes exhausted
-   * invitations, and the targets of a revocation that awaits its attestations.
+   * invitations, and the targets of unsettled revocations.
    */
   public Set<MachineId> getRecipients() {
     Set<MachineId> recipients = listEntitled(false);
     Resolution resolution = membership.getResolution();
-    for (Revocation revocation : Attestations.listOmittedRevocations(graph, resolution)) {
+    for (Revocation revocation : listUnsettledRevocations()) {
       revocation.invitations().forEach(invitation -> recipients.remove(invitation.publicKey));
       for (DeviceGrant grant : revocation.devices()) {
         if (resolution.isActive(grant) && !resolution.isProtected(grant, revocation.author())) {
@@ -75,6 +75,27 @@ public final class KeyAccess {
       }
     }
     return recipients;
+  }
+
+  /** Returns the record ids of the void revocations that attestations in transit may restore. */
+  public Set<ByteString> listUnsettledIds() {
+    Set<ByteString> ids = new HashSet<>();
+    listUnsettledRevocations().forEach(revocation -> ids.add(revocation.source().id));
+    return ids;
+  }
+
+  /** Stops withholding keys because of the revocations with {@code recordIds}. */
+  public void markSettled(Set<ByteString> recordIds) {
+    membership.markSettled(recordIds);
+  }
+
+  private List<Revocation> listUnsettledRevocations() {
+    List<Revocation> revocations = new ArrayList<>(graph.revocations);
+    revocations.removeIf(
+        revocation ->
+            membership.getResolution().isValid(revocation.source())
+                || !membership.isUnsettled(revocation));
+    return revocations;
   }
 
   private Set<MachineId> listEntitled(boolean includeExhausted) {

@@ -19,9 +19,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,9 @@ public final class Membership {
   private final Map<ByteString, RecordNode> records = new LinkedHashMap<>();
   private @Nullable Resolution resolution;
   private long keyVersion;
+
+  /** Local to this process, and without effect on the resolution; see {@link KeyAccess}. */
+  private final Set<ByteString> settledIds = new HashSet<>();
 
   public Membership(Founding founding) {
     this.founding = founding;
@@ -319,6 +324,16 @@ public final class Membership {
       resolution = RevocationResolver.resolve(graph);
     }
     return resolution;
+  }
+
+  /** Without hosts, the witness may be offline for long, so no device waits for it. */
+  boolean isUnsettled(Revocation revocation) {
+    return !getHosts().isEmpty() && !settledIds.contains(revocation.source().id);
+  }
+
+  void markSettled(Set<ByteString> recordIds) {
+    settledIds.addAll(recordIds);
+    keyVersion++;
   }
 
   long getKeyVersion() {

@@ -48,6 +48,11 @@ public final class MembershipEditor {
     return membership.createRecordBuilder(authority).setInvitation(terms).build().toByteString();
   }
 
+  /** Throws unless the caller is a confirmed admin; the message names {@code operation}. */
+  public void checkAdmin(String operation) {
+    getAuthority(Role.ADMIN, operation);
+  }
+
   /** Distributes content keys. Needs a member, which may be unconfirmed. */
   public ByteString createKeyRecord(List<KeyShares> keys) {
     return membership

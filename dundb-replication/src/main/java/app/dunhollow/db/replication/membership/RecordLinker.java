@@ -258,7 +258,7 @@ final class RecordLinker {
     }
     graph
         .attestations
-        .computeIfAbsent(content.getResignationRecord(), id -> new ArrayList<>())
+        .computeIfAbsent(content.getRevocationRecord(), id -> new ArrayList<>())
         .add(record);
   }
 

@@ -82,6 +82,13 @@ final class Resolution {
     return isValid(grant) && !revokedGrants.contains(grant);
   }
 
+  /** Returns whether nobody removed {@code grant}, but the departure of its donor made it void. */
+  boolean lacksOnlyAdmission(DeviceGrant grant) {
+    return !isValid(grant)
+        && !excludedNodes.contains(grant)
+        && graph.revocations.stream().noneMatch(revocation -> revocation.devices().contains(grant));
+  }
+
   boolean isRevoked(InvitationGrant invitation) {
     return !isValid(invitation.source) || revokedInvitations.contains(invitation);
   }

@@ -82,13 +82,13 @@ final class RevocationResolver {
     return changed;
   }
 
-  /** Adds the attested ids to what each resignation has seen, and returns whether any was new. */
+  /** Adds the attested ids to what each revocation has seen, and returns whether any was new. */
   private boolean collectAttestations(List<Revocation> revocations) {
     boolean changed = false;
     for (int index = 0; index < revocations.size() && !graph.attestations.isEmpty(); index++) {
       Revocation revocation = revocations.get(index);
       Set<ByteString> ids = Attestations.findAttestedIds(graph, resolution, revocation);
-      if (revocation.isResignation() && !revocation.seenIds().containsAll(ids)) {
+      if (!revocation.seenIds().containsAll(ids)) {
         revocations.set(index, revocation.withSeenIds(ids));
         changed = true;
       }

@@ -22,7 +22,7 @@ import java.util.List;
  * JOINING -> SYNCED: everything up to a donor's target frontier is stored and applied
  * JOINING -> REJECTED: a donor refused the invitation
  * SYNCED -> REMOVED: a peer proved the removal of this device
- * REMOVED -> SYNCED: a peer that holds the removal reported that it has no effect
+ * REMOVED -> SYNCED: a peer reported that the removal has no effect
  * </pre>
  */
 public final class Gate {

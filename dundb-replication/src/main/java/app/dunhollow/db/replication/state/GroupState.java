@@ -205,8 +205,8 @@ public final class GroupState {
     return appended;
   }
 
-  /** Attests what new resignations omit. A joiner knows only its donor's order, so it does not. */
-  public void attestResignations() {
+  /** Attests what new revocations omit. A joiner knows only its donor's order, so it does not. */
+  public void attestOmittedRecords() {
     List<ByteString> records =
         requireNonNull(attestations).createRecords(machine.identity().getId());
     if (gate.getPhase() != GateRecord.Phase.JOINING) {

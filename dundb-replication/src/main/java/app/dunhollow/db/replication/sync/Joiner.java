@@ -9,6 +9,7 @@ import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.membership.AdmissionRequest;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.Holdings;
@@ -65,7 +66,11 @@ final class Joiner {
     this.state = context.state;
     List<Invitation> invitations = state.getGate().getInvitations();
     invitation = invitations.get(invitations.size() - 1);
-    proof = invitation.createJoinProof(context.self);
+    ByteString joinProof = invitation.createJoinProof(context.self);
+    proof =
+        state.hasFounding()
+            ? AdmissionRequest.addEndedGrants(joinProof, state.getMembership(), context.self)
+            : joinProof;
     invitation.getDonors().forEach(this::addCandidate);
   }
 

@@ -1,20 +1,23 @@
 package app.dunhollow.db.replication.sync;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.EntryReference;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.state.Gate;
+import app.dunhollow.db.replication.state.GroupState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
 /**
  * Lets a removed device find out that its removal has lost its effect, which happens when a senior
- * admin concurrently removed the remover. Only a peer that holds the removal can answer, so a stale
- * peer never reopens the gate.
+ * admin concurrently removed the remover. Only a peer that holds the removal, or knows that its
+ * author is no longer an admin, can answer.
  */
 final class ReinstatementProbe implements ChannelHandler {
   private static final long INITIAL_INTERVAL_MILLIS = 2_000;
@@ -32,11 +35,11 @@ final class ReinstatementProbe implements ChannelHandler {
     deadlineMillis = context.getNowMillis() + intervalMillis;
   }
 
-  /** Echoes {@code removal} if this machine holds it and the caller is a member nonetheless. */
+  /** Echoes {@code removal} if this machine knows it to be void. */
   static void answerProbe(SyncContext context, Channel channel, EntryReference removal) {
     if (context.canSync()
         && context.isTrusted(channel.getPeer())
-        && context.state.getAncestry().containsAll(EntryId.fromMessages(List.of(removal)))) {
+        && canJudgeRemoval(context.state, EntryId.fromMessage(removal))) {
       channel.sendMessage(SyncMessage.newBuilder().setReinstatement(removal));
     } else {
       channel.close();
@@ -69,6 +72,14 @@ final class ReinstatementProbe implements ChannelHandler {
   @Override
   public void handleClose() {
     // A peer closes the stream when the removal is in effect, or when it cannot tell.
+  }
+
+  /** A removed admin's last records may have reached nobody but the device that it removed. */
+  private static boolean canJudgeRemoval(GroupState state, EntryId removal) {
+    MachineId author = removal.chain().author();
+    return state.getAncestry().containsEntry(removal)
+        || (state.getMembership().couldCommit(author, true)
+            && state.getMembership().getRole(author) != Role.ADMIN);
   }
 
   private boolean dialPeers() {

@@ -221,7 +221,7 @@ public final class SyncEngine {
   private void handleMembershipChange() {
     membershipVersion = state.getMembershipVersion();
     context.topologyChanged = true;
-    state.attestResignations();
+    state.attestOmittedRecords();
     state.retryUnapplied();
     if (context.hostPolicy != null) {
       ByteString record =

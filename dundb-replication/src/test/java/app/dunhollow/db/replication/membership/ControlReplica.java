@@ -110,6 +110,8 @@ public final class ControlReplica {
 
   /** Returns whether a grant was needed. */
   public boolean grantKeys() {
+    KeyAccess access = new KeyAccess(membership);
+    access.markSettled(access.listUnsettledIds());
     ByteString grant = keyRing.createGrantRecord(environment.random());
     if (grant != null) {
       appendRecord(grant);

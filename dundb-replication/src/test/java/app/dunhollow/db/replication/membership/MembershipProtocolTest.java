@@ -13,6 +13,7 @@ import app.dunhollow.db.replication.TestMachine;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
+import app.dunhollow.db.replication.keys.KeyRing;
 import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -134,6 +135,24 @@ class MembershipProtocolTest {
         10_000, () -> member.getStatus().replicated() && member.getStatus().lastError() == null);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void deviceWhoseDepartureReachedNobodyCanJoinAgain(int hostCount) {
+    group = new TestGroup(hostCount, 50);
+    TestMachine member = group.addMember();
+    group.network.isolateMachine(member.transport);
+    member.writeRow("unsent");
+    applyEdit(member, MembershipEditor::createLeave);
+
+    member.replica.join(group.founder.createInvitation());
+    healAfterQuietPeriod();
+
+    member.writeRow("rejoined");
+    group.founder.writeRow("by the founder");
+    group.assertConvergence(10_000, List.of(group.founder, member));
+    assertThat(group.founder.replica.getMembership().getMembers()).hasSize(2);
+  }
+
   @Test
   void departureDeliversEarlierWritesToEveryHost() {
     group = new TestGroup(3, 50);
@@ -153,8 +172,29 @@ class MembershipProtocolTest {
   }
 
   @Test
-  void deviceReturnsWhenItsRemoverWasRemovedConcurrently() {
+  void removalThatReachedTheHostsOutlastsItsAuthorsConcurrentRemoval() {
     group = new TestGroup(3, 50);
+    TestMachine admin = addMember(group.founder, Role.ADMIN);
+    TestMachine writer = group.addMember();
+    group.network.isolateMachine(group.founder.transport);
+    removeDevice(group.founder, admin);
+    removeDevice(admin, writer);
+    admin.writeRow("secret");
+
+    healAfterQuietPeriod();
+
+    Membership membership = group.founder.replica.getMembership();
+    assertThat(membership.getMembers()).hasSize(1);
+    assertThat(group.founder.disk.getRows()).contains("secret");
+    assertThat(
+            new KeyRing(membership, writer.identity, List.of())
+                .findKey(admin.replica.getKeyRing().getEncryptionKeyId()))
+        .isNull();
+  }
+
+  @Test
+  void deviceReturnsWhenItsRemoverWasRemovedConcurrently() {
+    group = new TestGroup(0, 50);
     TestMachine admin = addMember(group.founder, Role.ADMIN);
     TestMachine writer = group.addMember();
     group.network.isolateMachine(group.founder.transport);

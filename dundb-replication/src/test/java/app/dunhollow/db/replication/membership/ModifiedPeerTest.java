@@ -2,6 +2,7 @@ package app.dunhollow.db.replication.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
@@ -14,9 +15,14 @@ import app.dunhollow.db.replication.membership.wire.AdmissionRecord;
 import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.JoinRequest;
 import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.ManifestBody;
 import app.dunhollow.db.replication.proto.ProofRequest;
 import app.dunhollow.db.replication.proto.SignedEntry;
+import app.dunhollow.db.replication.proto.SignedManifest;
+import app.dunhollow.db.replication.proto.SnapshotChunk;
+import app.dunhollow.db.replication.proto.SnapshotOffer;
 import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
@@ -99,6 +105,37 @@ class ModifiedPeerTest {
     assertRefused(signCommit(reader.identity, Entry.KIND_COMMIT), "PERMISSION_DENIED");
     assertRefused(
         signCommit(Identity.generate(group.random), Entry.KIND_COMMIT), "PERMISSION_DENIED");
+  }
+
+  @Test
+  void demotedWritersCommitsAndSnapshotsChangeNothing() {
+    ModifiedPeer earlyPeer =
+        new ModifiedPeer(group, member, target, ModifiedPeer.createSessionOpening());
+    ByteString control =
+        new RecordStore(target.disk)
+            .readMessages(RecordType.CONTROL, 0, 1, LogItem.parser())
+            .get(0)
+            .getEntry();
+    earlyPeer.sendMessage(
+        SyncMessage.newBuilder()
+            .setBatch(Batch.newBuilder().addStagedEntries(control))
+            .build()
+            .toByteString());
+    MembershipProtocolTest.applyEdit(
+        group.founder, editor -> editor.createRoleChange(memberId, Role.READER));
+    group.waitUntilQuiet();
+    int itemCount = countLogItems();
+
+    sendSnapshot(earlyPeer);
+    sendEntry(signCommit(member, Entry.KIND_COMMIT));
+
+    assertThat(countLogItems()).isEqualTo(itemCount);
+    assertThat(group.founder.disk.getRows()).containsExactly("catalog");
+
+    MembershipProtocolTest.applyEdit(
+        group.founder, editor -> editor.createRoleChange(memberId, Role.WRITER));
+    sendSnapshot(new ModifiedPeer(group, member, target, ModifiedPeer.createSessionOpening()));
+    assertThat(group.founder.disk.getRows()).containsExactly("catalog", "injected");
   }
 
   @Test
@@ -213,6 +250,48 @@ class ModifiedPeerTest {
             .build()
             .toByteString());
     return peer;
+  }
+
+  private void sendSnapshot(ModifiedPeer peer) {
+    ContentKey key = group.founder.replica.getKeyRing().getHeadKeys().get(0);
+    ManifestBody.Builder body =
+        ManifestBody.newBuilder()
+            .setAuthor(member.getId().bytes())
+            .setKeyId(key.getId())
+            .addFrontier(
+                Entry.parse(group.groupId, signCommit(member, Entry.KIND_COMMIT))
+                    .getId()
+                    .toMessage());
+    List<ByteString> chunks = new ArrayList<>();
+    for (String text : List.of("valid", "injected")) {
+      ByteString chunk =
+          key.getKey().encrypt(ByteString.copyFromUtf8(text), group.groupId.bytes(), group.random);
+      chunks.add(chunk);
+      body.addChunks(
+          ManifestBody.Chunk.newBuilder()
+              .setHash(Hashes.computeHash("dundb/chunk/1", chunk))
+              .setByteCount(chunk.size()));
+    }
+    SignedManifest.Builder manifest =
+        SignedManifest.newBuilder().setBody(body.build().toByteString());
+    ByteString id = new Manifest(group.groupId, manifest.build()).getId();
+    peer.sendMessage(
+        SyncMessage.newBuilder()
+            .setSnapshotOffer(
+                SnapshotOffer.newBuilder().setManifest(manifest.setSignature(member.signHash(id))))
+            .build()
+            .toByteString());
+    for (ByteString chunk : chunks) {
+      peer.sendMessage(
+          SyncMessage.newBuilder()
+              .setChunk(
+                  SnapshotChunk.newBuilder()
+                      .setSnapshotId(id)
+                      .setIndex(chunks.indexOf(chunk))
+                      .setCiphertext(chunk))
+              .build()
+              .toByteString());
+    }
   }
 
   private ByteString signCommit(Identity author, int kind) {

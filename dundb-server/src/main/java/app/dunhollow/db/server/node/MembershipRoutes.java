@@ -34,6 +34,7 @@ final class MembershipRoutes {
         GROUP_PATH + "/devices/{device_id}/confirmation",
         WRITE,
         MembershipRoutes::confirmDevice);
+    router.addRoute("POST", GROUP_PATH + "/key-rotation", WRITE, MembershipRoutes::rotateKey);
     router.addRoute("POST", GROUP_PATH + "/recovery", WRITE, MembershipRoutes::recoverAdmin);
   }
 
@@ -93,6 +94,11 @@ final class MembershipRoutes {
 
   private static Response confirmDevice(ApiRequest request) {
     request.getGroup().confirmDevice(request.getPathParameter("device_id"));
+    return Response.ofNoContent();
+  }
+
+  private static Response rotateKey(ApiRequest request) {
+    request.getGroup().rotateKey();
     return Response.ofNoContent();
   }
 

@@ -188,6 +188,7 @@ class OpenApiTest extends ApiFixture {
       host.setSoTimeout(30_000);
       host.accept().close();
     }
+    callOperation("POST", groupPath + "/key-rotation", null);
     callOperation("POST", groupPath + "/deletion", null);
     assertThat(
             sendRequest("POST", groupPath + "/execute", toTransaction("DELETE FROM notes"))
