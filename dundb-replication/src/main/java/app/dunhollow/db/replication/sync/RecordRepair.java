@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.sync;
 
+import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.RefusedInputException;
@@ -8,11 +9,14 @@ import app.dunhollow.db.replication.proto.RepairRequest;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.state.LogApplier;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
-import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,10 +25,15 @@ final class RecordRepair {
   private static final Logger LOG = LoggerFactory.getLogger(RecordRepair.class);
   private static final long REQUEST_INTERVAL_MILLIS = 2_000;
 
+  /** Damage is often local, and each entry that is found later costs another round trip. */
+  private static final int NEIGHBOR_CHECK_COUNT = 64;
+
   private final GroupState state;
 
-  /** The key of each corrupt record, and the request that identifies its content. */
-  private final Map<ByteString, RepairRequest> requests = new LinkedHashMap<>();
+  /**
+   * The request for each corrupt record, in key order: an entry is rebuilt from its predecessor.
+   */
+  private final Map<ByteString, RepairRequest> requests = new TreeMap<>(Bytes.ORDER);
 
   private long nextRequestMillis;
 
@@ -40,24 +49,19 @@ final class RecordRepair {
     if (requests.containsKey(key)) {
       return;
     }
-    RepairRequest.Builder request = RepairRequest.newBuilder();
-    EntryId id =
-        RecordType.LOG.matchesKey(key)
-            ? state.getAncestry().findEntryAt(RecordType.readNumber(key))
-            : null;
-    if (id != null) {
-      request.setEntry(id.toMessage());
-    } else if (RecordType.CHUNK.matchesKey(key)) {
-      request
-          .setSnapshotId(
-              state.getSnapshots().getBySlot(RecordType.readNumber(key)).getManifest().getId())
-          .setChunkIndex((int) RecordType.readNumber(key.substring(Long.BYTES)));
-    } else {
+    if (!addRequest(key)) {
       throw failure;
     }
     LOG.warn("{}, groupId={}; fetching it from a peer", failure.getMessage(), state.getGroupId());
-    requests.put(key, request.build());
     nextRequestMillis = nowMillis;
+    if (RecordType.LOG.matchesKey(key)) {
+      long position = RecordType.readNumber(key);
+      long endPosition = Math.min(state.getLog().getEnd(), position + NEIGHBOR_CHECK_COUNT);
+      LongStream.rangeClosed(Math.max(1, position - NEIGHBOR_CHECK_COUNT), endPosition)
+          .mapToObj(RecordType.LOG::createKey)
+          .filter(neighbor -> !isReadable(neighbor))
+          .forEach(this::addRequest);
+    }
   }
 
   boolean isPending() {
@@ -65,6 +69,15 @@ final class RecordRepair {
   }
 
   void sendRequests(SyncContext context) {
+    if (requests.entrySet().removeIf(pending -> isObsolete(pending.getKey(), pending.getValue()))) {
+      state.retryUnapplied();
+    }
+    LogApplier applier = state.getApplier();
+    if (applier != null) {
+      applier
+          .takeReadFailures()
+          .forEach(failure -> scheduleRepair(failure, context.getNowMillis()));
+    }
     while (!requests.isEmpty() && !context.sessions.isEmpty() && context.isDue(nextRequestMillis)) {
       nextRequestMillis = context.getNowMillis() + REQUEST_INTERVAL_MILLIS;
       for (Session session : context.sessions) {
@@ -83,13 +96,11 @@ final class RecordRepair {
     if (!session.isTrusted() || !session.getChannel().getStream().isWritable()) {
       return;
     }
-    StoredSnapshot snapshot = state.getSnapshots().findById(request.getSnapshotId());
     ByteString content = null;
-    if (request.hasEntry()) {
-      content = state.getLog().findEntryBytes(EntryId.fromMessage(request.getEntry()));
-    } else if (snapshot != null
-        && Integer.compareUnsigned(request.getChunkIndex(), snapshot.getStoredChunkCount()) < 0) {
-      content = snapshot.readChunk(request.getChunkIndex());
+    try {
+      content = findContent(request);
+    } catch (CorruptRecordException e) {
+      scheduleRepair(e, 0);
     }
     if (content != null) {
       session
@@ -105,11 +116,60 @@ final class RecordRepair {
     RepairRequest request = reply.getRequest();
     for (Map.Entry<ByteString, RepairRequest> pending : requests.entrySet()) {
       if (pending.getValue().equals(request)) {
-        replaceRecord(pending.getKey(), request, reply.getContent());
-        requests.remove(pending.getKey());
+        try {
+          replaceRecord(pending.getKey(), request, reply.getContent());
+        } catch (CorruptRecordException predecessorFailure) {
+          scheduleRepair(predecessorFailure, 0);
+        }
         return;
       }
     }
+  }
+
+  /** Returns false if the record of {@code key} is of a kind that no peer can supply. */
+  private boolean addRequest(ByteString key) {
+    RepairRequest.Builder request = RepairRequest.newBuilder();
+    EntryId id =
+        RecordType.LOG.matchesKey(key)
+            ? state.getAncestry().findEntryAt(RecordType.readNumber(key))
+            : null;
+    if (id != null) {
+      request.setEntry(id.toMessage());
+    } else if (RecordType.CHUNK.matchesKey(key)) {
+      request
+          .setSnapshotId(
+              state.getSnapshots().getBySlot(RecordType.readNumber(key)).getManifest().getId())
+          .setChunkIndex((int) RecordType.readNumber(key.substring(Long.BYTES)));
+    } else {
+      return false;
+    }
+    requests.put(key, request.build());
+    return true;
+  }
+
+  /** A record can also become readable by itself, or be deleted with a superseded snapshot. */
+  private boolean isObsolete(ByteString key, RepairRequest request) {
+    return isReadable(key)
+        || (!request.hasEntry() && state.getSnapshots().findById(request.getSnapshotId()) == null);
+  }
+
+  private boolean isReadable(ByteString key) {
+    try {
+      return state.getStore().findBytes(key) != null;
+    } catch (CorruptRecordException e) {
+      return false;
+    }
+  }
+
+  private @Nullable ByteString findContent(RepairRequest request) {
+    if (request.hasEntry()) {
+      return state.getLog().findEntryBytes(EntryId.fromMessage(request.getEntry()));
+    }
+    StoredSnapshot snapshot = state.getSnapshots().findById(request.getSnapshotId());
+    return snapshot != null
+            && Integer.compareUnsigned(request.getChunkIndex(), snapshot.getStoredChunkCount()) < 0
+        ? snapshot.readChunk(request.getChunkIndex())
+        : null;
   }
 
   private void replaceRecord(ByteString key, RepairRequest request, ByteString content) {

@@ -60,8 +60,7 @@ final class DeletionCheck {
         faults.injectFault(Fault.ISOLATION, admins.get(0).machine);
         deleteUnderFaults(admins.get(1));
         healAndWait();
-        world.trace.countState(RareState.DELETION_VOIDED);
-        FinalCheck.confirmDevicesAndCheck(group);
+        checkDeletionIsVoid(admins.get(0));
         return true;
       }
     }
@@ -113,6 +112,19 @@ final class DeletionCheck {
       faults.injectFault(choices.pickOne(Fault.TRANSIENT), choices.pickOne(world.getMachines()));
       rows.writeOnAnyDevice(group);
       world.scheduler.advanceTime(choices.drawLogUniform(MAX_STEP_MILLIS));
+    }
+  }
+
+  /** A clone of {@code remover} can make the deletion final, by confirming it with the same key. */
+  private void checkDeletionIsVoid(DeviceReplica remover) {
+    if (remover.reportsDeletion()) {
+      Invariant.DELETION_IS_FINAL.check(
+          world.devices.stream().filter(device -> device.getId().equals(remover.getId())).count()
+              > 1,
+          () -> "An admin whom " + remover + " had removed has deleted the group");
+    } else {
+      world.trace.countState(RareState.DELETION_VOIDED);
+      FinalCheck.confirmDevicesAndCheck(group);
     }
   }
 
