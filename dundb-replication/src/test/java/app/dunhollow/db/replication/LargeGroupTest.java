@@ -55,7 +55,11 @@ class LargeGroupTest {
 
     group.assertConvergence(5_500, members);
     group.waitUntilQuiet();
-    assertThat(members.stream().mapToLong(member -> group.getLink(member, returning).getByteCount()).sum()).isLessThan(200_000);
+    assertThat(
+            members.stream()
+                .mapToLong(member -> group.getLink(member, returning).getByteCount())
+                .sum())
+        .isLessThan(200_000);
   }
 
   @Test

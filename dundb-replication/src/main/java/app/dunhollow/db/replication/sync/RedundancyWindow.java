@@ -44,8 +44,7 @@ final class RedundancyWindow {
     if (context.getNowMillis() < endMillis && sender.hasSent(reservedPosition)) {
       long ownEnd = context.progress.getLastOwnPosition();
       if (!tryReserve(sender, context.state.getLog().getEnd(), BUDGET_BYTES)
-          && isMostlyOwn(sender.getPosition(), ownEnd)
-          ) {
+          && isMostlyOwn(sender.getPosition(), ownEnd)) {
         tryReserve(sender, ownEnd, OWN_ENTRIES_BUDGET_BYTES);
       }
     }

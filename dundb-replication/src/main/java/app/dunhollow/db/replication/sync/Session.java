@@ -63,8 +63,8 @@ final class Session implements ChannelHandler {
   private long announcedReceiveLimit = NO_LIMIT;
   private long sendLimit = NO_LIMIT;
 
-/** The end of the prefix that this session has begun to send. */
-private long targetPosition;
+  /** The end of the prefix that this session has begun to send. */
+  private long targetPosition;
 
   /** Takes over {@code channel}, on which this side has announced {@code route}. */
   Session(SyncContext context, Channel channel, Route route, Route peerRoute) {
@@ -282,7 +282,7 @@ private long targetPosition;
           && (sendLimit == NO_LIMIT || sender.estimateBacklogBytes() <= MAX_UNLIMITED_BYTES)) {
         sender.sendItems(Long.MAX_VALUE, Math.max(awaitedPosition, joinTargetPosition));
         targetPosition = context.state.getLog().getEnd();
-snapshotSender.sendOptionalChunks();
+        snapshotSender.sendOptionalChunks();
       } else if (hasPeerHoldings()) {
         long endPosition =
             sender.isInsideSnapshot()
@@ -290,7 +290,7 @@ snapshotSender.sendOptionalChunks();
                 : Math.max(sendLimit, redundancy.reservePrefix(sender));
         if (endPosition > 0 && !isSentBySibling(endPosition)) {
           targetPosition = endPosition;
-sender.sendItems(endPosition, 0);
+          sender.sendItems(endPosition, 0);
         }
       }
       sender.sendPositions();
@@ -378,14 +378,18 @@ sender.sendItems(endPosition, 0);
                 || (hasPeerHoldings() && sender.estimateBacklogBytes() <= MAX_BLIND_RESEND_BYTES));
   }
 
-  /** Two machines that dialed each other have two sessions, of which one may carry a large backlog. */
+  /**
+   * Two machines that dialed each other have two sessions, of which one may carry a large backlog.
+   */
   private boolean isSentBySibling(long endPosition) {
     return !sender.hasSent(endPosition)
         && !sender.isInsideSnapshot()
         && context.sessions.stream()
-            .anyMatch(other -> other.getPeerInstance().equals(getPeerInstance())
-                && other.sender.getPosition() > sender.getPosition()
-                && other.targetPosition >= endPosition)
+            .anyMatch(
+                other ->
+                    other.getPeerInstance().equals(getPeerInstance())
+                        && other.sender.getPosition() > sender.getPosition()
+                        && other.targetPosition >= endPosition)
         && sender.estimateBacklogBytes(endPosition) > MAX_UNLIMITED_BYTES;
   }
 
