@@ -112,6 +112,16 @@ public final class Gate {
     return record.getRebuilding();
   }
 
+  boolean isKeyShared() {
+    return record.getKeyShared();
+  }
+
+  void markKeyShared() {
+    if (!isKeyShared()) {
+      saveRecord(record.toBuilder().setKeyShared(true));
+    }
+  }
+
   int getRollbackInvitationCount() {
     return record.getRollbackInvitationCount();
   }

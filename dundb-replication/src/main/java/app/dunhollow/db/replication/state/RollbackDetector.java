@@ -37,9 +37,18 @@ public final class RollbackDetector {
             || use.createdAtMillis() < machine.diskCreatedAtMillis());
   }
 
+  /** Returns whether another disk has written with this machine's key, and may still do so. */
+  public boolean mayHaveClone() {
+    return gate.isKeyShared();
+  }
+
   /** Call after an entry or a snapshot tip of {@code author} has arrived from a peer. */
   void inspectReceivedEntry(MachineId author, Membership membership) {
-    if (gate.getPhase() == GateRecord.Phase.JOINING || author.equals(machine.identity().getId())) {
+    boolean own = author.equals(machine.identity().getId());
+    if (own) {
+      gate.markKeyShared();
+    }
+    if (own || gate.getPhase() == GateRecord.Phase.JOINING) {
       gate.recordRollback(membership.countLimitedInvitations(), machine.startedAtMillis());
     }
   }

@@ -33,7 +33,10 @@ final class DeletionDuties {
       state.beginDeletion();
     }
     Deletions deletions = new Deletions(state.getMembership());
-    ByteString receipt = context.canSync() ? deletions.createReceipt(context.self) : null;
+    // A receipt speaks for a key, and a clone of this device may hold a removal.
+    boolean canAcknowledge =
+        context.canSync() && (context.isHost() || !state.getRollbacks().mayHaveClone());
+    ByteString receipt = canAcknowledge ? deletions.createReceipt(context.self) : null;
     if (receipt != null) {
       state.appendControl(receipt);
     }

@@ -124,6 +124,19 @@ class DeletionTest {
   }
 
   @Test
+  void cloneDoesNotAcknowledgeForTheRemover() {
+    TestMachine clone = group.startClone(group.founder);
+    group.founder.writeRow("by the original");
+    group.assertConvergence(20_000, List.of(group.founder, clone));
+    deleteWhileRemoverIsOffline();
+
+    group.network.healAllLinks();
+    group.waitUntilQuiet();
+
+    assertRestored("while the founder was offline");
+  }
+
+  @Test
   void absentDeviceDelaysOnlyTheErasureOfTheLog() {
     machines.remove(writer);
     writer.powerOff();
