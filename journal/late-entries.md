@@ -24,7 +24,7 @@ an invitation is refused too, because a joiner must get everything that its invi
 ## A reader that holds a refused commit
 
 Rows cannot be unmerged, so the reader rebuilds. Joining again would need its invitation's donors, which may be gone.
-It instead keeps its control records, erases commits and tables, and syncs like a restored disk. Group deletion uses
+It instead keeps its control records, erases commits and tables, and syncs like a restored disk. [Group deletion](group-deletion.md) ends with
 the same erasure.
 
 A reader between a writer that accepted the commit and a machine that did not would erase in a loop. It therefore
@@ -36,7 +36,24 @@ the refused entries.
 
 ## A drop by a former admin
 
-Refusing it, like a former writer's commit, was rejected. The author stays a writer, so every later commit of its
-chain would be acknowledged and never replicate. A rule based on what the author had seen fails too, because a modified
-client can pose as a restored backup. Little is lost: any writer can delete every row, or sign a snapshot without the
-table.
+A demoted admin is still a writer, so it vouched for its own admin commits and could drop tables forever. A snapshot
+was a second route, open to any writer. Only the last option was built.
+
+| Option | Assessment |
+| --- | --- |
+| Refuse the commit, like a former writer's | An honest admin that dropped a table offline would have every later commit acknowledged and never replicated. |
+| Skip the commit where the demotion is known | A stale device has applied it, so replicas differ. |
+| The demotion names the last valid commit, and devices rebuild | A joiner may hold the drop only inside a snapshot, without the values that it removed. |
+| A drop has effect only while a valid control record names its hash | Chosen. The catalog is a pure function of schema changes and control records, whatever route a change took. A demotion voids unseen records already. |
+
+The commit's row deletions stay, so a void DROP TABLE equals a DELETE, which its author may run as a writer. Undoing
+them would mean keeping dropped values forever (see versions-and-drops.md), and would protect nothing. The hashes in
+the record are encrypted: a version has only 32 random bits, so a host could otherwise confirm a guessed table name.
+
+## Other routes for a demoted member
+
+| Route | Result |
+| --- | --- |
+| A reader sends a commit or a snapshot | Already refused |
+| It stages one control record while it is a writer, and offers the snapshot later | Was checked against the membership at staging. The staged copy now follows the log. |
+| It joins again with a new key and the invitation that it first redeemed | Restored its role, with an unmodified client. A demotion now revokes that invitation. |

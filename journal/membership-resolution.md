@@ -27,11 +27,10 @@ admission has 169 bytes and is included in constant time. A load from disk verif
   key of its own with a smaller sequence, and outrank its peers.
 - **The recovery key is fixed at founding.** With a later record, the thief of the founder's phone writes a competing
   one, and nothing in the records tells which came first. As an invitation it needs almost no code of its own.
-- **A removed admin's unseen removals are void, like its grants.** Keeping them would be safer for confidentiality,
-  but a former admin could then remove members forever. So `REMOVED` is not final: the device asks again, with
-  backoff, and believes only a peer that holds the removal.
-- **Deletion is never void.** The first version treated it like any record. A later revocation would then revive a
-  group whose commits were already erased, behind cursors that claimed them as stored.
+- **A removed admin's unseen removals are void, unless the hosts had stored them.** Keeping all would let a former
+  admin remove members forever. So `REMOVED` is not final: the device asks again, with backoff, and believes a peer
+  that holds the removal or knows that its author is no longer an admin.
+- **A deletion can be void too**; see [group-deletion.md](group-deletion.md).
 - **A removal rotates the key only if a commit followed the remover's last rotation.** Removing 300 members one by
   one, with a rotation after each, adds 5.4 MB of control records that every joiner downloads. The first version
   therefore left rotation to the next write. But then every member that writes within a round trip rotates: by
@@ -68,8 +67,27 @@ All 2,008 cases of `-Dmembership.seedCount=2000` pass.
 
 ## A departure that omits its author's grants
 
-An invitation and a departure that does not list it are the same two records, whichever came first. Ignoring `seen`
-in a departure would let a former admin invite forever. Hash-chain order does not help, because a restored disk may
-fork the chain. A host or admin could endorse what it received before the departure, but a former admin would then
-deliver a new admin invitation to a stale device or an empty host, and regain its role. Voided members can be invited
-again, so that is the smaller fault, and it stays.
+An invitation and a departure that does not list it are the same two records, whichever came first. So a departing
+admin could void everyone that it had invited. Only another machine knows the order. Only the last option was built.
+
+| Option | Assessment |
+| --- | --- |
+| Ignore `seen` in a departure | A former admin invites forever. |
+| Use the order of the hash chain | A restored disk may fork the chain. |
+| Refuse a departure that omits stored records | Its author sends it through a second key, or to a stale machine. |
+| Any machine attests what it stored first | One stale device or empty host readmits the former admin. |
+| Every machine attests or objects | A record per machine and departure, and one stale objection voids members again. |
+| A majority of the hosts attests; without hosts, the most senior remaining admin device | Chosen. One stale or empty host can neither void nor readmit. An honest departure causes no record. |
+
+A departure is thus final once its witnesses have it. Until then its author can still invite, as it could before it
+left. It cannot delete, because a deletion is never attested.
+
+The same records keep a removal that the hosts stored before its author was removed. Without them, two honest admins
+could readmit a removed member by accident.
+
+| Found by | Fault | Fix |
+| --- | --- | --- |
+| Review | A second resignation with a smaller sequence voided the first, and could remove other members. | All resignations of one author apply, and may name only its own member. |
+| Protocol test | In the round trip before the attestations, the removed member counted as present, and was granted the new key. | First fix: withhold keys where the removal had arrived first. The remover's senior gets the records in the other order, and still granted. Now every device withholds for 10 s of a host session. |
+| Protocol test | A device removed by a former admin stayed removed if nobody else had that record. | A peer also answers if it knows that the author is no longer an admin. |
+| Simulator, seed 9517 | A device that left offline and joined again waited forever: the donor saw a member, and wrote no admission. | The join proof lists the grants that the joiner knows to have ended. |

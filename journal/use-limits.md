@@ -48,7 +48,45 @@ joiner of a single-use invitation is rejected with 0, 1 and 3 hosts, at 50 and 9
 The price is 10 s for the first such join after the inviter's app restarts in a group without hosts. With three hosts,
 the other two decide meanwhile.
 
-## Not solved
+## Detecting the loss
 
-If the admitted device is offline too, nothing records the use. The admitters are not reconfigured: after a host
-is replaced and another restarts, the invitation is rejected as expired.
+That wait does not help if the admitted device is offline. An admitter now refuses wherever it has a sign of lost data.
+
+| Sign | Proves |
+| --- | --- |
+| A host's storage directory is newer than the invitation | An erased disk |
+| A device receives the invitation during its own join | An erased disk, or a forgotten group |
+| A peer sends the machine an entry of its own | A restored or cloned disk |
+
+A sole admitter then rejects the older limited invitations for good. Among three hosts, a decided use is on at least
+two, so recovery is complete if at most one has lost its votes. Each recovery reply says whether its sender has, and
+with two such hosts none votes again. Counting the admissions in the log instead was rejected: the admissions that
+matter are those that no reachable machine has. The price is the remaining uses, and a new invitation works at once.
+
+The age of the group's copy on a host was rejected as a sign, because a host normally gets a new group after its first
+invitation. The directory's age errs only if the inviter's clock precedes the installation of two hosts, and then
+towards refusal.
+
+## What cannot be detected
+
+Take an invitation with one use, and a backup of every admitter from before that use. In run 1, the admitters restart
+and device B asks. In run 2, device A is admitted and goes offline before any other machine learns of it; the
+admitters are restored, restart at the same time as in run 1, and B asks. Disks, clocks and messages are equal in both
+runs, so any protocol answers B alike. Refusing in both would end every limited invitation at each restart. Only a
+counter that a restore cannot reset would separate the runs, and ordinary disks and phones offer an app none. The same
+argument holds for two clones that cannot reach each other.
+
+So the effect is bounded instead. Membership never contains more than `max_uses` devices of one invitation: once the
+records meet, the later admissions are void on every machine, and the next write uses a key that they cannot derive.
+
+| Choice | Reason |
+| --- | --- |
+| Void, not unconfirmed | An unconfirmed device can still write. |
+| Order by the admitter's clock, not by record sequence | A restored disk repeats sequences, so the later admission would often win. |
+| Confirmed members, and those with a role change, come first | An inviter cannot displace a member that has since been promoted above it. |
+
+## Replaced admitters
+
+The admitters are not reconfigured. The simulator's fleet changes (seeds 1166 and 1713) showed joins that waited
+forever: new hosts parked the request, and a restarted admitter waited for a host that had gone. Both now reject it as
+expired.
