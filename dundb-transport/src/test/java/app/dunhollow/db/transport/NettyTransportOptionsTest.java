@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.error.InvalidRequestException;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.net.URI;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +36,20 @@ class NettyTransportOptionsTest {
         try (NettyTransport next = builder.open()) {
           assertThat(next.getLocalAddresses()).containsExactly(address);
         }
+      }
+    }
+  }
+
+  @Test
+  void closesConnectionsPastTheLimit() throws IOException {
+    try (NettyTransport transport = builder.listen(ANY_PORT).maxIncomingConnections(1).open()) {
+      URI uri = transport.getListenAddress().getServerUri();
+      try (Socket first = new Socket(uri.getHost(), uri.getPort());
+          Socket second = new Socket(uri.getHost(), uri.getPort())) {
+        second.setSoTimeout(10_000);
+        assertThat(second.getInputStream().read()).isEqualTo(-1);
+        first.setSoTimeout(100);
+        assertThatThrownBy(first.getInputStream()::read).isInstanceOf(SocketTimeoutException.class);
       }
     }
   }

@@ -26,6 +26,15 @@ import picocli.CommandLine.Option;
     description =
         "Runs open-loop joins, reconnects and writes over Zipf-skewed groups on real hosts.")
 public final class FleetBenchCommand implements Callable<Integer> {
+  /** The heap of the systemd unit, and the options that bin/dundb gives a host. */
+  private static final List<String> HOST_JVM_OPTIONS =
+      List.of(
+          "-Xmx4g",
+          "-XX:MaxGCPauseMillis=20",
+          "-XX:MaxTenuringThreshold=2",
+          "-XX:FreqInlineSize=75",
+          "-XX:InlineSmallCode=700");
+
   /**
    * The members of a group verify the same signatures, which was over half of the generator's CPU.
    */
@@ -75,7 +84,7 @@ public final class FleetBenchCommand implements Callable<Integer> {
     NativeX25519.installInBackground();
     SignatureCache.setSlotCount(SIGNATURE_CACHE_SLOT_COUNT);
     try (LocalCluster cluster = LocalCluster.createTemporary(dataDirectory)) {
-      cluster.addJvmOptions(List.of("-Xmx4g"));
+      cluster.addJvmOptions(HOST_JVM_OPTIONS);
       cluster.addJvmOptions(jvmOptions);
       HostProcesses hosts = new HostProcesses(cluster, hostCount, hostCpus);
       try (Population population = new Population(hosts.readCredential(), populationOptions)) {

@@ -154,7 +154,11 @@ final class HostProcesses {
 
   /** Returns the number that follows {@code prefix} at the start of a line. */
   private static long parseNumber(String text, String prefix) {
-    String line = text.lines().filter(each -> each.startsWith(prefix)).findFirst().orElseThrow();
+    String line =
+        text.lines()
+            .filter(each -> each.startsWith(prefix))
+            .findFirst()
+            .orElseThrow(() -> new IllegalStateException("No line starts with " + prefix));
     return (long) Double.parseDouble(line.substring(prefix.length()).trim().split(" ", -1)[0]);
   }
 }

@@ -2,13 +2,16 @@ package app.dunhollow.db.rig.fleetbench;
 
 import app.dunhollow.db.rig.cluster.Tasks;
 import app.dunhollow.db.rig.report.Distribution;
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -140,6 +143,7 @@ record PhaseRunner(HostProcesses hosts, Population population, SampleGroup sampl
   private CpuMillis readCpuMillis() {
     return new CpuMillis(
         hosts.readCpuMillis(),
-        ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis());
+        TimeUnit.NANOSECONDS.toMillis(
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime()));
   }
 }

@@ -310,7 +310,9 @@ final class Population implements AutoCloseable {
   }
 
   private int runConcurrently(int taskCount, IntFunction<CompletableFuture<Void>> task) {
-    Semaphore permits = new Semaphore(SETUP_CONCURRENCY);
+    // A founder with a long history must not queue behind too many others.
+    int concurrency = Math.max(8, SETUP_CONCURRENCY / (1 + options.commitCount / 64));
+    Semaphore permits = new Semaphore(concurrency);
     AtomicInteger failureCount = new AtomicInteger();
     for (int index = 0; index < taskCount; index++) {
       permits.acquireUninterruptibly();
@@ -323,7 +325,7 @@ final class Population implements AutoCloseable {
                     permits.release();
                   });
     }
-    permits.acquireUninterruptibly(SETUP_CONCURRENCY);
+    permits.acquireUninterruptibly(concurrency);
     return failureCount.get();
   }
 }

@@ -9,9 +9,11 @@ import app.dunhollow.db.replication.link.StreamListener;
 import app.dunhollow.db.server.proto.FleetRequest;
 import app.dunhollow.db.server.proto.FleetResponse;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +27,7 @@ public final class FleetCall implements StreamListener {
   /** The stream type and the protocol version. */
   private static final ByteString HEADER = ByteString.copyFrom(new byte[] {2, 1});
 
-  private final CompletableFuture<FleetResponse> response = new CompletableFuture<>();
+  private final CompletableFuture<ByteString> response = new CompletableFuture<>();
   private volatile boolean connected;
 
   private FleetCall() {}
@@ -41,12 +43,14 @@ public final class FleetCall implements StreamListener {
     PeerStream stream = caller.network().openStream(host, () -> openingMessage, call);
     Scheduler scheduler = caller.environment().scheduler();
     Cancellable timeout = scheduler.schedule(CONNECT_TIMEOUT_MILLIS, call::failUnlessConnected);
-    return call.response.whenCompleteAsync(
-        (response, failure) -> {
-          timeout.cancel();
-          stream.close();
-        },
-        scheduler);
+    return call.response
+        .whenCompleteAsync(
+            (response, failure) -> {
+              timeout.cancel();
+              stream.close();
+            },
+            scheduler)
+        .thenApply(FleetCall::parseResponse);
   }
 
   /** Returns null unless {@code openingMessage} is a well-formed request of this version. */
@@ -72,11 +76,7 @@ public final class FleetCall implements StreamListener {
 
   @Override
   public void onMessage(ByteString message) {
-    try {
-      response.complete(FleetResponse.parseFrom(message));
-    } catch (InvalidProtocolBufferException e) {
-      response.completeExceptionally(e);
-    }
+    response.complete(message);
   }
 
   @Override
@@ -85,6 +85,17 @@ public final class FleetCall implements StreamListener {
   @Override
   public void onClose(String reason) {
     response.completeExceptionally(new IOException(reason));
+  }
+
+  /** The result shares the bytes of {@code message}, which can hold megabytes of group copies. */
+  private static FleetResponse parseResponse(ByteString message) {
+    CodedInputStream input = message.newCodedInput();
+    input.enableAliasing(true);
+    try {
+      return FleetResponse.parseFrom(input);
+    } catch (IOException e) {
+      throw new CompletionException(e);
+    }
   }
 
   private void failUnlessConnected() {

@@ -47,6 +47,7 @@ final class FleetCallServer implements PeerNetwork.StreamAcceptor {
   private void serveCall(PeerStream stream, FleetRequest request) {
     try {
       context.peers().offerHostList(request.getHostList());
+      context.peers().handleCall(stream.getPeer());
       dispatchRequest(stream, request);
     } catch (RuntimeException e) {
       stream.close();
@@ -77,6 +78,19 @@ final class FleetCallServer implements PeerNetwork.StreamAcceptor {
         var unused =
             syncGroupTo(caller, new GroupId(request.getSyncGroupId()))
                 .whenComplete((done, failure) -> sendResponse.accept(failure == null && done));
+      }
+      case COPY -> {
+        var unused =
+            maintenance
+                .copier
+                .readCopies(request.getCopy())
+                .whenComplete(
+                    (copies, failure) -> {
+                      if (failure == null) {
+                        response.addAllCopies(copies);
+                      }
+                      sendResponse.accept(failure == null);
+                    });
       }
       case DIGEST_GROUP_ID ->
           maintenance.scrubber.findVerifiedDigest(

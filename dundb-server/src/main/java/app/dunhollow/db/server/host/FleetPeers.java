@@ -103,6 +103,19 @@ final class FleetPeers {
     listPeers().stream().filter(peer -> !polledPeers.contains(peer)).forEach(this::pollPeer);
   }
 
+  /** Returns whether any host reported waiting devices in its latest poll. */
+  boolean isAnyPeerUnderLoad() {
+    return lastResponses.values().stream()
+        .anyMatch(response -> response.getStatus().getUnderLoad());
+  }
+
+  /** Polls a listed {@code peer} that counts as unreachable, because it has just called. */
+  void handleCall(MachineId peer) {
+    if (!isReachable(peer) && !polledPeers.contains(peer)) {
+      pollPeer(peer);
+    }
+  }
+
   /** Adopts {@code signedList} if it is a newer list of this fleet's operator. */
   void offerHostList(ByteString signedList) {
     HostList current = policy.getHostList();

@@ -46,6 +46,7 @@ public final class HostService implements MeterBinder {
     peers = new FleetPeers(machine, policy, executor, saveHostList);
     maintenance =
         new Maintenance(
+            machine,
             new MaintenanceContext(
                 self,
                 machine.environment().clock(),

@@ -4,6 +4,8 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.server.proto.GroupSummary;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link StorageEngine} that can also list and erase groups, as background repair requires. */
@@ -22,6 +24,14 @@ public interface HostStorage extends StorageEngine {
 
   /** Durably deletes every key of {@code groupId}. Its earlier stores must not be used again. */
   void eraseGroup(GroupId groupId);
+
+  /** Durably stores the records of new groups, each group atomically. None may be in use. */
+  default void importGroups(Map<GroupId, SortedMap<ByteString, ByteString>> records) {
+    records.forEach((groupId, changes) -> getStore(groupId).commit(changes));
+  }
+
+  /** While {@code importing}, the engine may defer work that would compete for the disk. */
+  default void setImporting(boolean importing) {}
 
   /** Returns the digest of {@code groupId}, or null if the group is not stored. */
   default @Nullable ByteString findDigest(GroupId groupId) {

@@ -107,16 +107,17 @@ final class HostedGroup implements ReplicaListener {
 
     @Override
     public void commit(SortedMap<ByteString, ByteString> changes) {
-      if (changes.keySet().stream().allMatch(RecordType::isExpendable)) {
-        store.commitWithoutSync(changes);
-        return;
-      }
+
       ByteString digest = replica.computeFrontierDigest();
       SortedMap<ByteString, ByteString> allChanges = new TreeMap<>(changes);
       if (!digest.equals(storedDigest)) {
         allChanges.put(HostStorage.DIGEST_KEY, digest);
       }
-      store.commit(allChanges);
+      if (changes.keySet().stream().allMatch(RecordType::isExpendable)) {
+        store.commitWithoutSync(allChanges);
+      } else {
+        store.commit(allChanges);
+      }
       storedDigest = digest;
     }
   }

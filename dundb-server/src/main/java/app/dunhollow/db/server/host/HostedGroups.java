@@ -12,11 +12,15 @@ import app.dunhollow.db.replication.link.PeerNetwork;
 import app.dunhollow.db.replication.link.PeerStream;
 import app.dunhollow.db.replication.link.StreamListener;
 import com.google.protobuf.ByteString;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -127,6 +131,33 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
   CompletableFuture<Boolean> eraseGroup(GroupId groupId, Runnable eraseStore) {
     HostedGroup group = getGroup(groupId);
     return eraseIf(groupId, group, () -> true, eraseStore);
+  }
+
+  /**
+   * Passes those of {@code groupIds} that are not loaded to {@code action}. Their streams wait for
+   * its end.
+   */
+  void runWhileUnloaded(Collection<GroupId> groupIds, Consumer<Set<GroupId>> action) {
+    Map<GroupId, HostedGroup> lockedGroups = new LinkedHashMap<>();
+    for (GroupId groupId : groupIds) {
+      HostedGroup group = createGroup(groupId);
+      // Cannot block, because no other thread knows this executor yet.
+      group.getReplica().getExecutor().acquire();
+      if (groups.putIfAbsent(groupId, group) == null) {
+        lockedGroups.put(groupId, group);
+      }
+    }
+    try {
+      action.accept(lockedGroups.keySet());
+    } finally {
+      lockedGroups.forEach(
+          (groupId, group) -> {
+            if (group.getReplica().closeIfIdle()) {
+              removeGroup(groupId, group);
+            }
+            group.getReplica().getExecutor().release();
+          });
+    }
   }
 
   long getIdleTimeoutMillis() {

@@ -2,6 +2,7 @@ package app.dunhollow.db.server.host;
 
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.Machine;
 import java.util.List;
 
 /**
@@ -10,13 +11,15 @@ import java.util.List;
  */
 final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
   final MaintenanceContext context;
+  final GroupCopier copier;
   final RepairQueue repairQueue;
   final SummaryPublisher publisher;
   final Scrubber scrubber;
 
-  Maintenance(MaintenanceContext context) {
+  Maintenance(Machine machine, MaintenanceContext context) {
     this.context = context;
-    repairQueue = new RepairQueue(context);
+    copier = new GroupCopier(machine, context);
+    repairQueue = new RepairQueue(context, copier);
     publisher = new SummaryPublisher(context, repairQueue);
     scrubber = new Scrubber(context);
   }

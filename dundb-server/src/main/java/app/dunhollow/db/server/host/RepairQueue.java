@@ -4,52 +4,68 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.server.proto.CopyRequest;
 import app.dunhollow.db.server.proto.FleetRequest;
+import app.dunhollow.db.server.proto.FleetResponse;
 import app.dunhollow.db.server.proto.GroupSummary;
 import app.dunhollow.db.server.proto.SummaryPage;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The groups that this host has to fetch from, or hand over to, other hosts. The transfers are
- * ordinary sync sessions. Confined to the maintenance executor.
+ * The groups that this host has to fetch from, or hand over to, other hosts. Groups that it lacks
+ * entirely are copied in batches; all other transfers are ordinary sync sessions. Both kinds yield
+ * while devices are waiting for this host or for a source. Confined to the maintenance executor.
  */
 final class RepairQueue {
   /** Enough concurrent groups to hide round trips and to share fsyncs. */
-  private static final int MAX_RUNNING_COUNT = 64;
+  private static final int MAX_SESSION_COUNT = 64;
 
-  /** The limit falls to this while devices are waiting for this host or for a source. */
-  private static final int MIN_RUNNING_LIMIT = 2;
+  private static final int MIN_SESSION_LIMIT = 2;
 
+  /** Each batch is validated on one core. */
+  private static final int MAX_BATCH_COUNT = 10;
+
+  private static final int MIN_BATCH_SIZE = 16;
   private static final long RETRY_DELAY_MILLIS = 3_000;
 
   /** Fetches the group from {@code source}, or hands it over if that is null. */
   private record Task(GroupId groupId, @Nullable MachineId source) {}
 
   private final MaintenanceContext context;
-  private final Queue<Task> readyTasks = new ArrayDeque<>();
+  private final GroupCopier copier;
+  private final Queue<Task> sessionTasks = new ArrayDeque<>();
 
-  /**
-   * Retries, and the second sources of groups. Most are no longer required when their turn comes.
-   */
-  private final Queue<Task> fallbackTasks = new ArrayDeque<>();
+  /** By source, in the order of their turns. No queue is empty. */
+  private final Map<MachineId, Queue<Task>> copyTasks = new LinkedHashMap<>();
 
-  /** Every ready, running or postponed task, and the digest that its source announced. */
+  /** Every queued, running or postponed task, and the digest that its source announced. */
   private final Map<Task, ByteString> sourceDigests = new HashMap<>();
 
   /** The groups with a running task, and their other tasks that wait for its end. */
   private final Map<GroupId, List<Task>> runningGroups = new HashMap<>();
 
-  private int runningLimit = MAX_RUNNING_COUNT;
+  /** The tasks whose copy was empty or was not stored. */
+  private final Set<Task> sessionOnlyTasks = new HashSet<>();
 
-  RepairQueue(MaintenanceContext context) {
+  private int sessionCount;
+  private double sessionLimit = MIN_SESSION_LIMIT;
+  private int batchCount;
+  private int batchLimit = MAX_BATCH_COUNT;
+  private int batchSize = MIN_BATCH_SIZE;
+
+  RepairQueue(MaintenanceContext context, GroupCopier copier) {
     this.context = context;
+    this.copier = copier;
   }
 
   /** Queues the groups of {@code page} whose digests differ from the stored ones. */
@@ -72,16 +88,8 @@ final class RepairQueue {
   private void addTask(Task task, ByteString sourceDigest) {
     if (isRequired(task, sourceDigest) && sourceDigests.put(task, sourceDigest) == null) {
       context.policy().addRepairTask(task.groupId());
-      (isPreferred(task) ? readyTasks : fallbackTasks).add(task);
+      queueTask(task);
     }
-  }
-
-  /** Prefers the worst-ranked source, which spreads a refill and spares the group's upstream. */
-  private boolean isPreferred(Task task) {
-    List<MachineId> others =
-        new ArrayList<>(context.policy().getHostList().selectHostIds(task.groupId()));
-    others.remove(context.self());
-    return task.source() == null || others.indexOf(task.source()) == others.size() - 1;
   }
 
   private boolean isRequired(Task task, ByteString sourceDigest) {
@@ -93,29 +101,117 @@ final class RepairQueue {
     // A source that becomes reachable again sends all of its summaries again.
     return !sourceDigest.equals(context.storage().findDigest(task.groupId()))
         && context.peers().isReachable(source)
-        && context
-            .policy()
-            .getHostList()
-            .selectHostIds(task.groupId())
-            .containsAll(List.of(context.self(), source));
+        && listOwners(task).containsAll(List.of(context.self(), source));
   }
 
-  private void startTasks() {
-    while (runningGroups.size() < runningLimit && readyTasks.size() + fallbackTasks.size() > 0) {
-      Task task = (readyTasks.isEmpty() ? fallbackTasks : readyTasks).remove();
-      List<Task> waitingTasks = runningGroups.get(task.groupId());
-      if (!isRequired(task, requireNonNull(sourceDigests.get(task)))) {
-        removeTask(task);
-      } else if (waitingTasks == null) {
-        runningGroups.put(task.groupId(), new ArrayList<>());
-        runTask(task);
-      } else {
-        waitingTasks.add(task);
-      }
+  private List<MachineId> listOwners(Task task) {
+    return context.policy().getHostList().selectHostIds(task.groupId());
+  }
+
+  private void queueTask(Task task) {
+    if (task.source() != null
+        && !sessionOnlyTasks.contains(task)
+        && context.storage().findDigest(task.groupId()) == null) {
+      copyTasks.computeIfAbsent(task.source(), source -> new ArrayDeque<>()).add(task);
+    } else {
+      sessionTasks.add(task);
     }
   }
 
-  private void runTask(Task task) {
+  private void startTasks() {
+    while (batchCount < batchLimit && !copyTasks.isEmpty()) {
+      startBatch(copyTasks.keySet().iterator().next());
+    }
+    while (sessionCount < sessionLimit && !sessionTasks.isEmpty()) {
+      Task task = sessionTasks.remove();
+      if (tryMarkRunning(task)) {
+        startSession(task);
+      }
+    }
+    context.storage().setImporting(batchCount > 0);
+  }
+
+  private boolean tryMarkRunning(Task task) {
+    if (removeUnlessRequired(task)) {
+      return false;
+    }
+    List<Task> waitingTasks = runningGroups.putIfAbsent(task.groupId(), new ArrayList<>());
+    if (waitingTasks != null) {
+      waitingTasks.add(task);
+    }
+    return waitingTasks == null;
+  }
+
+  private void startBatch(MachineId source) {
+    Queue<Task> queue = requireNonNull(copyTasks.remove(source));
+    List<Task> batch = new ArrayList<>();
+    while (batch.size() < batchSize && !queue.isEmpty()) {
+      Task task = queue.remove();
+      if (tryMarkRunning(task)) {
+        batch.add(task);
+      }
+    }
+    if (!queue.isEmpty()) {
+      copyTasks.put(source, queue);
+    }
+    if (batch.isEmpty()) {
+      return;
+    }
+    batchCount++;
+    List<GroupId> groupIds = batch.stream().map(Task::groupId).toList();
+    CopyRequest.Builder request = CopyRequest.newBuilder();
+    groupIds.forEach(groupId -> request.addGroupIds(groupId.bytes()));
+    context
+        .peers()
+        .callPeer(
+            source,
+            FleetRequest.newBuilder().setCopy(request),
+            response -> {
+              if (response == null) {
+                finishBatch(batch, FleetResponse.getDefaultInstance());
+              } else {
+                var unused =
+                    copier
+                        .storeCopies(source, groupIds, response.getCopiesList())
+                        .whenCompleteAsync(
+                            (result, failure) ->
+                                finishBatch(
+                                    batch,
+                                    failure == null
+                                        ? response
+                                        : FleetResponse.getDefaultInstance()),
+                            context.executor());
+              }
+            });
+  }
+
+  private void finishBatch(List<Task> batch, FleetResponse response) {
+    batchCount--;
+    int copyCount = response.getCopiesCount();
+    boolean underLoad = isUnderLoad(response);
+    batchLimit =
+        underLoad ? Math.max(1, batchLimit / 2) : Math.min(MAX_BATCH_COUNT, batchLimit + 1);
+    batchSize =
+        Math.max(
+            MIN_BATCH_SIZE,
+            Math.min(GroupCopier.MAX_GROUP_COUNT, underLoad ? copyCount / 2 : copyCount * 2));
+    for (int index = 0; index < batch.size(); index++) {
+      Task task = batch.get(index);
+      if (copyCount == 0) {
+        postponeTask(task);
+      } else if (index >= copyCount) {
+        queueTask(task);
+      } else if (!removeUnlessRequired(task)) {
+        sessionOnlyTasks.add(task);
+        queueTask(task);
+      }
+      releaseGroup(task.groupId());
+    }
+    startTasks();
+  }
+
+  private void startSession(Task task) {
+    sessionCount++;
     GroupId groupId = task.groupId();
     if (task.source() != null) {
       context
@@ -124,33 +220,51 @@ final class RepairQueue {
               task.source(),
               FleetRequest.newBuilder().setSyncGroupId(groupId.bytes()),
               response ->
-                  finishTask(
-                      task,
-                      response != null && response.getDone(),
-                      response != null && response.getStatus().getUnderLoad()));
+                  finishSession(
+                      task, response != null && response.getDone(), isUnderLoad(response)));
     } else {
       var unused =
           context
               .groups()
               .handOverGroup(groupId, () -> context.storage().eraseGroup(groupId))
               .whenCompleteAsync(
-                  (done, failure) -> finishTask(task, failure == null && done, false),
+                  (done, failure) ->
+                      finishSession(
+                          task,
+                          failure == null && done,
+                          context.underLoad().getAsBoolean()
+                              || context.peers().isAnyPeerUnderLoad()),
                   context.executor());
     }
   }
 
-  private void finishTask(Task task, boolean done, boolean sourceUnderLoad) {
-    fallbackTasks.addAll(requireNonNull(runningGroups.remove(task.groupId())));
-    runningLimit =
-        sourceUnderLoad || context.underLoad().getAsBoolean()
-            ? Math.max(MIN_RUNNING_LIMIT, runningLimit - 1)
-            : Math.min(MAX_RUNNING_COUNT, runningLimit + 1);
+  private void finishSession(Task task, boolean done, boolean underLoad) {
+    sessionCount--;
+    sessionLimit =
+        underLoad
+            ? Math.max(MIN_SESSION_LIMIT, sessionLimit - 1)
+            : Math.min(MAX_SESSION_COUNT, sessionLimit + 1 / sessionLimit);
     if (done) {
       removeTask(task);
+      listOwners(task).forEach(owner -> removeUnlessRequired(new Task(task.groupId(), owner)));
     } else {
       postponeTask(task);
     }
+    releaseGroup(task.groupId());
     startTasks();
+  }
+
+  private boolean isUnderLoad(@Nullable FleetResponse sourceResponse) {
+    return context.underLoad().getAsBoolean()
+        || (sourceResponse != null && sourceResponse.getStatus().getUnderLoad());
+  }
+
+  private void releaseGroup(GroupId groupId) {
+    for (Task task : requireNonNull(runningGroups.remove(groupId))) {
+      if (!removeUnlessRequired(task)) {
+        queueTask(task);
+      }
+    }
   }
 
   private void postponeTask(Task task) {
@@ -159,13 +273,25 @@ final class RepairQueue {
         .schedule(
             RETRY_DELAY_MILLIS,
             () -> {
-              fallbackTasks.add(task);
+              queueTask(task);
               startTasks();
             });
   }
 
+  /** Returns whether {@code task} is gone. A queue can still hold a task that is gone. */
+  private boolean removeUnlessRequired(Task task) {
+    ByteString sourceDigest = sourceDigests.get(task);
+    boolean required = sourceDigest != null && isRequired(task, sourceDigest);
+    if (!required) {
+      removeTask(task);
+    }
+    return !required;
+  }
+
   private void removeTask(Task task) {
-    sourceDigests.remove(task);
-    context.policy().removeRepairTask(task.groupId());
+    sessionOnlyTasks.remove(task);
+    if (sourceDigests.remove(task) != null) {
+      context.policy().removeRepairTask(task.groupId());
+    }
   }
 }

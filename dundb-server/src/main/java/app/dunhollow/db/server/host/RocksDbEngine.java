@@ -15,6 +15,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -24,8 +25,10 @@ import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -56,6 +59,14 @@ public final class RocksDbEngine implements HostStorage {
   /** Larger values, such as snapshot chunks, go to blob files, which compaction rarely rewrites. */
   private static final long MIN_BLOB_BYTES = 4096;
 
+  /** With the default of two, a refill stalls every commit until a flush has ended. */
+  private static final int MEMTABLE_COUNT = 4;
+
+  private static final int BACKGROUND_JOB_COUNT = 4;
+
+  /** Flushes reach the disk in steps of this size, so that no commit waits behind a whole file. */
+  private static final long BYTES_PER_SYNC = 1024 * 1024;
+
   private static final int INFO_LOG_FILE_COUNT = 4;
 
   private interface DatabaseCall<T extends @Nullable Object> {
@@ -68,6 +79,9 @@ public final class RocksDbEngine implements HostStorage {
   private final WriteOptions syncedWrite;
   private final WriteOptions unsyncedWrite;
   private final AtomicLong groupCount = new AtomicLong();
+  private final AtomicBoolean importing = new AtomicBoolean();
+  private final AtomicLong importCount = new AtomicLong();
+  private long flushedImportCount;
 
   /** A native call on a closed database would crash the process. */
   private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
@@ -123,6 +137,51 @@ public final class RocksDbEngine implements HostStorage {
     }
   }
 
+  /** Bypasses the write-ahead log, so that each byte reaches the disk once. */
+  @Override
+  public void importGroups(Map<GroupId, SortedMap<ByteString, ByteString>> records) {
+    long importNumber =
+        callDatabase(
+            () -> {
+              try (WriteOptions options = new WriteOptions().setDisableWAL(true)) {
+                records.forEach(
+                    (groupId, changes) -> new Store(groupId).commitChanges(changes, options));
+              }
+              return importCount.incrementAndGet();
+            });
+    flushImports(importNumber);
+  }
+
+  /** Garbage collection would rewrite the oldest quarter of all blobs in each compaction. */
+  @Override
+  public void setImporting(boolean newImporting) {
+    if (importing.getAndSet(newImporting) != newImporting) {
+      callDatabase(
+          () -> {
+            database.setOptions(
+                MutableColumnFamilyOptions.builder()
+                    .setEnableBlobGarbageCollection(!newImporting)
+                    .build());
+            return newImporting;
+          });
+    }
+  }
+
+  /** Imports that end during one flush share the next. */
+  private synchronized void flushImports(long importNumber) {
+    if (flushedImportCount < importNumber) {
+      flushedImportCount =
+          callDatabase(
+              () -> {
+                long writtenCount = importCount.get();
+                try (FlushOptions options = new FlushOptions().setWaitForFlush(true)) {
+                  database.flush(options);
+                }
+                return writtenCount;
+              });
+    }
+  }
+
   @Override
   public void close() {
     closeLock.writeLock().lock();
@@ -157,6 +216,9 @@ public final class RocksDbEngine implements HostStorage {
         .setMinBlobSize(MIN_BLOB_BYTES)
         .setEnableBlobGarbageCollection(true)
         .setMaxOpenFiles(DescriptorBudget.forThisProcess().getStorageFileCount())
+        .setMaxWriteBufferNumber(MEMTABLE_COUNT)
+        .setMaxBackgroundJobs(BACKGROUND_JOB_COUNT)
+        .setBytesPerSync(BYTES_PER_SYNC)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
         .setKeepLogFileNum(INFO_LOG_FILE_COUNT)
         .setTableFormatConfig(

@@ -27,7 +27,7 @@ final class SummaryPublisher {
   static final long SCAN_INTERVAL_MILLIS = 300_000;
 
   /** Merges the requests that one event causes, and limits the rate of retries. */
-  private static final long SCAN_DELAY_MILLIS = 500;
+  private static final long SCAN_DELAY_MILLIS = 200;
 
   private static final int PAGE_SIZE = 1_024;
 

@@ -12,6 +12,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 
 class RepairTest {
@@ -32,6 +33,29 @@ class RepairTest {
     assertThat(host.readGauge("dundb.stored.groups")).isEqualTo(80);
     fleet.awaitSettled(founders);
     fleet.waitUntil(() -> host.readGauge("dundb.loaded.groups") == 0);
+  }
+
+  @Test
+  void refillYieldsWhileItsSourcesAnswerDevicesSlowly() {
+    List<VirtualDevice> devices =
+        fleet.foundOfflineGroups(500).stream()
+            .filter(
+                founder ->
+                    !fleet.hostList.selectHostIds(founder.groupId).get(0).equals(host.key.getId()))
+            .limit(10)
+            .toList();
+    fleet.scheduler.advanceTime(30_000);
+    fleet.hosts.subList(1, 3).forEach(source -> source.setTaskDelayMillis(30));
+
+    int idleStepCount = countRefillSteps(step -> {});
+    int loadedStepCount =
+        countRefillSteps(
+            step -> {
+              devices.get(step % devices.size()).stop();
+              devices.get(step % devices.size()).start();
+            });
+
+    assertThat(loadedStepCount).isGreaterThan(idleStepCount * 3 / 2);
   }
 
   @Test
@@ -118,6 +142,20 @@ class RepairTest {
     fleet.hosts.get(2).start();
     fleet.waitUntil(() -> host.readGauge("dundb.groups.corrupt") == 0);
     fleet.awaitSettled(List.of(founder));
+  }
+
+  /** Erases the host, and runs {@code action} every 25 ms until it has refilled. */
+  private int countRefillSteps(IntConsumer action) {
+    host.kill();
+    host.storage = new MemoryHostStorage();
+    host.start();
+    int stepCount = 0;
+    while (host.service.getPendingRepairCount() > 0) {
+      assertThat(stepCount).isLessThan(1_000);
+      action.accept(stepCount++);
+      fleet.scheduler.advanceTime(25);
+    }
+    return stepCount;
   }
 
   /** Returns the intact value. */

@@ -10,6 +10,8 @@ import app.dunhollow.db.core.storage.MemoryGroupStore;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,7 +44,11 @@ class RocksDbEngineTest {
           GroupStore actual = engine.getStore(groupId);
           SortedMap<ByteString, ByteString> changes = generateChanges();
           expected.commit(changes);
-          actual.commit(changes);
+          if (step % 2 == 0) {
+            actual.commit(changes);
+          } else {
+            actual.commitWithoutSync(changes);
+          }
 
           SortedMap<ByteString, ByteString> range = generateChanges();
           int limit = 1 + random.nextInt(20);
@@ -85,6 +92,27 @@ class RocksDbEngineTest {
           .containsExactly(createGroupId(0), createGroupId(2));
       assertThat(engine.getStore(createGroupId(1)).get(key)).isNull();
       assertThat(engine.getStore(createGroupId(2)).get(key)).isEqualTo(key);
+    }
+  }
+
+  @Test
+  void importedGroupIsOnDiskWhenTheCallReturns(@TempDir Path crashImage) throws IOException {
+    SortedMap<ByteString, ByteString> records = new TreeMap<>(Bytes.ORDER);
+    records.put(RecordType.LOG.createKey(1), Bytes.generateRandom(random, 5_000));
+    try (HostStorage engine = new RocksDbEngine(directory)) {
+      engine.setImporting(true);
+      engine.importGroups(Map.of(createGroupId(0), records));
+      assertThat(engine.getGroupCount()).isOne();
+      try (Stream<Path> files = Files.list(directory)) {
+        for (Path file : files.toList()) {
+          Files.copy(file, crashImage.resolve(file.getFileName()));
+        }
+      }
+    }
+
+    try (HostStorage engine = new RocksDbEngine(crashImage)) {
+      assertThat(engine.getStore(createGroupId(0)).get(records.firstKey()))
+          .isEqualTo(records.get(records.firstKey()));
     }
   }
 

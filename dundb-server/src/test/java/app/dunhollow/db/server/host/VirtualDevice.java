@@ -22,9 +22,11 @@ import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
-/** A member of one group that records its commits as text. The group never gets a snapshot. */
+/** A member of one group that records its commits as text. */
 final class VirtualDevice implements ReplicatedState {
   /** Commits are commutative, so their order is unspecified. */
   final Set<String> texts = new HashSet<>();
@@ -111,7 +113,17 @@ final class VirtualDevice implements ReplicatedState {
 
   @Override
   public SnapshotInstaller beginSnapshot(ByteString headerChunk, BigInteger commitCount) {
-    throw new AssertionError("Unexpected snapshot");
+    return new SnapshotInstaller() {
+      @Override
+      public void installChunk(int chunkIndex, ByteString chunk) {
+        texts.add(chunk.toStringUtf8());
+      }
+
+      @Override
+      public boolean finish() {
+        return true;
+      }
+    };
   }
 
   @Override
@@ -121,7 +133,22 @@ final class VirtualDevice implements ReplicatedState {
 
   @Override
   public SnapshotSource openSnapshot() {
-    throw new AssertionError("Unexpected snapshot request");
+    List<ByteString> chunks = texts.stream().map(ByteString::copyFromUtf8).toList();
+    return new SnapshotSource() {
+      @Override
+      public ByteString writeChunks(Consumer<ByteString> sink) {
+        chunks.forEach(sink);
+        return ByteString.copyFromUtf8("header");
+      }
+
+      @Override
+      public Map<String, Long> computeTableDigests() {
+        return Map.of();
+      }
+
+      @Override
+      public void close() {}
+    };
   }
 
   private void appendControl(ByteString record) {

@@ -1,0 +1,161 @@
+package app.dunhollow.db.server.host;
+
+import static app.dunhollow.db.replication.log.RefusedInputException.checkInput;
+
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.replication.HostPolicy;
+import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.membership.Founding;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.proto.GateRecord;
+import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.SignedManifest;
+import app.dunhollow.db.replication.snapshot.Manifest;
+import app.dunhollow.db.replication.snapshot.SnapshotStore;
+import app.dunhollow.db.replication.snapshot.StoredSnapshot;
+import app.dunhollow.db.replication.state.EntryValidator;
+import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.store.CorruptRecordException;
+import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.replication.store.RecordType;
+import app.dunhollow.db.server.proto.GroupCopy;
+import com.google.protobuf.ByteString;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts between a group's store and a {@link GroupCopy}. A copy has only signed data, from which
+ * the receiver derives its own records. It covers the common case; sessions cover all others.
+ */
+final class GroupCopies {
+  private GroupCopies() {}
+
+  /**
+   * Returns an empty copy if the group exceeds {@code maxBytes}, is corrupt, or has a snapshot in
+   * its log. The group's replica may be committing meanwhile.
+   */
+  static GroupCopy readCopy(GroupId groupId, GroupStore groupStore, int maxBytes) {
+    RecordStore store = new RecordStore(groupStore);
+    GroupCopy.Builder copy = GroupCopy.newBuilder();
+    try {
+      // The snapshot is read first, so that the log contains its frontier.
+      StoredSnapshot snapshot = new SnapshotStore(groupId, store).getCurrent();
+      long remainingBytes =
+          maxBytes - (snapshot == null ? 0 : snapshot.getManifest().getByteCount());
+      // One scan sees only whole commits.
+      for (LogItem item : store.readMessages(RecordType.LOG, 1, remainingBytes, LogItem.parser())) {
+        remainingBytes -= item.getSerializedSize();
+        copy.addEntries(item.getEntry());
+        if (remainingBytes <= 0
+            || item.getEntry().isEmpty()
+            || item.getPosition().getPosition() != copy.getEntriesCount()) {
+          return GroupCopy.getDefaultInstance();
+        }
+      }
+      if (snapshot != null) {
+        copy.setManifest(snapshot.getManifest().toMessage().toByteString());
+        for (int index = 0; index < snapshot.getManifest().getChunkCount(); index++) {
+          copy.addChunks(snapshot.readChunk(index));
+        }
+      }
+      return copy.setFounding(
+              store.getMessage(RecordType.GATE.createKey(), GateRecord.parser()).getFounding())
+          .build();
+    } catch (CorruptRecordException e) {
+      return GroupCopy.getDefaultInstance();
+    }
+  }
+
+  /**
+   * Validates the {@code copy} from {@code source}, and returns the records of the group's store.
+   *
+   * @throws RefusedInputException if the copy is invalid, or if the group needs a session
+   */
+  static SortedMap<ByteString, ByteString> buildRecords(
+      Machine machine, HostPolicy policy, MachineId source, GroupId groupId, GroupCopy copy) {
+    CapturingStore store = new CapturingStore();
+    GroupState state = new GroupState(machine, groupId, store, null);
+    Founding founding = state.verifyFounding(copy.getFounding());
+    checkInput(policy.acceptsGroup(founding), "The fleet has not authorized the group");
+    state.storeFounding(founding);
+    appendEntries(state, source, copy);
+    Membership membership = state.getMembership();
+    checkInput(membership.hasBeenHost(source), "The source is not a host of the group");
+    checkInput(
+        membership.findFleetChange() == null && !membership.isDeleted(),
+        "The group has changed its fleet or is deleted");
+    if (!copy.getManifest().isEmpty()) {
+      storeSnapshot(state, source, copy);
+    }
+    state.getLog().commit();
+
+    store.records.put(HostStorage.DIGEST_KEY, state.getAncestry().computeFrontierDigest());
+    return store.records;
+  }
+
+  private static void appendEntries(GroupState state, MachineId source, GroupCopy copy) {
+    EntryValidator validator = new EntryValidator(state, source);
+    for (Entry entry : validator.authenticateEntries(copy.getEntriesList())) {
+      checkInput(
+          state.getAncestry().holdsParents(entry)
+              && !state.getAncestry().containsEntry(entry.getId()),
+          "Entry is repeated, or follows a gap in its chain");
+      if (entry.isControl()) {
+        validator.checkControlRecord(entry, state.getMembership());
+      } else {
+        checkAuthor(state, entry.getAuthor(), entry.getKind() == Entry.KIND_ADMIN_COMMIT, source);
+      }
+      state.appendReceivedEntry(entry);
+    }
+  }
+
+  private static void storeSnapshot(GroupState state, MachineId source, GroupCopy copy) {
+    Manifest manifest =
+        new Manifest(
+            state.getGroupId(),
+            RefusedInputException.parseInput(SignedManifest.parser(), copy.getManifest()));
+    checkInput(manifest.hasValidSignature(), "Snapshot has an invalid signature");
+    checkAuthor(state, manifest.getAuthor(), false, source);
+    checkInput(
+        state.getAncestry().containsAll(manifest.getFrontier())
+            && copy.getChunksCount() == manifest.getChunkCount(),
+        "Snapshot lacks entries or chunks");
+    StoredSnapshot snapshot = state.getSnapshots().openSnapshot(manifest);
+    for (int index = 0; index < copy.getChunksCount(); index++) {
+      snapshot.storeChunk(index, copy.getChunks(index));
+    }
+    state.getSnapshots().markComplete(snapshot, state.getLog());
+  }
+
+  private static void checkAuthor(
+      GroupState state, MachineId author, boolean needsAdmin, MachineId source) {
+    EntryValidator.checkAccepted(
+        state.getMembership().acceptsCommit(author, needsAdmin, source), author);
+  }
+
+  /** An empty store that keeps the changes of its only commit. */
+  private static final class CapturingStore implements GroupStore {
+    final SortedMap<ByteString, ByteString> records = new TreeMap<>(Bytes.ORDER);
+
+    @Override
+    public @Nullable ByteString get(ByteString key) {
+      return null;
+    }
+
+    @Override
+    public void scan(
+        ByteString startKey, ByteString endKey, BiPredicate<ByteString, ByteString> visitor) {}
+
+    @Override
+    public void commit(SortedMap<ByteString, ByteString> changes) {
+      records.putAll(changes);
+    }
+  }
+}
