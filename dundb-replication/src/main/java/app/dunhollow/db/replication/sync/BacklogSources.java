@@ -34,7 +34,7 @@ final class BacklogSources {
   private static final int MIN_SOLE_AUTHOR_COUNT = 3;
 
   /** One sweep of low-priority dials, and the delay of an answer. */
-  private static final long AUTHORS_WAIT_MILLIS = 4_000;
+  private static final long AUTHORS_WAIT_MILLIS = 3_500;
 
   /** The entries that one peer has named, up to {@code endPosition} of its log. */
   private static final class Backlog {
@@ -57,6 +57,9 @@ final class BacklogSources {
 
   /** The sources since the latest reconnect that had the entries of only one author. */
   private int soleAuthorCount;
+
+  /** Whether so much is on its way that peers without a known backlog wait too. */
+  private boolean suspending;
 
   BacklogSources(SyncContext context) {
     this.context = context;
@@ -99,16 +102,16 @@ final class BacklogSources {
 
   /** Selects sources, and sets the limit of every session. */
   void update() {
-    if (backlogs.isEmpty()) {
+    if (backlogs.isEmpty() && !suspending) {
       return;
     }
     removeFinishedBacklogs();
-    boolean suspending =
-        selectSources() >= MIN_LARGE_BYTES
+    suspending =
+        (selectSources() >= MIN_LARGE_BYTES || (suspending && isAwaitingAuthors()))
             && !context.isHost()
             && context.sessions.size() <= MAX_SUSPENDED_SESSION_COUNT;
     for (Session session : context.sessions) {
-      session.setReceiveLimit(computeLimit(session, suspending));
+      session.setReceiveLimit(computeLimit(session));
     }
   }
 
@@ -155,7 +158,7 @@ final class BacklogSources {
     long newBytes = estimateMissingBytes(backlog, expectedSequences);
     long duplicateBytes = estimateMissingBytes(backlog, Map.of()) - newBytes;
     if (newBytes >= MIN_LARGE_BYTES
-        && (isAwaitingUpstream(session) || isAwaitingAuthors(backlog))) {
+        && (isAwaitingUpstream(session) || (backlog.tips.size() > 1 && isAwaitingAuthors()))) {
       return false;
     }
     return session.isActive()
@@ -183,9 +186,8 @@ final class BacklogSources {
   }
 
   /** When many members were offline, each is about to send its own entries unasked. */
-  private boolean isAwaitingAuthors(Backlog backlog) {
+  private boolean isAwaitingAuthors() {
     return soleAuthorCount >= MIN_SOLE_AUTHOR_COUNT
-        && backlog.tips.size() > 1
         && !context.isDue(context.reconnectMillis + AUTHORS_WAIT_MILLIS);
   }
 
@@ -194,7 +196,7 @@ final class BacklogSources {
   }
 
   /** A host's uplink is fast, so it never waits for a member. */
-  private long computeLimit(Session session, boolean suspending) {
+  private long computeLimit(Session session) {
     Backlog backlog = backlogs.get(session);
     if ((backlog == null && !suspending)
         || context.state.getMembership().isHost(session.getPeer())) {

@@ -40,6 +40,7 @@ final class Session implements ChannelHandler {
   private final LogReceiver receiver;
   private final CommitFilter filter;
   private final RedundancyWindow redundancy;
+  private final ForwardingDelay forwardingDelay;
 
   private final long startMillis;
 
@@ -76,6 +77,7 @@ final class Session implements ChannelHandler {
     startMillis = context.getNowMillis();
 
     redundancy = new RedundancyWindow(context);
+    forwardingDelay = new ForwardingDelay(context);
     confirmations = new Confirmations(context, peer);
     snapshotSender = new SnapshotSender(channel);
     sender = new LogSender(context, channel, confirmations, snapshotSender);
@@ -279,7 +281,9 @@ final class Session implements ChannelHandler {
     }
     if (trusted) {
       if (sending
-          && (sendLimit == NO_LIMIT || sender.estimateBacklogBytes() <= MAX_UNLIMITED_BYTES)) {
+          && (sendLimit == NO_LIMIT
+              ? !forwardingDelay.isWaiting(this)
+              : sender.estimateBacklogBytes() <= MAX_UNLIMITED_BYTES)) {
         sender.sendItems(Long.MAX_VALUE, Math.max(awaitedPosition, joinTargetPosition));
         targetPosition = context.state.getLog().getEnd();
         snapshotSender.sendOptionalChunks();
@@ -374,7 +378,7 @@ final class Session implements ChannelHandler {
     sending =
         isActive()
             && (sending
-                || context.getNowMillis() < holdingsExpiryMillis
+                || hasRecentHoldings()
                 || (hasPeerHoldings() && sender.estimateBacklogBytes() <= MAX_BLIND_RESEND_BYTES));
   }
 
@@ -391,6 +395,10 @@ final class Session implements ChannelHandler {
                         && other.sender.getPosition() > sender.getPosition()
                         && other.targetPosition >= endPosition)
         && sender.estimateBacklogBytes(endPosition) > MAX_UNLIMITED_BYTES;
+  }
+
+  boolean hasRecentHoldings() {
+    return context.getNowMillis() < holdingsExpiryMillis;
   }
 
   private boolean hasPeerHoldings() {
