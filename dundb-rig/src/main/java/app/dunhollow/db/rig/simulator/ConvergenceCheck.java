@@ -125,7 +125,9 @@ final class ConvergenceCheck {
     return pending;
   }
 
-  /** Omits the devices that the records of their own component remove or leave without keys. */
+  /**
+   * Omits the devices that all records, or those of their component, remove or leave without keys.
+   */
   private static List<List<SimulatedReplica>> findMemberComponents(HealedGroup healed) {
     List<List<SimulatedReplica>> components =
         healed.connectivity().findComponents(healed.excluded());
@@ -133,7 +135,9 @@ final class ConvergenceCheck {
       return components;
     }
     boolean changed = false;
-    for (List<SimulatedReplica> component : components) {
+    List<List<SimulatedReplica>> recordSources = new ArrayList<>(components);
+    recordSources.add(healed.group().getReplicas());
+    for (List<SimulatedReplica> component : recordSources) {
       Membership membership = healed.group().readMembership(component);
       healed.group().recordRestrictions(membership);
       for (SimulatedReplica replica : component) {

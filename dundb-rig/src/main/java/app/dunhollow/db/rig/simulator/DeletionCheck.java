@@ -2,8 +2,11 @@ package app.dunhollow.db.rig.simulator;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.JoinState;
+import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.Deletions;
 import app.dunhollow.db.replication.membership.MembershipEditor;
+import app.dunhollow.db.replication.membership.wire.ControlRecord;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.state.DeletionProgress;
 import app.dunhollow.db.replication.store.RecordStore;
@@ -88,12 +91,14 @@ final class DeletionCheck {
     Set<MachineId> deletingDevices =
         new Deletions(group.readMembership(replicas)).listDeletingDevices();
     for (SimulatedReplica replica : replicas) {
-      // A device that has reached only the deleting member may hold the last copy of its commits.
-      if (replica instanceof HostReplica
-          || deletingDevices.contains(replica.getId())
-          || replicas.stream()
-              .map(SimulatedReplica::getId)
-              .anyMatch(peer -> !peer.equals(replica.getId()) && !deletingDevices.contains(peer))) {
+      // A device keeps its log while only the deleting member may have accepted its commits.
+      if (!group.findRestrictedDevices().contains(replica.getId())
+          && (replica instanceof HostReplica
+              || deletingDevices.contains(replica.getId())
+              || replicas.stream()
+                  .map(SimulatedReplica::getId)
+                  .anyMatch(
+                      peer -> !peer.equals(replica.getId()) && !deletingDevices.contains(peer)))) {
         checkLogErased(replica);
       }
     }
@@ -115,17 +120,30 @@ final class DeletionCheck {
     }
   }
 
-  /** A clone of {@code remover} can make the deletion final, by confirming it with the same key. */
+  /**
+   * A clone of {@code remover} can confirm the deletion in its name, and the others then erase
+   * their logs.
+   */
   private void checkDeletionIsVoid(DeviceReplica remover) {
-    if (remover.reportsDeletion()) {
+    if (!hasConfirmedDeletion(remover)) {
       Invariant.DELETION_IS_FINAL.check(
-          world.devices.stream().filter(device -> device.getId().equals(remover.getId())).count()
-              > 1,
+          !remover.reportsDeletion(),
           () -> "An admin whom " + remover + " had removed has deleted the group");
-    } else {
       world.trace.countState(RareState.DELETION_VOIDED);
       FinalCheck.confirmDevicesAndCheck(group);
     }
+  }
+
+  private boolean hasConfirmedDeletion(DeviceReplica device) {
+    return world.trace.hasReached(RareState.DEVICE_CLONED)
+        && device.readRecords(RecordType.CONTROL, LogItem.parser()).stream()
+            .map(item -> Entry.parse(group.getId(), item.getEntry()))
+            .anyMatch(
+                entry ->
+                    entry.getAuthor().equals(device.getId())
+                        && RefusedInputException.parseInput(
+                                ControlRecord.parser(), entry.getPayload())
+                            .hasDeletionReceipt());
   }
 
   private void healAndWait() {

@@ -118,6 +118,15 @@ final class DeviceReplica extends SimulatedReplica {
     return device.isHealthy() && isAdmin() && !getMembership().isUnconfirmed(getId());
   }
 
+  /**
+   * Returns whether a deletion has erased the rows, and no complete replay of the log has followed.
+   */
+  boolean hasErasedRows() {
+    return group.deleted
+        && (group.readMembership(List.of(this)).isDeleted()
+            || (!corruptKeys.isEmpty() && getDatabase().hasUnappliedItems()));
+  }
+
   boolean reportsDeletion() {
     return ReplicaError.GROUP_DELETED.equals(getStatus().lastError());
   }
@@ -145,8 +154,7 @@ final class DeviceReplica extends SimulatedReplica {
       return view;
     }
     observedCommitCount = device.getCommitCount();
-    if (group.deleted
-        && (reportsDeletion() || (!corruptKeys.isEmpty() && getDatabase().hasUnappliedItems()))) {
+    if (hasErasedRows()) {
       // The rows must return if the deletion proves void, once the log is readable.
       return view;
     }

@@ -55,7 +55,7 @@ final class RowWorkload {
     int paddingBytes = choices.drawInt(0, world.scenario.paddingBytes());
     boolean addsColumn =
         write.kind() == Write.Kind.UPDATE_ITEM
-            && !device.reportsDeletion()
+            && !device.hasErasedRows()
             && !device.getDatabase().hasItemColumn(write.column());
     List<String> statements = new ArrayList<>(Schema.formatChange(write, addsColumn));
     byte[] padding = Bytes.generateRandom(paddingRandom, paddingBytes).toByteArray();

@@ -178,7 +178,11 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
       // The group stays, because only its records can tell an offline member of the other fleet.
       return CompletableFuture.completedFuture(true);
     }
-    if (result.usedByOthers() || !result.confirmedHosts().equals(result.hosts())) {
+    // The owners refuse a host that its own log never names. Its copy counted towards no majority.
+    boolean handedOver =
+        result.confirmedHosts().equals(result.hosts())
+            || !replica.getMembership().hasBeenHost(machine.identity().getId());
+    if (result.usedByOthers() || !handedOver) {
       return CompletableFuture.completedFuture(false);
     }
     ByteString digest = replica.computeFrontierDigest();
