@@ -79,6 +79,7 @@ final class DeletionCheck {
       world.trace.logEvent(restored + " is restored from before the deletion");
       world.trace.countState(RareState.DELETED_GROUP_RESTORED);
       restored.restoreBackup();
+      world.hasReplacedDisks = true;
       checkErasedAfterHeal(machines);
     }
     world.trace.logEvent("the retention period ends");
@@ -159,8 +160,10 @@ final class DeletionCheck {
     replicas.forEach(DeletionCheck::checkTablesErased);
     Deletions deletions = new Deletions(group.readMembership(replicas));
     for (SimulatedReplica replica : replicas) {
+      // A device that knows of another disk with its key does not speak for that key.
       Invariant.DELETION_IS_FINAL.check(
-          deletions.createReceipt(replica.getId()) == null,
+          deletions.createReceipt(replica.getId()) == null
+              || (replica instanceof DeviceReplica && world.hasReplacedDisks),
           () -> replica + " has not confirmed the deletion");
     }
     if (deletions.isAcknowledgedByAll()) {

@@ -65,9 +65,9 @@ abstract class SimulatedMachine {
     runtime = process;
     transport.setEventExecutor(process::runTask);
     network = new MultiplexedNetwork(transport, process.getEnvironment());
-if (this instanceof SimulatedHost) {
-network.followPeerHeartbeats();
-}
+    if (this instanceof SimulatedHost) {
+      network.followPeerHeartbeats();
+    }
     foreground = true;
     startProcess(
         new Machine(identity, process.getEnvironment(), new TracingNetwork(network, this)));

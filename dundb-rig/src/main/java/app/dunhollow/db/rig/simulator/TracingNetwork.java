@@ -1,20 +1,22 @@
 package app.dunhollow.db.rig.simulator;
 
-import app.dunhollow.db.replication.link.DialPriority;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.replication.ReplicaRouter;
+import app.dunhollow.db.replication.link.DialPriority;
 import app.dunhollow.db.replication.link.PeerNetwork;
 import app.dunhollow.db.replication.link.PeerStream;
 import app.dunhollow.db.replication.link.StreamListener;
+import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.SessionState;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.sync.OpeningMessage;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -106,7 +108,7 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
     return message.getKindCase()
         + switch (message.getKindCase()) {
           case STATE -> describeState(message.getState());
-          case BATCH -> describeBatch(message.getBatch());
+          case BATCH -> describeWrites(message.getBatch()) + describeBatch(message.getBatch());
           case REFUSAL -> " " + message.getRefusal().getMessage();
           default -> "";
         };
@@ -123,6 +125,19 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
         + formatFlag("restart", state.getHoldings().getRestart())
         + formatCount("tips", state.getHoldings().getTipsCount())
         + formatCount("unproved", state.getHoldings().getUnprovedCount());
+  }
+
+  private String describeWrites(Batch batch) {
+    List<Integer> numbers = new ArrayList<>();
+    for (SimulatedGroup group : machine.world.groups) {
+      for (ByteString entry : batch.getEntriesList()) {
+        group
+            .ledger
+            .findWrite(Entry.parse(group.getId(), entry).getId().hash())
+            .ifPresent(write -> numbers.add(write.number()));
+      }
+    }
+    return formatFlag("writes=" + numbers, !numbers.isEmpty());
   }
 
   private static String describeBatch(Batch batch) {

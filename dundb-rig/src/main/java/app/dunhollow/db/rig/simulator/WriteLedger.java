@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** Every attempted write, and which of them must survive. */
@@ -51,6 +52,10 @@ final class WriteLedger {
     BitSet destroyed = findMissing(requiredWrites, survivors);
     requiredWrites.and(survivors);
     return destroyed;
+  }
+
+  Optional<Write> findWrite(ByteString entryHash) {
+    return Optional.ofNullable(writesByEntryHash.get(entryHash));
   }
 
   /** Returns the writes with {@code entryHashes}, and all that their authors had seen. */
