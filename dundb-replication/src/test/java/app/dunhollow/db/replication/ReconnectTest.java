@@ -1,11 +1,14 @@
 package app.dunhollow.db.replication;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The bytes that a device of a hosted group exchanges after an outage. Handshakes are not counted. */
+/**
+ * The bytes that a device of a hosted group exchanges after an outage. Handshakes are not counted.
+ */
 class ReconnectTest {
   private TestGroup group;
   private TestMachine member;
@@ -28,11 +31,11 @@ class ReconnectTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3})
+  @ValueSource(ints = {3, 110})
   void emptyReconnectIsIndependentOfTheAuthorCount(int authorCount) {
     startGroup(50, authorCount);
     disconnectMember();
-    System.err.println("DBG heal " + member.identity.getId());
+
     long initialBytes = countBytes();
     group.network.healAllLinks();
 
@@ -57,7 +60,10 @@ class ReconnectTest {
 
   private long countBytes() {
     return group.hosts.stream()
-        .mapToLong(host -> group.getLink(host, member).getByteCount() + group.getLink(member, host).getByteCount())
+        .mapToLong(
+            host ->
+                group.getLink(host, member).getByteCount()
+                    + group.getLink(member, host).getByteCount())
         .sum();
   }
 }

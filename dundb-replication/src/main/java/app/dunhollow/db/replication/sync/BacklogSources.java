@@ -36,17 +36,24 @@ final class BacklogSources {
   /** One sweep of low-priority dials, and the delay of an answer. */
   private static final long AUTHORS_WAIT_MILLIS = 3_500;
 
+  /** A source may send this many items more than it has named, because its log keeps growing. */
+  private static final int MARGIN_COUNT = 128;
+
+  private static final int AUTHOR_MARGIN_COUNT = 4;
+
   /** The entries that one peer has named, up to {@code endPosition} of its log. */
   private static final class Backlog {
     final List<EntryId> tips;
     final long endPosition;
     final long entryBytes;
+    final boolean soleAuthor;
     boolean selected;
     long receivedPosition;
     long progressMillis;
 
     Backlog(List<EntryId> tips, Holdings holdings) {
       this.tips = tips;
+      soleAuthor = tips.size() == 1;
       endPosition = holdings.getLogEnd().getPosition();
       entryBytes = Math.max(1, holdings.getMeanEntryBytes());
     }
@@ -57,6 +64,9 @@ final class BacklogSources {
 
   /** The sources since the latest reconnect that had the entries of only one author. */
   private int soleAuthorCount;
+
+  /** What the selected sources have yet to deliver. */
+  private long expectedBytes;
 
   /** Whether so much is on its way that peers without a known backlog wait too. */
   private boolean suspending;
@@ -106,8 +116,9 @@ final class BacklogSources {
       return;
     }
     removeFinishedBacklogs();
+    selectSources();
     suspending =
-        (selectSources() >= MIN_LARGE_BYTES || (suspending && isAwaitingAuthors()))
+        (expectedBytes >= MIN_LARGE_BYTES || (suspending && isAwaitingAuthors()))
             && !context.isHost()
             && context.sessions.size() <= MAX_SUSPENDED_SESSION_COUNT;
     for (Session session : context.sessions) {
@@ -130,10 +141,10 @@ final class BacklogSources {
     }
   }
 
-  /** Selects each backlog that has few duplicates, and returns the bytes that are on their way. */
-  private long selectSources() {
+  /** Selects each backlog that has few duplicates. */
+  private void selectSources() {
     Map<ChainId, Long> expectedSequences = new HashMap<>();
-    long expectedBytes = 0;
+    expectedBytes = 0;
     for (Backlog backlog : backlogs.values()) {
       if (backlog.selected && !hasStalled(backlog)) {
         expectedBytes += expectEntries(backlog, expectedSequences);
@@ -145,12 +156,11 @@ final class BacklogSources {
           && canBeSource(entry.getKey())
           && isWorthReceiving(entry.getKey(), backlog, expectedSequences)) {
         backlog.selected = true;
-        soleAuthorCount += backlog.tips.size() == 1 && !context.isHost() ? 1 : 0;
+        soleAuthorCount += backlog.soleAuthor && !context.isHost() ? 1 : 0;
         backlog.progressMillis = context.getNowMillis();
         expectedBytes += hasStalled(backlog) ? 0 : expectEntries(backlog, expectedSequences);
       }
     }
-    return expectedBytes;
   }
 
   private boolean isWorthReceiving(
@@ -158,7 +168,7 @@ final class BacklogSources {
     long newBytes = estimateMissingBytes(backlog, expectedSequences);
     long duplicateBytes = estimateMissingBytes(backlog, Map.of()) - newBytes;
     if (newBytes >= MIN_LARGE_BYTES
-        && (isAwaitingUpstream(session) || (backlog.tips.size() > 1 && isAwaitingAuthors()))) {
+        && (isAwaitingUpstream(session) || (!backlog.soleAuthor && isAwaitingAuthors()))) {
       return false;
     }
     return session.isActive()
@@ -202,10 +212,15 @@ final class BacklogSources {
         || context.state.getMembership().isHost(session.getPeer())) {
       return Session.NO_LIMIT;
     }
-    if (backlog != null && backlog.selected) {
-      return suspending || !session.isActive() ? backlog.endPosition : Session.NO_LIMIT;
+    if (backlog == null || !backlog.selected) {
+      // A passive peer with a backlog could activate the session and send at once.
+      return session.isActive() || (backlog != null && expectedBytes > 0) ? 0 : Session.NO_LIMIT;
     }
-    return session.isActive() ? 0 : Session.NO_LIMIT;
+    // One author's entries are followed by those of all other members that were offline.
+    if (backlog.soleAuthor && (suspending || !session.isActive())) {
+      return backlog.endPosition + AUTHOR_MARGIN_COUNT;
+    }
+    return session.isActive() ? Session.NO_LIMIT : backlog.endPosition + MARGIN_COUNT;
   }
 
   private boolean canBeSource(Session session) {

@@ -30,6 +30,9 @@ final class DeviceTopology extends Topology {
   private static final long STABLE_UPSTREAM_MILLIS = 10_000;
   private static final long SWITCH_DELAY_MILLIS = 1_000;
 
+  /** Dials of one round are answered within about this time of each other. */
+  static final long SHORT_SWITCH_DELAY_MILLIS = 200;
+
   /** After a heal, both ends find their common upstream and announce it within this time. */
   private static final long BRIDGE_DELAY_MILLIS = 2_200;
 
@@ -162,10 +165,13 @@ final class DeviceTopology extends Topology {
     boolean stable =
         (upstream == null || !upstream.getChannel().isClosed())
             && context.getNowMillis() - upstreamSinceMillis > STABLE_UPSTREAM_MILLIS;
-    if (!stable || context.dials.keySet().stream().noneMatch(peer -> outranks(peer, best))) {
+    if (context.dials.keySet().stream().noneMatch(peer -> outranks(peer, best))) {
       return false;
     }
-    switchMillis = Math.min(switchMillis, context.getNowMillis() + SWITCH_DELAY_MILLIS);
+    switchMillis =
+        Math.min(
+            switchMillis,
+            context.getNowMillis() + (stable ? SWITCH_DELAY_MILLIS : SHORT_SWITCH_DELAY_MILLIS));
     return !context.isDue(switchMillis);
   }
 

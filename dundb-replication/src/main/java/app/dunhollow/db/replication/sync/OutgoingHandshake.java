@@ -48,6 +48,10 @@ final class OutgoingHandshake implements ChannelHandler {
     return peer;
   }
 
+  boolean isActive() {
+    return route.getActive();
+  }
+
   Channel getChannel() {
     return channel;
   }
@@ -121,7 +125,8 @@ final class OutgoingHandshake implements ChannelHandler {
     refreshMillis = context.getNowMillis() + REFRESH_INTERVAL_MILLIS;
     SessionState.Builder opening =
         SessionState.newBuilder().setRoute(route).setHoldings(describeHoldings());
-    if (!context.progress.getCursor(peer.id()).hasReceived()
+    if ((!context.progress.getCursor(peer.id()).hasReceived()
+            && (context.isHost() || route.getActive() || context.progress.getUnreplicatedEnd() > 0))
         && state.getMembership().isHost(peer.id())) {
       opening.setFounding(state.getMembership().getFounding().toByteString());
     }

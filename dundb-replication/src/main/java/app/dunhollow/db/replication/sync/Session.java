@@ -191,12 +191,20 @@ final class Session implements ChannelHandler {
     } else if (!newRoute.equals(route)) {
       boolean activated = newRoute.getActive() && !route.getActive();
       boolean reopened = hasOtherPaths(route, newRoute) && redundancy.reopen() && !sending;
+      // A host does not use the upstream of a device.
+      boolean relevant =
+          !peerIsHost
+              || context.isHost()
+              || route.getNeeded() != newRoute.getNeeded()
+              || route.getActive() != newRoute.getActive();
       route = newRoute;
       updateSending();
       if (activated) {
         context.sources.update();
       }
-      sendState(activated || reopened ? describeUpdate() : null);
+      if (relevant || reopened) {
+        sendState(activated || reopened ? describeUpdate() : null);
+      }
     }
   }
 
@@ -262,10 +270,7 @@ final class Session implements ChannelHandler {
   /** Sends whatever is due. The log must be durable. */
   void sendPending(long awaitedPosition, boolean holdFanOut) {
     // Tips from before the upstream's transfer has ended would make this peer repeat it.
-    if (tipsRequested
-        && (isActive()
-            || context.sessions.stream()
-                .noneMatch(other -> other.route.getActive() && !other.isCaughtUp()))) {
+    if (tipsRequested && (isActive() || !isUpstreamSending())) {
       sendState(describeHoldings(false));
     }
     // The end of a passive session's transfer needs no message.
@@ -395,6 +400,13 @@ final class Session implements ChannelHandler {
                         && other.sender.getPosition() > sender.getPosition()
                         && other.targetPosition >= endPosition)
         && sender.estimateBacklogBytes(endPosition) > MAX_UNLIMITED_BYTES;
+  }
+
+  private boolean isUpstreamSending() {
+    return context.sessions.stream()
+            .anyMatch(other -> other.route.getActive() && !other.isCaughtUp())
+        || (context.dials.values().stream().anyMatch(OutgoingHandshake::isActive)
+            && !context.isDue(startMillis + DeviceTopology.SHORT_SWITCH_DELAY_MILLIS));
   }
 
   boolean hasRecentHoldings() {
