@@ -36,10 +36,10 @@ final class BacklogSources {
   /** One sweep of low-priority dials, and the delay of an answer. */
   private static final long AUTHORS_WAIT_MILLIS = 3_500;
 
-  /** A source may send this many items more than it has named, because its log keeps growing. */
-  private static final int MARGIN_COUNT = 128;
+  /** A source may send this much more than it has named, because its log keeps growing. */
+  private static final int MARGIN_BYTES = 64 * 1024;
 
-  private static final int AUTHOR_MARGIN_COUNT = 4;
+  private static final int AUTHOR_MARGIN_BYTES = 2 * 1024;
 
   /** The entries that one peer has named, up to {@code endPosition} of its log. */
   private static final class Backlog {
@@ -218,9 +218,11 @@ final class BacklogSources {
     }
     // One author's entries are followed by those of all other members that were offline.
     if (backlog.soleAuthor && (suspending || !session.isActive())) {
-      return backlog.endPosition + AUTHOR_MARGIN_COUNT;
+      return backlog.endPosition + AUTHOR_MARGIN_BYTES / backlog.entryBytes;
     }
-    return session.isActive() ? Session.NO_LIMIT : backlog.endPosition + MARGIN_COUNT;
+    return session.isActive()
+        ? Session.NO_LIMIT
+        : backlog.endPosition + MARGIN_BYTES / backlog.entryBytes;
   }
 
   private boolean canBeSource(Session session) {

@@ -39,11 +39,11 @@ final class Confirmations {
   }
 
   /** Records that the entries of {@code batch} are in the log. */
-  void recordStoredBatch(Batch batch) {
+  void recordStoredBatch(Batch batch, boolean active) {
     storedPosition = batch.getPosition().getPosition();
     replyOwed |= batch.getConfirmationRequested();
     if (context.isTrusted(peer)) {
-      context.progress.recordBatch(peer, batch);
+      context.progress.recordBatch(peer, batch, active);
     }
     if (batch.getConfirmationRequested()
         && context.isHost()

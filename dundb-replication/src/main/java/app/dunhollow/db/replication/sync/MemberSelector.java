@@ -5,9 +5,7 @@ import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.link.DialPriority;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,17 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class MemberSelector {
   private static final int BEST_RANKED_COUNT = 3;
-  private static final int SAMPLE_COUNT = 2;
-  private static final int ROOT_SAMPLE_COUNT = 48;
 
-  /** Outlasts a sweep of low-priority dials and a connection at 900 ms. */
-  private static final long ROOT_SAMPLE_PERIOD_MILLIS = 8_000;
-
-  /** A device with an upstream needs its sample only where reachability is not transitive. */
-  private static final long SAMPLE_PERIOD_MILLIS = 30_000;
-
-  /** After a short cut, the previous upstream answers before the sample's dials have connected. */
-  private static final long SAMPLE_DELAY_MILLIS = 2_000;
+  /** When all connections fail, each of the remaining ones is the upstream for a moment. */
+  private static final long MIN_UPSTREAM_MILLIS = 1_000;
 
   /** The rest of a sweep that was running when the first member answered, and a connection. */
   private static final long LINGER_MILLIS = 5_000;
@@ -42,6 +32,7 @@ final class MemberSelector {
   private final SyncContext context;
   private final Comparator<MachineId> rankOrder;
   private final MemberTree tree;
+  private final MemberSample sample;
 
   /** The other devices that have an address, as of {@link #membershipVersion}. */
   private final List<Endpoint> members = new ArrayList<>();
@@ -53,10 +44,10 @@ final class MemberSelector {
 
   private long membershipVersion = -1;
   private int deviceCount;
-  private List<MachineId> sample = List.of();
-  private long nextSampleMillis;
+
   private long searchStartMillis;
-  private boolean root = true;
+  private @Nullable MachineId presentUpstream;
+  private long upstreamSinceMillis;
   private @Nullable MachineId previousUpstream;
 
   MemberSelector(SyncContext context, Comparator<MachineId> rankOrder, MemberTree tree) {
@@ -64,7 +55,7 @@ final class MemberSelector {
     this.rankOrder = rankOrder;
     this.tree = tree;
 
-    nextSampleMillis = context.getNowMillis();
+    sample = new MemberSample(context, tree);
   }
 
   /** Records the present {@code upstream} and the trusted {@code sessions}. */
@@ -76,17 +67,15 @@ final class MemberSelector {
     } else {
       tree.clear();
     }
-    if (root != (upstream == null)) {
-      root = upstream == null;
-      sample = List.of();
-      nextSampleMillis =
-          context.getNowMillis()
-              + (upstream == null
-                  ? SAMPLE_DELAY_MILLIS
-                  : upstream.isPeerHost() ? 0 : SAMPLE_PERIOD_MILLIS);
-    }
-    if (upstream != null) {
-      previousUpstream = upstream.getPeer();
+    sample.recordUpstream(upstream);
+    MachineId upstreamId = upstream == null ? null : upstream.getPeer();
+    if (!Objects.equals(upstreamId, presentUpstream)) {
+      if (presentUpstream != null
+          && context.getNowMillis() - upstreamSinceMillis >= MIN_UPSTREAM_MILLIS) {
+        previousUpstream = presentUpstream;
+      }
+      presentUpstream = upstreamId;
+      upstreamSinceMillis = context.getNowMillis();
     }
   }
 
@@ -107,7 +96,6 @@ final class MemberSelector {
       return List.of();
     }
     List<Candidate> selected = Candidate.listOf(listLikelyUpstreams(upstream), DialPriority.NORMAL);
-    rotateSample();
     updateSearch();
     selected.addAll(Candidate.listOf(findDevices(searchEndMillis.keySet()), DialPriority.LOW));
     return selected;
@@ -117,8 +105,8 @@ final class MemberSelector {
    * When trees merge, the dials between them go on, because their sessions share out the backlog.
    */
   private void updateSearch() {
-    Set<MachineId> searched = new LinkedHashSet<>(sample);
-    if (MemberTree.isTracked(deviceCount)) {
+    Set<MachineId> searched = new LinkedHashSet<>(sample.selectMembers(members));
+    if (MemberTree.isTracked(deviceCount) && !sample.isDelayingIdleRoot()) {
       members.stream().map(Endpoint::id).filter(tree::isAssignedToSelf).forEach(searched::add);
     }
     long nowMillis = context.getNowMillis();
@@ -147,30 +135,6 @@ final class MemberSelector {
       likely.addAll(findDevices(List.of(hint)));
     }
     return likely;
-  }
-
-  /** Sets no timer while the sample holds every member that may be in another tree. */
-  private void rotateSample() {
-    Set<MachineId> connected = new HashSet<>();
-    context.sessions.forEach(session -> connected.add(session.getPeer()));
-    List<MachineId> absent = new ArrayList<>();
-    for (Endpoint member : members) {
-      if (!connected.contains(member.id()) && (root || !tree.containsMember(member.id()))) {
-        absent.add(member.id());
-      }
-    }
-    int sampleCount = root ? ROOT_SAMPLE_COUNT : SAMPLE_COUNT;
-    while ((absent.size() != sample.size() || !sample.containsAll(absent))
-        && context.isDue(nextSampleMillis)) {
-      if (absent.size() <= sampleCount) {
-        sample = absent;
-      } else {
-        Collections.shuffle(absent, context.machine.environment().random());
-        sample = List.copyOf(absent.subList(0, sampleCount));
-        nextSampleMillis =
-            context.getNowMillis() + (root ? ROOT_SAMPLE_PERIOD_MILLIS : SAMPLE_PERIOD_MILLIS);
-      }
-    }
   }
 
   private int countDevices() {

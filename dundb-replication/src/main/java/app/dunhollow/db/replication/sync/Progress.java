@@ -53,15 +53,19 @@ final class Progress {
                 createCursorKey(peer), CursorRecord.parser(), CursorRecord.getDefaultInstance()));
   }
 
-  /** Records the positions in a {@code batch} from {@code peer} whose entries are stored. */
-  void recordBatch(MachineId peer, Batch batch) {
+  /**
+   * Records the positions in a {@code batch} from {@code peer} whose entries are stored.
+   *
+   * @param durable false for a passive session, whose cursor is not worth a disk write
+   */
+  void recordBatch(MachineId peer, Batch batch, boolean durable) {
     CursorRecord.Builder builder = getCursor(peer).toBuilder().setReceived(batch.getPosition());
     // Only the end of the peer's log is sure to follow what the peer received from this machine.
     if (!batch.getMore()) {
       builder.setConfirmedPosition(batch.getStoredPosition());
     }
     CursorRecord cursor = builder.build();
-    if (!cursor.equals(cursors.put(peer, cursor))) {
+    if (!cursor.equals(cursors.put(peer, cursor)) && durable) {
       unsavedRecords.put(createCursorKey(peer), cursor);
     }
   }
@@ -72,7 +76,8 @@ final class Progress {
   void recordEqualLog(MachineId peer, LogPosition peerEnd) {
     recordBatch(
         peer,
-        Batch.newBuilder().setPosition(peerEnd).setStoredPosition(state.getLog().getEnd()).build());
+        Batch.newBuilder().setPosition(peerEnd).setStoredPosition(state.getLog().getEnd()).build(),
+        false);
   }
 
   /** On a device: records what a trusted {@code peer} confirmed about this machine's log. */

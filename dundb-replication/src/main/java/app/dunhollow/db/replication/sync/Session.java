@@ -372,7 +372,7 @@ final class Session implements ChannelHandler {
     }
     if (!receiver.isAwaitingRestart()) {
       if (!filter.hasRefused()) {
-        confirmations.recordStoredBatch(batch);
+        confirmations.recordStoredBatch(batch, isActive());
       }
     } else if (!restartRequested) {
       sendState(describeHoldings(true).setRestart(true));

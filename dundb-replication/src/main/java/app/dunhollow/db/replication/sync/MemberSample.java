@@ -1,0 +1,89 @@
+package app.dunhollow.db.replication.sync;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Endpoint;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A rotating sample of the members that may be in another tree. A root's sample is large. Any other
+ * device needs one only where reachability is not transitive, so it dials a few, part of the time.
+ */
+final class MemberSample {
+  private static final int ROOT_SAMPLE_COUNT = 48;
+  private static final int SAMPLE_COUNT = 2;
+
+  /** Outlasts a sweep of low-priority dials and a connection at 900 ms. */
+  private static final long DURATION_MILLIS = 8_000;
+
+  private static final long PERIOD_MILLIS = 30_000;
+
+  /** A likely upstream normally answers before dials that start this late have connected. */
+  private static final long ROOT_DELAY_MILLIS = 2_000;
+
+  private final SyncContext context;
+  private final MemberTree tree;
+  private List<MachineId> sample = List.of();
+  private boolean root = true;
+  private long rootSinceMillis;
+  private long endMillis;
+  private long nextMillis;
+
+  MemberSample(SyncContext context, MemberTree tree) {
+    this.context = context;
+    this.tree = tree;
+    rootSinceMillis = context.getNowMillis();
+    nextMillis = rootSinceMillis + ROOT_DELAY_MILLIS;
+  }
+
+  void recordUpstream(@Nullable Session upstream) {
+    if (root != (upstream == null)) {
+      root = upstream == null;
+      rootSinceMillis = context.getNowMillis();
+      sample = List.of();
+      long delayMillis =
+          upstream == null ? ROOT_DELAY_MILLIS : upstream.isPeerHost() ? 0 : PERIOD_MILLIS;
+      nextMillis = context.getNowMillis() + delayMillis;
+    }
+  }
+
+  /** Returns whether this device has just become a root, and has no recent entries to deliver. */
+  boolean isDelayingIdleRoot() {
+    return root
+        && context.holdings.wasIdleAt(rootSinceMillis)
+        && !context.isDue(rootSinceMillis + ROOT_DELAY_MILLIS);
+  }
+
+  /** Returns the sample of {@code members}. Sets no timer while it would not change. */
+  List<MachineId> selectMembers(List<Endpoint> members) {
+    List<MachineId> absent = listAbsentMembers(members);
+    if (!absent.isEmpty() && context.isDue(nextMillis)) {
+      if (root && absent.size() <= ROOT_SAMPLE_COUNT) {
+        return absent;
+      }
+      Collections.shuffle(absent, context.machine.environment().random());
+      sample =
+          List.copyOf(
+              absent.subList(0, root ? ROOT_SAMPLE_COUNT : Math.min(absent.size(), SAMPLE_COUNT)));
+      endMillis = context.getNowMillis() + DURATION_MILLIS;
+      nextMillis = context.getNowMillis() + (root ? DURATION_MILLIS : PERIOD_MILLIS);
+    }
+    return sample.isEmpty() || context.isDue(endMillis) ? List.of() : sample;
+  }
+
+  private List<MachineId> listAbsentMembers(List<Endpoint> members) {
+    Set<MachineId> connected = new HashSet<>();
+    context.sessions.forEach(session -> connected.add(session.getPeer()));
+    List<MachineId> absent = new ArrayList<>();
+    for (Endpoint member : members) {
+      if (!connected.contains(member.id()) && (root || !tree.containsMember(member.id()))) {
+        absent.add(member.id());
+      }
+    }
+    return absent;
+  }
+}
