@@ -7,6 +7,7 @@ import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.rig.cluster.LocalCluster;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +24,7 @@ class RigProcessTest {
   void joinBenchmarkFinishesAndChecksEveryJoin() throws IOException {
     String result =
         runRig(
-            "bench join --rows 200 --joiners 3 --donor relayed-member --warmup-joins 0 --settle-s 0");
+            "bench join --rows 200 --joiners 3 --donor relayed-member --warmup-joins 0 --settle-s 0 --rounds 2");
     assertThat(result)
         .contains("\"join_seconds\":{\"count\":3", "\"unfinished_count\":0", "\"failures\":[]");
   }
@@ -40,6 +41,30 @@ class RigProcessTest {
         socket.setSoTimeout(30_000);
         assertThatThrownBy(() -> socket.getInputStream().read()).hasMessageContaining("reset");
       }
+    }
+  }
+
+  @Test
+  void rigProxyForwardsNoEarlierThanItsLinkAllows() throws IOException {
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    try (LocalCluster cluster = LocalCluster.create(directory);
+        ServerSocket target = new ServerSocket(0, 1, loopback)) {
+      cluster.startServer(
+          "proxy",
+          List.of("--target=127.0.0.1:" + target.getLocalPort(), "--delay-ms=200"),
+          "rig",
+          "proxy");
+      String log = Files.readString(directory.resolve("logs/proxy.log"));
+      int port = Integer.parseInt(log.replaceAll("(?s).*ready listen=[\\d.]+:(\\d+).*", "$1"));
+      target.setSoTimeout(30_000);
+      long startNanos = System.nanoTime();
+
+      try (Socket client = new Socket(loopback, port);
+          Socket server = target.accept()) {
+        client.getOutputStream().write(7);
+        assertThat(server.getInputStream().read()).isEqualTo(7);
+      }
+      assertThat(System.nanoTime() - startNanos).isGreaterThan(600_000_000L);
     }
   }
 
