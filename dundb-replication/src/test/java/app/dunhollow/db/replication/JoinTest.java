@@ -11,6 +11,7 @@ import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.store.RecordStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -211,6 +212,26 @@ class JoinTest {
     }
 
     group.assertWithin(30_000, () -> joiners.stream().allMatch(TestMachine::isWritable));
+
+    group.waitUntilQuiet();
+    LongSupplier founderBytes =
+        () ->
+            joiners.stream()
+                .mapToLong(joiner -> group.getLink(group.founder, joiner).getByteCount())
+                .sum();
+    long initialBytes = founderBytes.getAsLong();
+    joiners.add(group.founder);
+    group.founder.writeRows("large", 1, 50_000);
+    group.assertConvergence(20_000, joiners);
+    assertThat((founderBytes.getAsLong() - initialBytes) / 50_000)
+        .as("copies from the founder")
+        .isLessThan(24);
+    TestMachine writer = joiners.get(joiners.size() - 2);
+    List<TestMachine> donors = joiners.subList(0, 3);
+    donors.forEach(TestMachine::powerOff);
+    donors.clear();
+    writer.writeRow("written after the first donors stopped");
+    group.assertConvergence(10_000, joiners);
   }
 
   @Test

@@ -21,6 +21,7 @@ final class Confirmations {
   private long replicatedPosition;
   private long peerStoredPosition;
   private boolean replyOwed;
+  private long lastBatchMillis = Long.MIN_VALUE;
 
   Confirmations(SyncContext context, MachineId peer) {
     this.context = context;
@@ -41,6 +42,7 @@ final class Confirmations {
   /** Records that the entries of {@code batch} are in the log. */
   void recordStoredBatch(Batch batch, boolean active) {
     storedPosition = batch.getPosition().getPosition();
+    lastBatchMillis = context.getNowMillis();
     replyOwed |= batch.getConfirmationRequested();
     if (context.isTrusted(peer)) {
       context.progress.recordBatch(peer, batch, active);
@@ -70,6 +72,10 @@ final class Confirmations {
   }
 
   /** Returns whether the peer waits for a confirmation. */
+  long getLastBatchMillis() {
+    return lastBatchMillis;
+  }
+
   boolean isReplyOwed() {
     return replyOwed;
   }

@@ -48,6 +48,7 @@ final class DeviceTopology extends Topology {
   private List<Endpoint> hosts = List.of();
   private @Nullable Session upstream;
   private boolean hadUpstream;
+  private boolean relievingFounder;
   private long upstreamSinceMillis;
   private long settledMillis;
 
@@ -119,6 +120,9 @@ final class DeviceTopology extends Topology {
    * has yet to learn which hosts it reaches, so after a fault the other paths stay for a while.
    */
   private boolean isSettled() {
+    if (relievingFounder) {
+      return true;
+    }
     boolean sufficient =
         upstream != null
             && upstream.isPeerHost()
@@ -141,17 +145,21 @@ final class DeviceTopology extends Topology {
     for (PeerInstance peer : sessionsByPeer.keySet()) {
       best = outranks(peer, best) ? peer : best;
     }
-    if (sessionsByPeer.get(best) != previous && isWaitingForBetterPeer(best.id())) {
+    Session donor = context.relief.findDonor();
+    relievingFounder = donor != null;
+    if (donor == null
+        && sessionsByPeer.get(best) != previous
+        && isWaitingForBetterPeer(best.id())) {
       return;
     }
     switchMillis = Long.MAX_VALUE;
-    upstream = sessionsByPeer.get(best);
+    upstream = donor != null ? donor : sessionsByPeer.get(best);
     if (upstream != previous) {
       upstreamSinceMillis = context.getNowMillis();
     }
     Route.Builder route = Route.newBuilder().setInstance(getSelf().instance());
     if (upstream != null) {
-      route.setUpstream(best.id().bytes()).setUpstreamInstance(best.instance());
+      route.setUpstream(getHub().id().bytes()).setUpstreamInstance(getHub().instance());
     }
     context.defaultRoute = route.build();
     hadUpstream |= upstream != null;
@@ -182,9 +190,12 @@ final class DeviceTopology extends Topology {
         && context.state.getMembership().canVouch(session.getPeer());
   }
 
-  /** Returns the upstream, or this device if it is the root of a tree. */
+  /** Returns the announced upstream, or this device if it is the root of a tree. */
   private PeerInstance getHub() {
-    return upstream == null ? getSelf() : upstream.getPeerInstance();
+    if (upstream == null) {
+      return getSelf();
+    }
+    return relievingFounder ? upstream.getPeerHub() : upstream.getPeerInstance();
   }
 
   private PeerInstance getSelf() {

@@ -166,6 +166,9 @@ final class Joiner {
     transfer.applyHoldings(
         Holdings.newBuilder().setComplete(true).addAllTips(accepted.getTargetList()).build());
     progressBytes = 0;
+    if (invitation.getDonors().stream().noneMatch(donor -> donor.id().equals(channel.getPeer()))) {
+      context.relief.start(transfer);
+    }
   }
 
   void handleParked(JoinParked parked) {

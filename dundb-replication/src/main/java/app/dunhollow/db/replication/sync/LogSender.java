@@ -32,6 +32,9 @@ final class LogSender {
   /** How long positions may wait for a batch that is sent for another reason. */
   private static final long POSITION_DELAY_MILLIS = 2_000;
 
+  /** How much longer they wait while batches keep arriving. Each wakes the peer's executor. */
+  private static final long BUSY_POSITION_DELAY_MILLIS = 20_000;
+
   private final SyncContext context;
   private final EntryLog log;
   private final Channel channel;
@@ -226,7 +229,11 @@ final class LogSender {
       if (positionDeadlineMillis == Long.MAX_VALUE) {
         positionDeadlineMillis = context.getNowMillis() + POSITION_DELAY_MILLIS;
       }
-      if (context.isDue(positionDeadlineMillis)) {
+      long quietMillis = confirmations.getLastBatchMillis() + POSITION_DELAY_MILLIS;
+      if (context.isDue(
+          Math.max(
+              positionDeadlineMillis,
+              Math.min(quietMillis, positionDeadlineMillis + BUSY_POSITION_DELAY_MILLIS)))) {
         sendBatch(Batch.newBuilder(), 0);
       }
     }

@@ -140,7 +140,9 @@ public final class SyncEngine {
       joiner.openGateIfComplete();
       statusReporter.updateJoinBytes();
     }
-    if (progressSaveMillis <= context.getNowMillis()) {
+    // Joining a commit shortly before the deadline saves an fsync.
+    long advanceMillis = state.getStore().hasChanges() ? PROGRESS_SAVE_DELAY_MILLIS / 2 : 0;
+    if (progressSaveMillis <= context.getNowMillis() + advanceMillis) {
       saveProgress();
     }
   }

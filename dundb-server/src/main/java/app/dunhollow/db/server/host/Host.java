@@ -61,7 +61,7 @@ public final class Host implements MeterBinder, AutoCloseable {
       closeActions.push(transport::close);
       Environment environment = new Environment(Clock.SYSTEM, new SecureRandom(), scheduler);
       MultiplexedNetwork network = new MultiplexedNetwork(transport, environment);
-network.followPeerHeartbeats();
+      network.followPeerHeartbeats();
       service =
           new HostService(
               new Machine(options.key(), environment, network).withDiskCreatedAt(createdAtMillis),
