@@ -37,6 +37,13 @@ repeatedly erased or restored (`-Dmembership.seedCount=100`).
 With recovery disabled, the six random seeds of the default run still passed. Only the directed test, in which a
 restored host meets the host that missed the vote, failed. That test is therefore the evidence for recovery.
 
+## Competing proposers
+
+On a slow link, a joiner hedges to all three hosts, and each proposed it. With randomized backoff they kept preempting
+each other: ten single joins at 900 ms took 11.1 to 23.4 s in virtual time, and 5.7 to 10.4 s at 450 ms. A host now
+starts no round while it has promised another's, and a proposer announces its decision. All ten take four round trips,
+7.2 and 3.6 s. A delay by host rank was rejected, because it would slow every join while the first host is down.
+
 ## Admitters that lose their disks together
 
 A single admitter, or a whole majority, has no other admitter to recover from. The admitted devices hold their

@@ -113,6 +113,9 @@ final class LimitedAdmissions {
                     unused -> new ArrayList<>(pending.limit().admittedDevices()))
                 .add(channel.getPeer()));
     joiners.forEach(UseAgreement::propose);
+    agreements.values().stream()
+        .filter(agreement -> !joiners.containsKey(agreement))
+        .forEach(UseAgreement::abandonRound);
     pendingJoins.forEach(
         (channel, pending) -> {
           UseAgreement agreement = getAgreement(pending.limit());
@@ -128,12 +131,26 @@ final class LimitedAdmissions {
         reply ->
             reply.channel().sendMessage(SyncMessage.newBuilder().setUseLimit(reply.message())));
     replies.clear();
+    agreements.forEach(this::announceRoundEnd);
     if (pendingJoins.isEmpty() && !isActive()) {
       return;
     }
     for (Session session : context.sessions) {
       if (session.isPeerHost()) {
         agreements.forEach((recordId, agreement) -> sendOpenRequest(session, recordId, agreement));
+      }
+    }
+  }
+
+  private void announceRoundEnd(ByteString recordId, UseAgreement agreement) {
+    UseMessage.Builder announcement = agreement.takeAnnouncement();
+    if (announcement == null) {
+      return;
+    }
+    announcement.setInvitationRecord(recordId);
+    for (Session session : context.sessions) {
+      if (agreement.getAdmitters().contains(session.getPeer())) {
+        session.getChannel().sendMessage(SyncMessage.newBuilder().setUseLimit(announcement));
       }
     }
   }

@@ -131,8 +131,8 @@ final class UseAcceptor {
     }
   }
 
-  long getPromisedBallot() {
-    return state.getPromisedBallot();
+  AcceptorState getState() {
+    return state;
   }
 
   /** Returns whether a known loss of data followed both the invitation and the latest recovery. */

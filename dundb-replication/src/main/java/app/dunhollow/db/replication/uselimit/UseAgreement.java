@@ -6,10 +6,10 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.membership.UseLimit;
 import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.replication.uselimit.wire.AcceptorState;
 import app.dunhollow.db.replication.uselimit.wire.UseMessage;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,22 +23,24 @@ import org.jspecify.annotations.Nullable;
  * <p>The admitters share one Paxos register (CASPaxos) that holds the list of claimants. A round
  * reads the list, appends every joiner that waits at this host and fits, and writes it back. Each
  * decided list thus extends the previous one, and none is longer than the limit.
+ *
+ * <p>A hedging joiner waits at every host. So that their rounds do not preempt each other, a host
+ * starts none while another's is running, and each proposer announces the end of its round.
  */
 public final class UseAgreement {
-  /** Randomizes the retries of competing proposers on a fast network. */
-  private static final int MIN_BACKOFF_RANGE_MILLIS = 20;
-
-  private static final int MAX_BACKOFF_RANGE_MILLIS = 8_000;
+  /** How long a host waits for the next phase of another's round: over a round trip of 1.8 s. */
+  private static final int PHASE_TIMEOUT_MILLIS = 2_500;
 
   private final UseLimit limit;
   private final Machine machine;
   private final MachineId self;
   private final UseAcceptor acceptor;
-  private final Set<ByteString> decidedClaimants = new HashSet<>();
+  private final Set<ByteString> decidedClaimants = new LinkedHashSet<>();
   private @Nullable UseRound round;
-  private long roundStartMillis;
+  private UseMessage.@Nullable Builder announcement;
   private long nextRoundMillis = Long.MIN_VALUE;
   private long greatestPeerBallot;
+  private long endedBallot;
   private boolean lossReported;
 
   /** {@code lossMillis} supplies the time before which {@code store} is known to have lost data. */
@@ -81,7 +83,12 @@ public final class UseAgreement {
   public UseMessage.@Nullable Builder handleMessage(MachineId peer, UseMessage message) {
     switch (message.getKind()) {
       case PREPARE, ACCEPT, RECOVERY_REQUEST -> {
-        return acceptor.answerRequest(message);
+        AcceptorState previous = acceptor.getState();
+        UseMessage.Builder reply = acceptor.answerRequest(message);
+        if (!acceptor.getState().equals(previous)) {
+          deferToRound(message.getBallot());
+        }
+        return reply;
       }
       case PROMISE, ACCEPTED -> {
         if (round != null) {
@@ -89,9 +96,17 @@ public final class UseAgreement {
         }
       }
       case PREEMPTED -> {
-        greatestPeerBallot = Math.max(greatestPeerBallot, message.getBallot());
         if (round != null && message.getBallot() > round.getBallot()) {
-          abortRound();
+          round = null;
+          deferToRound(message.getBallot());
+        }
+      }
+      case ROUND_ENDED -> {
+        decidedClaimants.addAll(message.getState().getClaimantsList());
+        endedBallot = Math.max(endedBallot, message.getBallot());
+        if (endedBallot >= greatestPeerBallot) {
+          greatestPeerBallot = endedBallot;
+          nextRoundMillis = Long.MIN_VALUE;
         }
       }
       case RECOVERY_REPLY -> acceptor.mergeRecoveryReply(peer, message);
@@ -126,11 +141,25 @@ public final class UseAgreement {
       }
       if (current.isAccepting()) {
         decidedClaimants.addAll(current.getClaimants());
-        round = null;
+        endRound(current);
       } else {
         current.beginAcceptPhase(appendClaimants(current.getClaimants(), joiners));
       }
     }
+  }
+
+  /** Ends the running round, if any, because no joiner waits for it. */
+  public void abandonRound() {
+    if (round != null) {
+      endRound(round);
+    }
+  }
+
+  /** Returns, once, the message for the other admitters about the latest round that has ended. */
+  public UseMessage.@Nullable Builder takeAnnouncement() {
+    UseMessage.Builder message = announcement;
+    announcement = null;
+    return message;
   }
 
   /** Returns the request that {@code peer} has yet to answer. Sending it again is harmless. */
@@ -143,23 +172,33 @@ public final class UseAgreement {
 
   private void startRound() {
     int admitterCount = limit.admitters().size();
-    long greatestBallot = Math.max(greatestPeerBallot, acceptor.getPromisedBallot());
+    long greatestBallot = Math.max(greatestPeerBallot, acceptor.getState().getPromisedBallot());
     long ballot =
         (greatestBallot / admitterCount + 1) * admitterCount + limit.admitters().indexOf(self);
     round = new UseRound(ballot, admitterCount);
-    roundStartMillis = getNowMillis();
   }
 
-  /** The backoff scales with the duration of the round, so the competing round can complete. */
-  private void abortRound() {
-    round = null;
-    long rangeMillis = MIN_BACKOFF_RANGE_MILLIS + 4 * (getNowMillis() - roundStartMillis);
+  /**
+   * Lets the round with {@code ballot} proceed. The random part separates the hosts that time out.
+   */
+  private void deferToRound(long ballot) {
+    if (ballot <= endedBallot || ballot < greatestPeerBallot) {
+      return;
+    }
+    greatestPeerBallot = ballot;
     nextRoundMillis =
         getNowMillis()
-            + machine
-                .environment()
-                .random()
-                .nextInt((int) Math.min(rangeMillis, MAX_BACKOFF_RANGE_MILLIS));
+            + PHASE_TIMEOUT_MILLIS
+            + machine.environment().random().nextInt(PHASE_TIMEOUT_MILLIS);
+  }
+
+  private void endRound(UseRound ended) {
+    round = null;
+    announcement =
+        UseMessage.newBuilder()
+            .setKind(UseMessage.Kind.ROUND_ENDED)
+            .setBallot(ended.getBallot())
+            .setState(AcceptorState.newBuilder().addAllClaimants(decidedClaimants));
   }
 
   private Set<ByteString> appendClaimants(

@@ -46,6 +46,23 @@ class UseLimitTest {
         .allMatch(joiner -> joiner.getStatus().lastError().code().equals("INVITATION_EXHAUSTED"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"200", "450", "900"})
+  void hostsDoNotPreemptEachOtherForAHedgingJoiner(int delayMillis) {
+    TestGroup group = new TestGroup(3, delayMillis);
+    List<Long> durations = new ArrayList<>();
+    for (int index = 0; index < 10; index++) {
+      TestMachine joiner = group.startJoin(createInvitation(group, 1));
+      long startMillis = group.scheduler.getMonotonicMillis();
+      group.assertWithin(120_000, joiner::isWritable);
+      durations.add(group.scheduler.getMonotonicMillis() - startMillis);
+      joiner.powerOff();
+    }
+
+    // Two round trips each for the join and for the vote.
+    assertThat(durations).allMatch(millis -> millis <= 4 * 2 * delayMillis + 100);
+  }
+
   static LongStream getSeeds() {
     return LongStream.range(0, Long.getLong("membership.seedCount", 6));
   }
