@@ -139,7 +139,7 @@ final class DefaultGroup implements Group {
     MemoryBudget.Reservation memory = MemoryBudget.RESULTS.createReservation();
     try {
       return awaitCommit(
-          engine.runTransaction(
+          engine.runBatch(
               idempotencyKey,
               statements,
               transaction -> transaction.executeBatch(statements, memory)));

@@ -21,6 +21,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -190,7 +191,7 @@ final class JdbcConnection extends JdbcObject<Connection> {
       throw new SQLException("Cannot write through a read-only connection", "25006");
     }
     if (autoCommit) {
-      CommitReceipt.awaitReceipt(engine.runTransaction(null, body));
+      CommitReceipt.awaitReceipt(engine.runBatch(null, List.of(), body));
       return;
     }
     body.accept(ensureTransaction());

@@ -273,7 +273,10 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   @Override
   public void commit(SortedMap<ByteString, ByteString> changes) {
     keyValues.writeChanges(changes);
-    String groupName = store.readGroupName();
+    String groupName =
+        merger.hasMergedGroupName() || eraser.isErasurePending()
+            ? store.readGroupName()
+            : committedGroupName;
     if (merger.hasLargeMerge()) {
       checkpointer.commitWithoutCheckpoint();
     } else {
@@ -306,6 +309,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
       connection.markAborted();
       throw e;
     }
+    committedGroupName = store.readGroupName();
     committedCatalog = store.getCatalog();
     merger.takeChanges(committedCatalog);
     uncommitted = false;

@@ -22,6 +22,24 @@ import org.junit.jupiter.api.Test;
 
 class GroupDatabaseTest extends TwoDeviceFixture {
   @Test
+  void manyInsertsMergeWithARowOrATombstoneAmongThem() {
+    first.execute(CHORES);
+    second.receiveFrom(first);
+    for (String prefix : List.of("a", "b")) {
+      second.execute(
+          withNumbers(50)
+              + "INSERT INTO chores SELECT '"
+              + prefix
+              + "' || n, 'bulk', 0 FROM numbers");
+    }
+    clock.wallMillis += 1_000;
+    first.execute("INSERT INTO chores VALUES ('a7', 'later', 1), ('b7', 'deleted', 2)");
+    first.execute("DELETE FROM chores WHERE id = 'b7'");
+
+    assertSyncedRows("SELECT count(*), sum(points) FROM chores", "[[99, 1]]");
+  }
+
+  @Test
   void constraintsAndCaptureReturnAfterALargeMerge() {
     first.execute(CHORES, "INSERT INTO chores VALUES ('a', 'dishes', 1)");
     second.receiveFrom(first);

@@ -21,13 +21,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A write transaction on its caller's thread. It owns the group's executor until it ends. */
+/** A write transaction. It owns the group's executor until it ends. */
 public final class EngineTransaction implements Transaction, AutoCloseable {
   private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 1_024;
 
   private final GroupDatabase database;
   private final Replica replica;
-  private final GroupLock lock;
+  private final Runnable releaseExecutor;
   private final LocalTransaction transaction;
   private @Nullable String idempotencyKey;
   private @Nullable ByteString earlierHash;
@@ -36,10 +36,10 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
   private ByteString requestHash = ByteString.EMPTY;
   private boolean ended;
 
-  EngineTransaction(GroupDatabase database, Replica replica, GroupLock lock) {
+  EngineTransaction(GroupDatabase database, Replica replica, Runnable releaseExecutor) {
     this.database = database;
     this.replica = replica;
-    this.lock = lock;
+    this.releaseExecutor = releaseExecutor;
     try {
       transaction = database.beginTransaction();
     } catch (StorageException e) {
@@ -99,7 +99,7 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
 
   /** Ends the transaction, and returns after its changes are on disk. */
   public void commit() {
-    CommitReceipt.awaitReceipt(commitAsync());
+    CommitReceipt.awaitReceipt(commitAsync(false));
   }
 
   @Override
@@ -119,7 +119,7 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
     } catch (StorageException e) {
       replica.discardUnflushed(e);
     } finally {
-      lock.release();
+      releaseExecutor.run();
     }
   }
 
@@ -150,13 +150,15 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
    * Ends the transaction. If other threads are waiting to write, it leaves the flush to the last of
    * them, or to the flush task that queues behind them, which bounds the batch. A transaction
    * without changes also waits for the flush, because it may have read those of an earlier one.
+   *
+   * @param expectsWrites whether more writes are likely to follow as tasks of the executor
    */
-  synchronized CompletableFuture<CommitReceipt> commitAsync() {
+  synchronized CompletableFuture<CommitReceipt> commitAsync(boolean expectsWrites) {
     checkNotEnded();
     try {
       CommitReceipt receipt = appendToLog();
       // The next writer could be waiting for the memory of large results.
-      if (replica.getExecutor().hasWaitingThreads() && !hasLargeResults) {
+      if ((expectsWrites || replica.getExecutor().hasWaitingThreads()) && !hasLargeResults) {
         return replica.whenFlushed().thenApply(flushed -> receipt);
       }
       replica.flush();

@@ -147,35 +147,54 @@ public final class GroupEngine {
   private EngineTransaction beginTransaction(boolean allowsReader) {
     lock.acquire();
     try {
-      if (!allowsReader || replica.getStatus().state() != JoinState.READ_ONLY) {
-        replica.checkWritable();
-      }
-      return new EngineTransaction(database, replica, lock);
+      return createTransaction(allowsReader, lock::release);
     } catch (RuntimeException | Error e) {
       lock.release();
       throw e;
     }
   }
 
+  private EngineTransaction createTransaction(boolean allowsReader, Runnable releaseExecutor) {
+    if (!allowsReader || replica.getStatus().state() != JoinState.READ_ONLY) {
+      replica.checkWritable();
+    }
+    return new EngineTransaction(database, replica, releaseExecutor);
+  }
+
   /**
-   * Runs {@code body} unless {@code idempotencyKey} is known, and returns the acknowledgement. The
-   * future is already complete unless another thread is waiting to write.
+   * Runs {@code body} on this thread unless {@code idempotencyKey} is known, and returns the
+   * acknowledgement. The future is already complete unless another thread is waiting to write.
    */
   public CompletableFuture<CommitReceipt> runTransaction(
       @Nullable String idempotencyKey, Consumer<? super EngineTransaction> body) {
-    return runTransaction(idempotencyKey, List.of(), body);
+    return runBody(beginTransaction(), idempotencyKey, List.of(), body, false);
   }
 
-  /** Also binds {@code idempotencyKey} to the {@code statements} that {@code body} runs. */
-  public CompletableFuture<CommitReceipt> runTransaction(
+  /**
+   * Like {@link #runTransaction}, for a {@code body} without the app's code, which may therefore
+   * run on another thread. Also binds {@code idempotencyKey} to the {@code statements} of {@code
+   * body}.
+   */
+  public CompletableFuture<CommitReceipt> runBatch(
       @Nullable String idempotencyKey,
       List<SqlStatement> statements,
       Consumer<? super EngineTransaction> body) {
-    try (EngineTransaction transaction = beginTransaction()) {
+    return lock.callWithoutHandover(
+        isTask ->
+            runBody(createTransaction(false, () -> {}), idempotencyKey, statements, body, isTask));
+  }
+
+  private CompletableFuture<CommitReceipt> runBody(
+      EngineTransaction transaction,
+      @Nullable String idempotencyKey,
+      List<SqlStatement> statements,
+      Consumer<? super EngineTransaction> body,
+      boolean isTask) {
+    try (transaction) {
       if (idempotencyKey == null || transaction.claimIdempotencyKey(idempotencyKey, statements)) {
         body.accept(transaction);
       }
-      return transaction.commitAsync();
+      return transaction.commitAsync(isTask || lock.hasQueuedCalls());
     }
   }
 
@@ -183,7 +202,7 @@ public final class GroupEngine {
   public CompletableFuture<CommitReceipt> runSetup(Consumer<EngineTransaction> body) {
     try (EngineTransaction transaction = beginTransaction(true)) {
       body.accept(transaction);
-      return transaction.commitAsync();
+      return transaction.commitAsync(false);
     }
   }
 

@@ -3,6 +3,10 @@ package app.dunhollow.db.internal.engine;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.runtime.SerialExecutor;
 import app.dunhollow.db.error.InvalidRequestException;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +19,9 @@ public final class GroupLock {
   private final SerialExecutor executor;
   private volatile @Nullable Thread owner;
   private volatile boolean closed;
+
+  /** The starts of the calls that {@link #callWithoutHandover} has queued. */
+  private final Queue<CompletableFuture<Boolean>> queuedCalls = new ConcurrentLinkedQueue<>();
 
   GroupLock(GroupId groupId, SerialExecutor executor) {
     this.groupId = groupId;
@@ -40,8 +47,13 @@ public final class GroupLock {
     }
   }
 
+  boolean hasQueuedCalls() {
+    return !queuedCalls.isEmpty();
+  }
+
   void markClosed() {
     closed = true;
+    queuedCalls.forEach(call -> call.completeExceptionally(createClosedException()));
   }
 
   boolean acquireIfOpen() {
@@ -86,6 +98,32 @@ public final class GroupLock {
     } finally {
       release();
     }
+  }
+
+  /**
+   * Calls {@code action} exclusively: on this thread if the executor is free, or else as one of its
+   * tasks. One worker then runs all waiting calls in a row, whereas passing the ownership from
+   * thread to thread takes longer than a small transaction.
+   *
+   * @param action takes whether it runs as a task
+   */
+  <T> CompletableFuture<T> callWithoutHandover(Function<Boolean, CompletableFuture<T>> action) {
+    checkNotOwner();
+    if (executor.tryAcquire()) {
+      try {
+        checkOpen();
+        return action.apply(false);
+      } finally {
+        executor.release();
+      }
+    }
+    CompletableFuture<Boolean> started = new CompletableFuture<>();
+    CompletableFuture<T> outcome = started.thenCompose(action);
+    queuedCalls.add(started);
+    // After the close, the executor's threads may be gone.
+    checkOpen();
+    executor.execute(() -> queuedCalls.remove().complete(true));
+    return outcome;
   }
 
   /** Like {@link #callExclusively}, and also allowed within the caller's own transaction. */

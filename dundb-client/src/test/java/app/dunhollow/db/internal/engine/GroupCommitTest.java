@@ -16,6 +16,7 @@ import app.dunhollow.db.replication.link.MultiplexedNetwork;
 import app.dunhollow.db.replication.membership.Founding;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -32,11 +33,11 @@ class GroupCommitTest {
 
   private final AtomicInteger storeCommitCount = new AtomicInteger();
   private volatile boolean diskFull;
+  private final VirtualScheduler scheduler = new VirtualScheduler();
   private GroupEngine engine;
 
   @BeforeEach
   void foundGroup() {
-    VirtualScheduler scheduler = new VirtualScheduler();
     Environment environment = new Environment(scheduler, new Random(1), scheduler);
     Identity identity = Identity.generate(environment.random());
     Transport transport =
@@ -52,6 +53,7 @@ class GroupCommitTest {
             this::interceptCommits,
             EngineListener.NONE);
     engine.foundGroup(founding, "Home", TestDevices.SCHEMA);
+    scheduler.advanceTime(1);
     storeCommitCount.set(0);
   }
 
@@ -81,6 +83,53 @@ class GroupCommitTest {
     diskFull = false;
     assertThat(insertChore("Third", () -> {})).isCompleted();
     assertThat(queryTitles()).containsExactly("Third");
+  }
+
+  @Test
+  void queuedBatchesShareOneStoreCommitAndFailSeparately() {
+    List<CompletableFuture<CommitReceipt>> receipts = queueBatches("Second", null, "Third");
+    assertThat(receipts).noneMatch(CompletableFuture::isDone);
+
+    scheduler.advanceTime(1);
+
+    assertThat(receipts)
+        .allMatch(CompletableFuture::isDone)
+        .map(CompletableFuture::isCompletedExceptionally)
+        .containsExactly(false, true, false, false);
+    assertThat(storeCommitCount).hasValue(1);
+    assertThat(queryTitles()).containsExactly("First", "Second", "Third");
+  }
+
+  @Test
+  void closeFailsAQueuedBatch() {
+    List<CompletableFuture<CommitReceipt>> receipts = queueBatches("Second");
+
+    engine.close();
+
+    assertThat(receipts.get(0)).isCompletedExceptionally();
+    assertThat(receipts.get(1)).isCompleted();
+  }
+
+  /** Submits a batch for each of {@code titles} during a transaction, whose receipt comes last. */
+  private List<CompletableFuture<CommitReceipt>> queueBatches(String... titles) {
+    List<CompletableFuture<CommitReceipt>> receipts = new ArrayList<>();
+    Runnable submitBatches =
+        () -> {
+          for (String title : titles) {
+            receipts.add(
+                engine.runBatch(
+                    null,
+                    List.of(),
+                    transaction -> transaction.execute(TestDevices.INSERT_CHORE, title)));
+          }
+        };
+    receipts.add(
+        insertChore(
+            "First",
+            () ->
+                CompletableFuture.runAsync(submitBatches, task -> new Thread(task).start())
+                    .join()));
+    return receipts;
   }
 
   /** Ends one transaction while a second thread is waiting to begin its own. */

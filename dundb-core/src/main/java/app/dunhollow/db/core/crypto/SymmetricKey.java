@@ -3,6 +3,7 @@ package app.dunhollow.db.core.crypto;
 import app.dunhollow.db.core.id.Bytes;
 import com.google.protobuf.ByteString;
 import java.security.GeneralSecurityException;
+import java.security.InvalidAlgorithmParameterException;
 import java.util.Random;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
@@ -66,9 +67,14 @@ public final class SymmetricKey {
       throws GeneralSecurityException {
     GCMParameterSpec parameters =
         new GCMParameterSpec(TAG_LENGTH * Byte.SIZE, sealed, 0, NONCE_LENGTH);
-    // A cipher instance refuses its previous key and nonce, which a replayed simulation repeats.
-    Cipher cipher = mode == Cipher.ENCRYPT_MODE ? createCipher() : CIPHER.get();
-    cipher.init(mode, key, parameters);
+    Cipher cipher = CIPHER.get();
+    try {
+      cipher.init(mode, key, parameters);
+    } catch (InvalidAlgorithmParameterException e) {
+      // A cipher instance refuses its previous key and nonce, which a replayed simulation repeats.
+      cipher = createCipher();
+      cipher.init(mode, key, parameters);
+    }
     cipher.updateAAD(associatedData.toByteArray());
     return cipher;
   }

@@ -80,6 +80,13 @@ public final class SerialExecutor implements Executor {
     }
   }
 
+  /** Like {@link #acquire}, but returns false instead of blocking. */
+  public synchronized boolean tryAcquire() {
+    boolean wasFree = !owned;
+    owned = true;
+    return wasFree;
+  }
+
   /** Ends the ownership that {@link #acquire} began. Any thread may call it. */
   public void release() {
     Runnable next;

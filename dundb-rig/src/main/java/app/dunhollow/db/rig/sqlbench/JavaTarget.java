@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.Device;
 import app.dunhollow.db.Group;
 import app.dunhollow.db.Row;
+import app.dunhollow.db.SqlStatement;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,8 +32,7 @@ class JavaTarget implements SqlTarget {
 
   @Override
   public void writeRows(String sql, List<Object[]> parameterRows) {
-    group.runTransaction(
-        transaction -> parameterRows.forEach(row -> transaction.execute(sql, row)));
+    group.executeBatch(null, parameterRows.stream().map(row -> SqlStatement.of(sql, row)).toList());
   }
 
   @Override

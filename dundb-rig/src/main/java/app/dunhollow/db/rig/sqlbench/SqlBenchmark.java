@@ -42,7 +42,9 @@ final class SqlBenchmark implements AutoCloseable {
   /** The operations that add rows come last, so that the others see exactly {@code rowCount}. */
   SqlReport runBenchmark(int rowCount) throws SQLException {
     targets.put("sqlite", new SqliteTarget(directory.resolve("sqlite.db")));
+    targets.put("signed log", new SignedLogTarget(directory.resolve("signed-log.db")));
     targets.put("java", openJavaTarget());
+    targets.put("transaction", new TransactionTarget(directory.resolve("transaction")));
     targets.put("jdbc", new JdbcTarget(directory.resolve("jdbc")));
     targets.put("http", new HttpTarget(directory.resolve("http")));
     for (int remaining = rowCount; remaining > 0; remaining -= BULK_ROW_COUNT) {

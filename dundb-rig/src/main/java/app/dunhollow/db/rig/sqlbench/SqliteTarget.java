@@ -13,7 +13,7 @@ import org.sqlite.SQLiteConfig;
  * The reference: plain sqlite-jdbc with DunDB's durability and cached statements. Threads share one
  * connection behind a lock, so that none of them sleeps in SQLite's busy handler.
  */
-final class SqliteTarget implements SqlTarget {
+class SqliteTarget implements SqlTarget {
   private final Connection connection;
   private final Map<String, PreparedStatement> statements = new HashMap<>();
 
@@ -34,6 +34,7 @@ final class SqliteTarget implements SqlTarget {
     try {
       getStatement("BEGIN").execute();
       JdbcTarget.executeBatch(getStatement(sql), parameterRows);
+      prepareCommit(parameterRows);
       getStatement("COMMIT").execute();
     } catch (SQLException e) {
       throw new IllegalStateException(e);
@@ -58,7 +59,10 @@ final class SqliteTarget implements SqlTarget {
     }
   }
 
-  private PreparedStatement getStatement(String sql) throws SQLException {
+  /** Called last in each transaction. */
+  void prepareCommit(List<Object[]> parameterRows) throws SQLException {}
+
+  final PreparedStatement getStatement(String sql) throws SQLException {
     PreparedStatement statement = statements.get(sql);
     if (statement == null) {
       statement = connection.prepareStatement(sql);

@@ -166,15 +166,14 @@ final class PendingChanges {
           return rowNumber == null ? List.of() : List.of(rowNumber);
         },
         (metadata, index) -> rows.get(index).setMetadata(metadata));
-    if (rows.stream().anyMatch(row -> row.getInitialRowNumber() == null)) {
-      table.findHiddenMetadata(
-          rows.size(),
-          index -> {
-            PendingRow row = rows.get(index);
-            return row.getInitialRowNumber() == null ? List.of(row.getKey()) : List.of();
-          },
-          (metadata, index) -> rows.get(index).setMetadata(metadata));
-    }
+
+    table.findHiddenMetadata(
+        rows.size(),
+        index -> {
+          PendingRow row = rows.get(index);
+          return row.getInitialRowNumber() == null ? List.of(row.getKey()) : List.of();
+        },
+        (metadata, index) -> rows.get(index).setMetadata(metadata));
     Version highest = Version.ZERO;
     for (PendingRow row : rows) {
       highest = Version.max(highest, row.decodeHeldState(table).getHighestVersion());

@@ -40,6 +40,7 @@ public final class Merger {
   private final Set<ByteString> changedTableIds = new HashSet<>();
   private final LostWrites lostWrites;
   private boolean hasLargeMerge;
+  private boolean hasMergedGroupName;
 
   public Merger(TableStore store, MachineId self, Clock clock) {
     this.store = store;
@@ -90,6 +91,11 @@ public final class Merger {
     return hasLargeMerge;
   }
 
+  /** Returns whether a group name was merged since {@link #takeChanges}. */
+  public boolean hasMergedGroupName() {
+    return hasMergedGroupName;
+  }
+
   private void prepareForBatch(List<KeyedRow> rows) {
     if (rows.size() >= MIN_LARGE_BATCH_ROWS) {
       hasLargeMerge = true;
@@ -124,6 +130,7 @@ public final class Merger {
    * Only the founder sets a name; taking the least keeps devices equal if an admin sends another.
    */
   public void mergeGroupName(String name) {
+    hasMergedGroupName = true;
     store
         .getConnection()
         .execute(
@@ -192,6 +199,7 @@ public final class Merger {
     TableChanges changes = new TableChanges(names, schemaChanged, conflicts.takeChanged());
     changedTableIds.clear();
     hasLargeMerge = false;
+    hasMergedGroupName = false;
 
     return changes;
   }

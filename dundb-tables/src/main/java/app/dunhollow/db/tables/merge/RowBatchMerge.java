@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Merges rows with distinct keys into one table, and finds the values that lose in conflicts. */
 final class RowBatchMerge {
+  /** For fewer rows, the lookups cost less than the statements that verify an append. */
+  private static final int MIN_APPENDED_ROWS = 8;
+
   private final TableRows table;
   private final ByteString tableId;
   private final MachineId self;
@@ -45,6 +48,12 @@ final class RowBatchMerge {
 
   /** {@code getCausality} takes the index of a row. */
   void mergeRows(List<KeyedRow> rows, IntFunction<Causality> getCausality) {
+    if (rows.size() >= MIN_APPENDED_ROWS
+        && rows.stream().allMatch(RowBatchMerge::isPlainInsert)
+        && table.tryAppendRows(rows)) {
+      changed = true;
+      return;
+    }
     boolean[] found = new boolean[rows.size()];
     table.writeRows(
         writer -> {
@@ -60,6 +69,10 @@ final class RowBatchMerge {
             }
           }
         });
+  }
+
+  private static boolean isPlainInsert(KeyedRow row) {
+    return row.state().base().kind() == Base.Kind.INSERT && row.state().cells().isEmpty();
   }
 
   private void insertRow(RowWriter writer, KeyedRow row) {

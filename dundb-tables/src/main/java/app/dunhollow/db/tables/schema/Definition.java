@@ -45,7 +45,12 @@ public sealed interface Definition {
     }
 
     public @Nullable Column findColumn(String id) {
-      return columns.stream().filter(column -> column.id().equals(id)).findFirst().orElse(null);
+      for (Column column : columns) {
+        if (column.id().equals(id)) {
+          return column;
+        }
+      }
+      return null;
     }
 
     public List<Column> listKeyColumns() {

@@ -25,6 +25,7 @@ final class ApplicationTable {
   private final String rowCondition;
   private final String deleteSql;
   private final BatchedInsert inserts;
+  private final BatchedInsert insertsIfAbsent;
   private final Map<String, @Nullable Object> defaults = new HashMap<>();
   private final Map<BitSet, String> updateSqlByColumns = new HashMap<>();
 
@@ -44,9 +45,10 @@ final class ApplicationTable {
     if (table.hasRowid()) {
       names.add(table.getRowNumberColumn());
     }
-    inserts =
-        new BatchedInsert(
-            connection, name + " (" + String.join(", ", names) + ")", names.size(), "");
+    String target = name + " (" + String.join(", ", names) + ")";
+    inserts = new BatchedInsert(connection, target, names.size(), "");
+    insertsIfAbsent =
+        new BatchedInsert(connection, target, names.size(), " ON CONFLICT DO NOTHING");
   }
 
   /** Returns what {@code column} shows in a row whose author did not know it. */
@@ -71,6 +73,33 @@ final class ApplicationTable {
   }
 
   void insertRow(KeyedRow row, Long rowNumber) {
+    inserts.addRow(listValues(row, rowNumber));
+  }
+
+  /**
+   * Appends {@code rows} and returns the row number of the first, or changes nothing and returns
+   * null if the table has one of their keys or no rowid.
+   */
+  @Nullable Long tryAppendRows(List<KeyedRow> rows) {
+    if (!table.hasRowid()) {
+      return null;
+    }
+    long firstRowNumber = readLastRowid() + 1;
+    insertsIfAbsent.discardRows();
+    for (int index = 0; index < rows.size(); index++) {
+      insertsIfAbsent.addRow(listValues(rows.get(index), firstRowNumber + index));
+    }
+    insertsIfAbsent.flushRows();
+    String appendedRows = " FROM " + name + " WHERE _rowid_ >= ?";
+    if (Long.valueOf(rows.size())
+        .equals(connection.queryValue("SELECT count(*)" + appendedRows, firstRowNumber))) {
+      return firstRowNumber;
+    }
+    connection.execute("DELETE" + appendedRows, firstRowNumber);
+    return null;
+  }
+
+  private @Nullable Object[] listValues(KeyedRow row, Long rowNumber) {
     List<Object> key = row.keyValues();
     @Nullable Object[] values =
         new Object[columns.size() + key.size() + (table.hasRowid() ? 1 : 0)];
@@ -81,7 +110,7 @@ final class ApplicationTable {
       values[columns.size() + index] = key.get(index);
     }
     values[values.length - 1] = rowNumber;
-    inserts.addRow(values);
+    return values;
   }
 
   /** Assigns only the columns that differ, so that SQLite leaves the other indexes alone. */

@@ -42,6 +42,10 @@ public final class DataEraser {
     connection.execute("DELETE FROM _dundb_properties WHERE instr(name, ?) = 1", prefix);
   }
 
+  public boolean isErasurePending() {
+    return erasurePending;
+  }
+
   /** Call after each commit. Rewrites the file if the commit included {@link #clearTables}. */
   public void handleCommit() {
     if (erasurePending) {

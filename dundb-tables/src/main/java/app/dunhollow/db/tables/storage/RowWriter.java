@@ -88,6 +88,16 @@ public final class RowWriter {
     connection.execute("DELETE FROM _dundb_visible WHERE table_number = ?", tableNumber);
   }
 
+  /** Stores {@code rows} if all are shown and none is in the application's table. Call it first. */
+  boolean tryAppendRows(List<KeyedRow> rows) {
+    Long firstRowNumber =
+        rows.stream().allMatch(this::isShown) ? getApplicationTable().tryAppendRows(rows) : null;
+    for (int index = 0; firstRowNumber != null && index < rows.size(); index++) {
+      writeMetadata(rows.get(index).key(), firstRowNumber + index, rows.get(index).state());
+    }
+    return firstRowNumber != null;
+  }
+
   /** Returns whether {@code row} belongs in the application's table. */
   boolean isShown(KeyedRow row) {
     return applicationTable != null

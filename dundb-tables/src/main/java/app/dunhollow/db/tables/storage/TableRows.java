@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -67,6 +68,20 @@ public final class TableRows {
       writer = new RowWriter(connection, metadata, ids.assignNumber(tableId), table);
     }
     writer.runBuffered(action);
+  }
+
+  /**
+   * Stores {@code rows} if all are visible and none has a state yet; otherwise changes nothing. It
+   * searches the key index once per row, where a lookup and a write would search it twice.
+   */
+  public boolean tryAppendRows(List<KeyedRow> rows) {
+    AtomicBoolean allNew = new AtomicBoolean(true);
+    findHiddenMetadata(
+        rows.size(), index -> List.of(rows.get(index).key()), (stored, index) -> allNew.set(false));
+    if (allNew.get()) {
+      writeRows(target -> allNew.set(target.tryAppendRows(rows)));
+    }
+    return allNew.get();
   }
 
   /** Returns the state of the row with {@code key}, from {@link RowKeys#encodeKey}. */
