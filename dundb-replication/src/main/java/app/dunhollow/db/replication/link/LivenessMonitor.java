@@ -23,7 +23,7 @@ final class LivenessMonitor {
   private static final long MODE_CHANGE_TIMEOUT_MILLIS = 3_000;
 
   /** A connection that is this close to its timeout gets no new streams. */
-  private static final long SUSPICION_MILLIS = 1_000;
+  static final long SUSPICION_MILLIS = 1_000;
 
   /** A frame of this size indicates a transfer, whose frames a congested link spaces out. */
   private static final int BULK_FRAME_BYTES = 2 * 1024;
@@ -42,6 +42,7 @@ final class LivenessMonitor {
   private boolean peerSendsSlow;
   private boolean announcedRequestsSlow;
   private boolean announcedSendsSlow;
+  private boolean reportingSilence;
 
   LivenessMonitor(LinkTimer timer, Clock clock) {
     this.timer = timer;
@@ -81,6 +82,7 @@ final class LivenessMonitor {
     lastSentMillis = clock.getMonotonicMillis();
     frame.setRequestsSlowHeartbeats(announcedRequestsSlow);
     frame.setSendsSlowHeartbeats(announcedSendsSlow);
+    frame.setReportsSilence(reportingSilence);
   }
 
   boolean isHeartbeatDue() {
@@ -91,8 +93,20 @@ final class LivenessMonitor {
         || clock.getMonotonicMillis() - lastSentMillis > intervalMillis - LinkTimer.TICK_MILLIS / 2;
   }
 
+  /** Sets what the following frames report, and returns whether that is a new silence. */
+  boolean setReportingSilence(boolean silent) {
+    boolean started = silent && !reportingSilence;
+    reportingSilence = silent;
+    return started;
+  }
+
   boolean isSuspect() {
-    return getSilenceMillis() > getTimeoutMillis() - SUSPICION_MILLIS;
+    return getSilenceMillis() > getTimeoutMillis() - SUSPICION_MILLIS || isOverdue();
+  }
+
+  /** Returns whether only the slack of a recent transfer keeps the connection open. */
+  boolean isOverdue() {
+    return getSilenceMillis() > getTimeoutMillis() - slackMillis;
   }
 
   boolean isTimedOut() {

@@ -44,6 +44,11 @@ final class MultiplexedConnection implements ConnectionListener {
   /** One round trip at 900 ms, and the same tolerance for silence as afterward. */
   private static final long CONFIRMATION_TIMEOUT_MILLIS = 4_250;
 
+  private static final long CONFIRMATION_SUSPICION_MILLIS = 2_000;
+
+  /** With a longer round trip, dials that start only after a timeout can miss the 10 seconds. */
+  private static final long SLOW_ROUND_TRIP_MILLIS = 1_250;
+
   private static final long IDLE_TIMEOUT_MILLIS = 15_000;
   private static final int MAX_STREAM_COUNT = 100_000;
   private static final int MAX_REASON_LENGTH = 200;
@@ -66,6 +71,12 @@ final class MultiplexedConnection implements ConnectionListener {
   private @Nullable Address dialedAddress;
   private State state = State.ACCEPTED;
   private boolean relayed;
+  private boolean slow;
+
+  /** The tick time since which the peer reports silence. */
+  private long peerSilenceMillis = Long.MAX_VALUE;
+
+  private boolean suspected;
   private int rank;
   private final long dialMillis;
   private long stateStartMillis;
@@ -169,7 +180,7 @@ final class MultiplexedConnection implements ConnectionListener {
 
   /** Returns whether new streams may be bound to this connection. */
   boolean isUsable() {
-    return state == State.CONFIRMED && !liveness.isSuspect();
+    return state == State.CONFIRMED && !liveness.isSuspect() && !suspected;
   }
 
   long getStateDurationMillis() {
@@ -222,7 +233,14 @@ final class MultiplexedConnection implements ConnectionListener {
 
   /** Sends a heartbeat if one is due, and enforces the timeouts. */
   void handleTick() {
-    if (canSend() && liveness.isHeartbeatDue() && getWriter().isWritable()) {
+    boolean silenceStarted =
+        canSend()
+            && liveness.setReportingSilence(
+                state == State.CONFIRMED
+                    ? liveness.isSuspect()
+                    : getStateDurationMillis() > CONFIRMATION_SUSPICION_MILLIS);
+    updateSuspicion();
+    if (canSend() && (silenceStarted || liveness.isHeartbeatDue()) && getWriter().isWritable()) {
       getWriter().sendFrame(LinkFrame.newBuilder());
     }
     if (state != State.CONFIRMED) {
@@ -274,6 +292,11 @@ final class MultiplexedConnection implements ConnectionListener {
       receiveConfirmation(frame);
     }
     liveness.recordReceivedFrame(frame, byteCount);
+    peerSilenceMillis =
+        frame.getReportsSilence()
+            ? Math.min(peerSilenceMillis, timer.getTickTimeMillis())
+            : Long.MAX_VALUE;
+    updateSuspicion();
     for (LinkSegment segment : frame.getSegmentsList()) {
       if (state == State.UNCONFIRMED && !link.recordFirstFrameStream(segment.getStreamId())) {
         firstSegments.put(segment.getStreamId(), segment);
@@ -340,7 +363,25 @@ final class MultiplexedConnection implements ConnectionListener {
     getWriter().sendFrame(LinkFrame.newBuilder().addSegments(refusal));
   }
 
+  private void updateSuspicion() {
+    boolean suspect =
+        state == State.CONFIRMED
+            && (slow
+                ? liveness.isSuspect() || peerSilenceMillis != Long.MAX_VALUE
+                : liveness.isOverdue()
+                    || timer.getTickTimeMillis() - peerSilenceMillis
+                        > LivenessMonitor.SUSPICION_MILLIS);
+    if (suspect != suspected) {
+      suspected = suspect;
+      streams
+          .values()
+          .forEach(
+              stream -> stream.notifyListener(listener -> listener.onSuspicionChanged(suspect)));
+    }
+  }
+
   private void markConfirmed() {
+    slow = getStateDurationMillis() >= (isDialing() ? 2 : 1) * SLOW_ROUND_TRIP_MILLIS;
     state = State.CONFIRMED;
     stateStartMillis = timer.getTickTimeMillis();
     lastUsedMillis = stateStartMillis;

@@ -18,6 +18,9 @@ public interface StreamListener {
 
   void onWritable();
 
+  /** While {@code suspected}, the connection may be cut, so its replacement should be dialed. */
+  default void onSuspicionChanged(boolean suspected) {}
+
   /** The peer closed the stream, or its connection was reset or went silent. The last event. */
   void onClose(String reason);
 }

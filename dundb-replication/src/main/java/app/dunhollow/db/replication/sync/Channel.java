@@ -41,6 +41,7 @@ public final class Channel implements StreamListener {
   private boolean dialFailed;
   private boolean closed;
   private boolean closedByPeer;
+  private boolean suspected;
   private long receivedBytes;
 
   Channel(Executor groupExecutor) {
@@ -99,6 +100,10 @@ public final class Channel implements StreamListener {
 
   boolean isClosed() {
     return closed;
+  }
+
+  boolean isSuspected() {
+    return suspected;
   }
 
   boolean wasClosedByPeer() {
@@ -213,6 +218,19 @@ public final class Channel implements StreamListener {
         () -> {
           dispatchMessage(message);
           getStream().releaseBytes(message.size());
+        });
+  }
+
+  @Override
+  public void onSuspicionChanged(boolean newSuspected) {
+    queueEvent(
+        () -> {
+          suspected = newSuspected;
+          getContext().topologyChanged = true;
+          OutgoingHandshake replacement = getContext().dials.get(getPeer());
+          if (!suspected && handler instanceof Session && replacement != null) {
+            replacement.getChannel().close();
+          }
         });
   }
 

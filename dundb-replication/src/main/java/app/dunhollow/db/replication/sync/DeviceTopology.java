@@ -70,7 +70,7 @@ final class DeviceTopology extends Topology {
     hosts = context.state.getMembership().getHosts();
     Map<PeerInstance, Session> sessionsByPeer = new LinkedHashMap<>();
     context.sessions.stream()
-        .filter(Session::isTrusted)
+        .filter(session -> session.isTrusted() && !session.getChannel().isSuspected())
         .forEach(session -> sessionsByPeer.putIfAbsent(session.getPeerInstance(), session));
 
     selectUpstream(sessionsByPeer);
@@ -90,6 +90,7 @@ final class DeviceTopology extends Topology {
     for (Session session : context.sessions) {
       if (session == upstream
           || !session.isTrusted()
+          || (session.getChannel().isSuspected() && session.getRoute().getActive())
           || isNeededToVouch(session)
           || uninformedHosts.stream().anyMatch(host -> host.id().equals(session.getPeer()))) {
         session.setRoute(context.createRoute(true, true));
@@ -126,6 +127,7 @@ final class DeviceTopology extends Topology {
     boolean sufficient =
         upstream != null
             && upstream.isPeerHost()
+            && !context.repair.isPending()
             && upstream.getPeerRoute().getUnreachableHostsCount() == 0;
     if (!sufficient) {
       settledMillis =

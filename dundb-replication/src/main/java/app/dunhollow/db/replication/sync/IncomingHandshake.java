@@ -142,14 +142,17 @@ final class IncomingHandshake implements ChannelHandler {
           "PERMISSION_DENIED", "The caller is not a member of the group");
     }
     context.quota.acceptGroup(proof.getMembership());
-    startSession(opening.toBuilder().setHoldings(message.getHoldings()).build());
+    startSession(opening.toBuilder().setHoldings(message.getHoldings()).build())
+        .markMembershipProved();
   }
 
-  private void startSession(SessionState opening) {
+  private Session startSession(SessionState opening) {
     // A peer that is known only by its proof has to push its admission, so its session is active.
     // A device keeps the session open until its topology has decided whether it needs it.
     Route route = context.createRoute(!context.isHost(), !context.isTrusted(channel.getPeer()));
-    new Session(context, channel, route, opening.getRoute()).answerOpeningState(opening);
+    Session session = new Session(context, channel, route, opening.getRoute());
+    session.answerOpeningState(opening);
+    return session;
   }
 
   private boolean includesPeer(Membership membership) {

@@ -214,6 +214,7 @@ final class LogSender {
         && !snapshots.isBlockingLog()
         && channel.getStream().isWritable()) {
       sendNextItems(endPosition, awaitedPosition);
+      snapshots.sendOrderedChunks();
     }
     if (hasSentAll() && (!endAnnounced || confirmationRequestedPosition < awaitedPosition)) {
       sendBatch(Batch.newBuilder(), awaitedPosition);

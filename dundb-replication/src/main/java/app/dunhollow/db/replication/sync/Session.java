@@ -58,6 +58,9 @@ final class Session implements ChannelHandler {
   /** On a donor: the end of the log when it accepted the peer's join. */
   private long joinTargetPosition;
 
+  /** The prefix that the peer may receive before its admission has arrived in order. */
+  private long provedPosition;
+
   /** See {@code SessionState.receive_limit}. */
   private long receiveLimit = NO_LIMIT;
 
@@ -167,6 +170,11 @@ final class Session implements ChannelHandler {
   /** Returns whether the peer, a host, has asked this device for a snapshot. */
   boolean isSnapshotRequested() {
     return snapshotRequested;
+  }
+
+  /** Records that the peer has proved its membership against all records of the present log. */
+  void markMembershipProved() {
+    provedPosition = context.state.getLog().getEnd();
   }
 
   void markJoinTarget() {
@@ -304,6 +312,8 @@ final class Session implements ChannelHandler {
       }
       sender.sendPositions();
       filter.reviewRefusals(isCaughtUp(), receiver.getPeerPosition());
+    } else if (provedPosition > 0 && hasPeerHoldings()) {
+      sender.sendItems(provedPosition, 0);
     }
   }
 

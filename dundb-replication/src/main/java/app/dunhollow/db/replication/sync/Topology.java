@@ -46,8 +46,9 @@ abstract class Topology {
         dial.getChannel().close();
       }
     }
+    Set<MachineId> suspectedPeers = findSuspectedPeers();
     for (Candidate peer : candidates) {
-      if (!connected.contains(peer.id())
+      if ((!connected.contains(peer.id()) || suspectedPeers.contains(peer.id()))
           && !context.dials.containsKey(peer.id())
           && context.isDialDue(peer.id())) {
         context.postponeDial(peer.id(), MIN_DIAL_INTERVAL_MILLIS);
@@ -65,5 +66,19 @@ abstract class Topology {
                     context.dials.keySet().stream()
                         .filter(peer -> !connected.contains(peer))
                         .count());
+  }
+
+  /** Returns the peers whose sessions are all about to time out. */
+  private Set<MachineId> findSuspectedPeers() {
+    Set<MachineId> peers = new HashSet<>();
+    context.sessions.stream()
+        .filter(session -> session.getChannel().isSuspected())
+        .forEach(session -> peers.add(session.getPeer()));
+    if (!peers.isEmpty()) {
+      context.sessions.stream()
+          .filter(session -> !session.getChannel().isSuspected())
+          .forEach(session -> peers.remove(session.getPeer()));
+    }
+    return peers;
   }
 }

@@ -31,6 +31,7 @@ final class QuiescenceCheck {
     for (long elapsedMillis = QUIET_MILLIS; ; elapsedMillis += QUIET_MILLIS) {
       long commitCount = countCommits();
       long payloadBytes = countPayloadBytes();
+      long interruptionCount = world.trace.getCount(RareState.SESSION_INTERRUPTED);
       world.scheduler.advanceTime(QUIET_MILLIS);
       long addedCommits = countCommits() - commitCount;
       long addedBytes = countPayloadBytes() - payloadBytes;
@@ -39,7 +40,10 @@ final class QuiescenceCheck {
               .flatMap(group -> group.getDevices().stream())
               .filter(QuiescenceCheck::mustFinishJoin)
               .toList();
-      if (addedCommits == 0 && addedBytes == 0 && joiners.isEmpty()) {
+      if (addedCommits == 0
+          && addedBytes == 0
+          && joiners.isEmpty()
+          && interruptionCount == world.trace.getCount(RareState.SESSION_INTERRUPTED)) {
         return;
       }
       Invariant.JOIN_COMPLETES.check(

@@ -45,6 +45,10 @@ final class Trace {
     stateCounts.merge(state, 1L, Long::sum);
   }
 
+  long getCount(RareState state) {
+    return stateCounts.getOrDefault(state, 0L);
+  }
+
   boolean hasReached(RareState state) {
     return stateCounts.containsKey(state);
   }

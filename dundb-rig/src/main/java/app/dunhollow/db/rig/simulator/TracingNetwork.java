@@ -60,6 +60,8 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
 
   private StreamListener traceListener(String prefix, MachineId peer, StreamListener listener) {
     return new StreamListener() {
+      private boolean hasReceived;
+
       @Override
       public void onConnected() {
         printLine(prefix, "connected");
@@ -74,8 +76,15 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
 
       @Override
       public void onMessage(ByteString message) {
+        hasReceived = true;
         recordMessage(prefix, peer, message);
         listener.onMessage(message);
+      }
+
+      @Override
+      public void onSuspicionChanged(boolean suspected) {
+        printLine(prefix, "suspected=" + suspected);
+        listener.onSuspicionChanged(suspected);
       }
 
       @Override
@@ -86,6 +95,9 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
       @Override
       public void onClose(String reason) {
         printLine(prefix, "closed: " + reason);
+        if (!reason.equals(CLOSED_BY_PEER) && hasReceived) {
+          machine.world.trace.countState(RareState.SESSION_INTERRUPTED);
+        }
         listener.onClose(reason);
       }
     };
