@@ -90,4 +90,5 @@ could readmit a removed member by accident.
 | Review | A second resignation with a smaller sequence voided the first, and could remove other members. | All resignations of one author apply, and may name only its own member. |
 | Protocol test | In the round trip before the attestations, the removed member counted as present, and was granted the new key. | First fix: withhold keys where the removal had arrived first. The remover's senior gets the records in the other order, and still granted. Now every device withholds for 10 s of a host session. |
 | Protocol test | A device removed by a former admin stayed removed if nobody else had that record. | A peer also answers if it knows that the author is no longer an admin. |
+| Simulator, seed 8704 | An invitation that an unconfirmed device had presented got no new keys, and its next joiner got no grant either. Two places decided whether an invitation has the keys. | Both use one rule. |
 | Simulator, seed 9517 | A device that left offline and joined again waited forever: the donor saw a member, and wrote no admission. | The join proof lists the grants that the joiner knows to have ended. |

@@ -99,34 +99,34 @@ public final class KeyAccess {
   }
 
   private Set<MachineId> listEntitled(boolean includeExhausted) {
-    Resolution resolution = membership.getResolution();
     Set<MachineId> recipients = new LinkedHashSet<>();
-    for (MachineId device : graph.grantsByDevice.keySet()) {
-      Authority authority = resolution.findAuthority(device);
-      if (authority != null && resolution.isConfirmed(authority)) {
-        recipients.add(device);
-      }
-    }
-    Set<ByteString> exposedIds = new HashSet<>();
-    graph.presentedInvitationIds.forEach(
-        (device, ids) -> {
-          if (!recipients.contains(device)) {
-            exposedIds.addAll(ids);
-          }
-        });
-    List<MachineId> invitationKeys = new ArrayList<>();
+    graph.grantsByDevice.keySet().stream().filter(this::isConfirmedDevice).forEach(recipients::add);
     for (InvitationGrant invitation : graph.invitationsByRecord.values()) {
-      if (!resolution.isRevoked(invitation)
-          && !exposedIds.contains(invitation.getInvitationId())
-          && (includeExhausted || !invitation.isExhausted())
-          && !graph.grantsByDevice.containsKey(invitation.publicKey)
-          && (invitation.isRecovery() || recipients.contains(invitation.source.author))
-          && invitation.admitted.stream().allMatch(grant -> recipients.contains(grant.device))) {
-        invitationKeys.add(invitation.publicKey);
+      if ((includeExhausted || !invitation.isExhausted()) && isEntitled(invitation)) {
+        recipients.add(invitation.publicKey);
       }
     }
-    recipients.addAll(invitationKeys);
     return recipients;
+  }
+
+  /**
+   * Returns whether {@code invitation} is open, and every device known to hold it may have keys.
+   */
+  boolean isEntitled(InvitationGrant invitation) {
+    return !membership.getResolution().isRevoked(invitation)
+        && !graph.grantsByDevice.containsKey(invitation.publicKey)
+        && (invitation.isRecovery() || isConfirmedDevice(invitation.source.author))
+        && invitation.admitted.stream().allMatch(grant -> isConfirmedDevice(grant.device))
+        && graph.presentedInvitationIds.entrySet().stream()
+            .allMatch(
+                presented ->
+                    isConfirmedDevice(presented.getKey())
+                        || !presented.getValue().contains(invitation.getInvitationId()));
+  }
+
+  private boolean isConfirmedDevice(MachineId device) {
+    Authority authority = membership.getResolution().findAuthority(device);
+    return authority != null && membership.getResolution().isConfirmed(authority);
   }
 
   /**

@@ -365,21 +365,20 @@ public final class Membership {
     if (resolution != null && !resolution.tryInclude(record)) {
       resolution = null;
     }
-    if (resolution == null || !isOrdinaryAdmission(record, resolution)) {
+    if (resolution == null || !isOrdinaryAdmission(record)) {
       keyVersion++;
     }
   }
 
   /** Returns whether {@code record} admits a device that gets every key through its invitation. */
-  private boolean isOrdinaryAdmission(RecordNode record, Resolution current) {
+  private boolean isOrdinaryAdmission(RecordNode record) {
     InvitationGrant invitation =
         graph.invitationsByRecord.get(record.content.getAdmission().getInvitationRecord());
     return invitation != null
         && invitation
             == graph.findHeldInvitation(new MachineId(record.content.getAdmission().getDevice()))
         && !invitation.isExhausted()
-        && (graph.revocations.isEmpty()
-            || invitation.admitted.stream().allMatch(current::isActive));
+        && (graph.revocations.isEmpty() || new KeyAccess(this).isEntitled(invitation));
   }
 
   private @Nullable FleetChoice findFleet() {

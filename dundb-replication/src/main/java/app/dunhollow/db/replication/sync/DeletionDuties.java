@@ -17,6 +17,9 @@ import java.util.Set;
  * journal/group-deletion.md.
  */
 final class DeletionDuties {
+  /** The time in which machines with a working link converge, also over a passive session. */
+  private static final long CONVERGENCE_MILLIS = 10_000;
+
   private DeletionDuties() {}
 
   /** Runs before each commit, so that a control record and its effect on the tables are atomic. */
@@ -47,6 +50,12 @@ final class DeletionDuties {
     }
   }
 
+  private static boolean hasConverged(SyncContext context, Session session) {
+    return session.isTrusted()
+        && (session.isCaughtUp() || !session.isActive())
+        && context.isDue(session.getStartMillis() + CONVERGENCE_MILLIS);
+  }
+
   private static boolean hasRetentionEnded(SyncContext context) {
     long remainingMillis =
         context.state.getDeletion().getRetentionEndMillis()
@@ -63,6 +72,10 @@ final class DeletionDuties {
     peers.removeIf(peer -> deletingDevices.contains(peer.id()));
     return position == 0
         || deletingDevices.contains(context.self)
+        || context.sessions.stream()
+            .anyMatch(
+                session ->
+                    !deletingDevices.contains(session.getPeer()) && hasConverged(context, session))
         || peers.stream()
             .anyMatch(
                 peer -> context.progress.getCursor(peer.id()).getConfirmedPosition() >= position);

@@ -31,6 +31,9 @@ public final class UseAgreement {
   /** How long a host waits for the next phase of another's round: over a round trip of 1.8 s. */
   private static final int PHASE_TIMEOUT_MILLIS = 2_500;
 
+  /** Early votes need every admitter. Without one, a join waits this long for the creation time. */
+  private static final long MAX_CREATION_WAIT_MILLIS = 30_000;
+
   private final UseLimit limit;
   private final Machine machine;
   private final MachineId self;
@@ -70,6 +73,10 @@ public final class UseAgreement {
 
   /** Returns whether this host can decide without the admitters that are no longer hosts. */
   public boolean canDecide(Predicate<MachineId> isHost) {
+    if (limit.createdAtMillis()
+        > machine.environment().clock().getWallMillis() + MAX_CREATION_WAIT_MILLIS) {
+      return limit.admitters().stream().allMatch(isHost);
+    }
     return acceptor.getUnrecoveredPeers().stream().allMatch(isHost)
         && limit.admitters().stream().filter(isHost).count() > limit.admitters().size() / 2;
   }

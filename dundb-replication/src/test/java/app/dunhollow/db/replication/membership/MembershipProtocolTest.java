@@ -262,6 +262,26 @@ class MembershipProtocolTest {
   }
 
   @Test
+  void joinerGetsTheKeyThatItsInvitationLostToAnUnconfirmedDevice() {
+    group = new TestGroup(3, 50);
+    TestMachine removed = group.addMember();
+    Invitation revoked = group.founder.createInvitation();
+    group.waitUntilQuiet();
+    group.network.isolateMachine(group.founder.transport);
+    removeDevice(group.founder, removed);
+    TestMachine unconfirmed = group.startJoin(revoked);
+    healAfterQuietPeriod();
+    Invitation invitation = group.founder.createInvitation();
+    unconfirmed.restartWith(new TestDisk());
+    unconfirmed.replica.join(invitation);
+    group.waitUntilQuiet();
+    group.founder.writeRow("under a newer key");
+    group.waitUntilQuiet();
+
+    group.assertConvergence(10_000, List.of(group.founder, group.startJoin(invitation)));
+  }
+
+  @Test
   void hostsAdmitAfterARotationWhileEveryMemberIsOffline() {
     group = new TestGroup(3, 50);
     removeDevice(group.founder, group.addMember());

@@ -2,9 +2,11 @@ package app.dunhollow.db.replication.uselimit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.replication.JoinState;
+import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.Replica;
 import app.dunhollow.db.replication.TestDisk;
 import app.dunhollow.db.replication.TestGroup;
@@ -15,6 +17,9 @@ import app.dunhollow.db.replication.invitation.IssuedInvitation;
 import app.dunhollow.db.replication.keys.KeyRing;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.membership.UseLimit;
+import app.dunhollow.db.replication.store.RecordStore;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -281,6 +286,30 @@ class UseLimitTest {
   void majorityDoesNotSufficeBeforeTheStatedCreationTime() {
     TestGroup group = new TestGroup(3, 50);
     group.hosts.get(2).powerOff();
+
+    TestMachine joiner = group.startJoin(createInvitationOneMinuteAhead(group));
+
+    assertThat(group.scheduler.runUntil(joiner::isWritable, 59_000)).isFalse();
+    group.assertWithin(3_000, joiner::isWritable);
+  }
+
+  @Test
+  void invitationFromTheFutureExpiresWhenAHostIsReplaced() {
+    TestGroup group = new TestGroup(3, 50);
+    List<MachineId> hosts = group.hosts.stream().map(host -> host.identity.getId()).toList();
+    UseAgreement agreement =
+        new UseAgreement(
+            new UseLimit(
+                ByteString.EMPTY, hosts, 1, group.scheduler.getWallMillis() + 60_000, List.of()),
+            new RecordStore(new TestDisk()),
+            new Machine(group.hosts.get(0).identity, group.environment, null),
+            () -> 0);
+
+    assertThat(agreement.canDecide(hosts::contains)).isTrue();
+    assertThat(agreement.canDecide(hosts.subList(0, 2)::contains)).isFalse();
+  }
+
+  private static Invitation createInvitationOneMinuteAhead(TestGroup group) {
     VirtualScheduler inviterClock = new VirtualScheduler();
     inviterClock.advanceTime(60_000);
     Replica inviter = group.founder.replica;
@@ -295,10 +324,7 @@ class UseLimitTest {
     inviter.appendControl(issued.controlRecord());
     inviter.flush();
 
-    TestMachine joiner = group.startJoin(issued.invitation());
-
-    assertThat(group.scheduler.runUntil(joiner::isWritable, 59_000)).isFalse();
-    group.assertWithin(3_000, joiner::isWritable);
+    return issued.invitation();
   }
 
   private static Invitation createInvitation(TestGroup group, int maxUses) {
