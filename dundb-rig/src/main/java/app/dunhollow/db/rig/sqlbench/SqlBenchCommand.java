@@ -27,7 +27,7 @@ public final class SqlBenchCommand implements Callable<Integer> {
       names = "--rounds",
       paramLabel = "N",
       description = "Timed rounds, after as many untimed ones (default: ${DEFAULT-VALUE}).")
-  private int roundCount = 10;
+  private int roundCount = 5;
 
   @Option(
       names = "--seed",

@@ -52,22 +52,25 @@ final class SqlBenchmark implements AutoCloseable {
       Tasks.runInParallel(targets.values(), target -> target.writeRows(SqlWorkload.INSERT, rows));
     }
     compareTargets(
-        "query of one row", 1_000, () -> createQuery(SqlWorkload.SELECT_ROW, workload.drawKey()));
+        "query of one row", 2_000, () -> createQuery(SqlWorkload.SELECT_ROW, workload.drawKey()));
     compareTargets(
         "query of 100 rows",
         100,
         () -> createQuery(SqlWorkload.SELECT_LIST, workload.drawListId()));
-    compareTargets("sums over all rows", 1, () -> createQuery(SqlWorkload.SELECT_SUMS));
+    compareTargets(
+        "sums over all rows",
+        rowCount > BULK_ROW_COUNT ? 1 : 20,
+        () -> createQuery(SqlWorkload.SELECT_SUMS));
     compareTargets(
         "commit of one update",
-        200,
+        1_000,
         () -> createWrite(SqlWorkload.UPDATE, workload.generateUpdate()));
     Distribution openMillis = isSelected("open and first write") ? measureOpenAndWrite() : null;
     compareTargets(
         "commit of one insert",
-        50,
+        100,
         () -> createWrite(SqlWorkload.INSERT, workload.generateInserts(1)));
-    compareTargets("400 commits by 16 writers", 1, this::createConcurrentWrites);
+    compareTargets("400 commits by 16 writers", 2, this::createConcurrentWrites);
     compareTargets(
         "commit of 10,000 inserts",
         1,
