@@ -307,7 +307,7 @@ paths:
       - {name: group_id, in: path, required: true, schema: {type: string}}
     post:
       operationId: watchQuery
-      summary: Stream a result event now and whenever the result changes.
+      summary: Stream a result event now and whenever the result changes, and an error event when the query fails.
       requestBody:
         required: true
         content:

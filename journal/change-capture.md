@@ -26,6 +26,9 @@ On the bare driver, with each value read into Java and nothing else done:
 The function and the temporary table are about equal overall. The function wins because it can stop a
 statement at the row that exceeds a limit. RETURNING also misses cascades, replaced rows and old keys.
 
+(The tables have since become rowid tables, and the target is met in wall time; see
+[SQL beside plain SQLite](sql-benchmark.md).)
+
 So capture alone costs 1.9 times plain SQLite, before any metadata or payload. In CPU time the target is out
 of reach with this driver; only time that both sides spend on the disk brings the ratio down.
 

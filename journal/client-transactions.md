@@ -32,6 +32,23 @@ Sharing one SQLite transaction has two consequences:
 
 `GroupCommitTest` checks the shared flush and the shared failure.
 
+### Sixteen writers
+
+Group commit alone gave no more commits per second than plain SQLite (0.90-0.99 of its time, at 67519f7): a commit
+took 310 microseconds although it shared its fsync. The same commit takes about 100 on one thread and tmpfs. Each
+writer has to wake the next, which then starts on a cold core.
+
+So the choice above was right only without contention. `execute`, `executeBatch` and JDBC's auto-commit contain no
+app code. If they find the executor owned, they now queue as tasks, and one worker runs them in a row.
+`runTransaction` must stay on its caller's thread; the benchmark's `transaction` column shows the old design beside
+the new one. Spinning for the handover was not built: it costs a phone a core, and keeps the cold caches.
+
+## Savepoints
+
+A savepoint could flush the pending rows into the payload, as a schema change does. But rows before and after it
+would get different versions, and two concurrent transactions could then each win a part. Instead the transaction
+keeps its events as a list and folds them at the end, so a rollback truncates the list.
+
 ## Listeners
 
 A queue for each listener grows without limit behind a slow one, and a fixed pool lets a few blocked

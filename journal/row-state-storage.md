@@ -15,10 +15,27 @@ The record of a row that was only inserted has 15 bytes plus one per column. It 
 app's table cannot: the value is hidden, its column has not arrived, or the column's affinity might convert it.
 The last case keeps `'007'` intact when a concurrent INTEGER definition of its column wins for a while.
 
-Tables are `WITHOUT ROWID`. A rowid would differ between devices, and with it the order of an unordered query.
-Key order also lets a snapshot scan rows and metadata side by side. The price is paid with random keys: an
-insert took 6.8 instead of 5.1 microseconds ([method](change-capture.md)), and a large commit into a large
-table changes a page per row instead of appending. A rowid layout was not tried beyond that probe.
+## Key order or arrival order
+
+Tables were first `WITHOUT ROWID`, with the metadata in a second tree by key (until 9696c71). Unordered queries were
+equal on all devices, and a snapshot scanned both trees side by side. A probe on tmpfs had shown only 6.8 instead of
+5.1 microseconds per insert. It hid the real price: with random keys, a large commit changes a page per row in two
+wide trees, where plain SQLite appends its rows and changes only a narrow index. On a disk, 10,000 inserts took
+3.2-3.5 times as long as in plain SQLite.
+
+Now the app's table is a rowid table, and the metadata is keyed by rowid, so both append. That took the ratio to
+1.2-1.3 ([runs](sql-benchmark.md)), and the metadata no longer repeats the key. The costs:
+
+- An unordered query returns arrival order, which differs between devices.
+- Tombstones have no rowid, so they have their own tree, and an insert must look there too.
+- A snapshot's scan in key order reads the table and the metadata at random.
+- SQL can name a rowid. `rowid` and `_rowid_` are refused. `oid` is a plausible column name, so only writes to it are.
+
+A single INTEGER key keeps `WITHOUT ROWID` and serves as the row number. As an alias of the rowid it would be assigned
+in sequence when NULL, and `DEFAULT (random())` would be ignored.
+
+Not built: run-length records for plain inserts, and blocks of 16 rows per metadata record. After the change, writing
+metadata is 7% of a remote insert's merge, which is all that either could save.
 
 ## What the randomized tests found
 

@@ -60,7 +60,5 @@ the rows, and `finish` depends on nothing else.
 ## Conflicts
 
 A commit names the versions that it overwrote; a snapshot does not, which saves 4 bytes per overwritten
-version. Reporting every replaced local value would flood a returning member with false conflicts. So a
-value is reported only if the snapshot holds nothing as late by its author. The price is a missed report
-when the value had reached the snapshot's author, lost there to a concurrent write, and its own author
-learns of that write only through the snapshot. The rows converge either way.
+version. Reporting every replaced local value would flood a returning member with false conflicts. The first rule, to report a value only if
+the snapshot held nothing as late by its author, missed conflicts; see [conflicts in snapshots](snapshot-conflicts.md).
