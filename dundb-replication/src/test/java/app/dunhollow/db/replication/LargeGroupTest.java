@@ -91,6 +91,23 @@ class LargeGroupTest {
   }
 
   @Test
+  void sourceWithFewerEntriesThanItsLimitKeepsItsSessions() {
+    group.founder.powerOff();
+    group.partition(members.subList(0, 12), members.subList(12, MEMBER_COUNT));
+    group.waitUntilQuiet();
+    members.forEach(member -> member.writeRows("row of " + member.identity.getId(), 5, 1_000));
+    group.waitUntilQuiet();
+    group.network.healAllLinks();
+
+    assertThat(
+            group.scheduler.runUntil(
+                () -> members.stream().anyMatch(member -> member.getStatus().lastError() != null),
+                8_000))
+        .isFalse();
+    group.assertConvergence(0, members);
+  }
+
+  @Test
   void connectedGroupKeepsOneConnectionPerMember() {
     group.scheduler.advanceTime(120_000);
 

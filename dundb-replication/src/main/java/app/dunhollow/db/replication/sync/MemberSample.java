@@ -25,25 +25,26 @@ final class MemberSample {
   /** A likely upstream normally answers before dials that start this late have connected. */
   private static final long ROOT_DELAY_MILLIS = 2_000;
 
+  private static final long START_DELAY_MILLIS = 1_500;
+
   private final SyncContext context;
   private final MemberTree tree;
   private List<MachineId> sample = List.of();
   private boolean root = true;
-  private long rootSinceMillis;
+  private final long startMillis;
   private long endMillis;
   private long nextMillis;
 
   MemberSample(SyncContext context, MemberTree tree) {
     this.context = context;
     this.tree = tree;
-    rootSinceMillis = context.getNowMillis();
-    nextMillis = rootSinceMillis + ROOT_DELAY_MILLIS;
+    startMillis = context.getNowMillis();
+    nextMillis = startMillis + ROOT_DELAY_MILLIS;
   }
 
   void recordUpstream(@Nullable Session upstream) {
     if (root != (upstream == null)) {
       root = upstream == null;
-      rootSinceMillis = context.getNowMillis();
       sample = List.of();
       long delayMillis =
           upstream == null ? ROOT_DELAY_MILLIS : upstream.isPeerHost() ? 0 : PERIOD_MILLIS;
@@ -51,11 +52,10 @@ final class MemberSample {
     }
   }
 
-  /** Returns whether this device has just become a root, and has no recent entries to deliver. */
-  boolean isDelayingIdleRoot() {
-    return root
-        && context.holdings.wasIdleAt(rootSinceMillis)
-        && !context.isDue(rootSinceMillis + ROOT_DELAY_MILLIS);
+  /** Returns whether this device has just started, and has no recent entries to deliver. */
+  boolean isStartingIdle() {
+    return context.holdings.wasIdleAt(startMillis)
+        && !context.isDue(startMillis + START_DELAY_MILLIS);
   }
 
   /** Returns the sample of {@code members}. Sets no timer while it would not change. */

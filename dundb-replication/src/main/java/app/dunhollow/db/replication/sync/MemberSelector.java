@@ -106,7 +106,7 @@ final class MemberSelector {
    */
   private void updateSearch() {
     Set<MachineId> searched = new LinkedHashSet<>(sample.selectMembers(members));
-    if (MemberTree.isTracked(deviceCount) && !sample.isDelayingIdleRoot()) {
+    if (MemberTree.isTracked(deviceCount) && !sample.isStartingIdle()) {
       members.stream().map(Endpoint::id).filter(tree::isAssignedToSelf).forEach(searched::add);
     }
     long nowMillis = context.getNowMillis();

@@ -1,6 +1,7 @@
 package app.dunhollow.db.replication.sync;
 
 import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.link.DialPriority;
 import app.dunhollow.db.replication.proto.Holdings;
 import app.dunhollow.db.replication.proto.MembershipProof;
 import app.dunhollow.db.replication.proto.ProofRequest;
@@ -26,6 +27,7 @@ final class OutgoingHandshake implements ChannelHandler {
   private final GroupState state;
   private final Endpoint peer;
   private final Route route;
+  private final DialPriority priority;
   private final Channel channel;
   private final long startMillis;
   private volatile SyncMessage openingMessage;
@@ -37,6 +39,7 @@ final class OutgoingHandshake implements ChannelHandler {
     this.state = context.state;
     this.peer = candidate.endpoint();
     this.route = route;
+    priority = candidate.priority();
     startMillis = context.getNowMillis();
     openingMessage = createOpeningMessage();
     channel = new Channel(context.executor);
@@ -74,7 +77,9 @@ final class OutgoingHandshake implements ChannelHandler {
     if (message.hasState()) {
       context.dials.remove(peer.id());
       context.unansweredStreamCounts.remove(peer.id());
-      new Session(context, channel, route, message.getState().getRoute()).handleMessage(message);
+      Session session = new Session(context, channel, route, message.getState().getRoute());
+      session.recordOpeningState(openingMessage.getState());
+      session.handleMessage(message);
     } else if (message.hasProofRequest()) {
       handleProofRequest(message.getProofRequest());
     }
@@ -129,6 +134,10 @@ final class OutgoingHandshake implements ChannelHandler {
             && (context.isHost() || route.getActive() || context.progress.getUnreplicatedEnd() > 0))
         && state.getMembership().isHost(peer.id())) {
       opening.setFounding(state.getMembership().getFounding().toByteString());
+    }
+    // A root that finds another tree would otherwise receive its backlog from every member.
+    if (priority == DialPriority.LOW && state.getMembership().getHosts().isEmpty()) {
+      opening.setReceiveLimit(0);
     }
     return SyncMessage.newBuilder().setState(opening).build();
   }

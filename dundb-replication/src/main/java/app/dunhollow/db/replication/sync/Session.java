@@ -221,6 +221,11 @@ final class Session implements ChannelHandler {
     return channel.isConnected() && route.getActive() && !hasPeerHoldings();
   }
 
+  /** Continues from the {@code opening} with which this machine dialed. */
+  void recordOpeningState(SessionState opening) {
+    announcedReceiveLimit = readLimit(opening);
+  }
+
   /** Sets the limit that the next state announces. */
   void setReceiveLimit(long position) {
     receiveLimit = position;
@@ -228,6 +233,7 @@ final class Session implements ChannelHandler {
 
   /** Applies the peer's first state on a stream that the peer opened, and answers it. */
   void answerOpeningState(SessionState openingState) {
+    sendLimit = readLimit(openingState);
     receiver.inspectHoldings(openingState.getHoldings());
     Holdings holdings = openingState.getHoldings();
     context.sources.recordHoldings(this, holdings);
@@ -304,7 +310,9 @@ final class Session implements ChannelHandler {
         long endPosition =
             sender.isInsideSnapshot()
                 ? Long.MAX_VALUE
-                : Math.max(sendLimit, redundancy.reservePrefix(sender));
+                : Math.max(
+                    Math.min(sendLimit, context.state.getLog().getEnd()),
+                    redundancy.reservePrefix(sender));
         if (endPosition > 0 && !isSentBySibling(endPosition)) {
           targetPosition = endPosition;
           sender.sendItems(endPosition, 0);
@@ -354,7 +362,7 @@ final class Session implements ChannelHandler {
     boolean reopened = hasOtherPaths(peerRoute, state.getRoute()) && redundancy.reopen();
     peerRoute = state.getRoute();
     tipsRequested |= state.getHashMismatch() && isWorthComparing();
-    sendLimit = state.hasReceiveLimit() ? state.getReceiveLimit() : NO_LIMIT;
+    sendLimit = readLimit(state);
     context.topologyChanged = true;
     if (state.hasHoldings()) {
       receiver.inspectHoldings(state.getHoldings());
@@ -425,6 +433,10 @@ final class Session implements ChannelHandler {
 
   private boolean hasPeerHoldings() {
     return holdingsExpiryMillis != Long.MIN_VALUE;
+  }
+
+  private static long readLimit(SessionState state) {
+    return state.hasReceiveLimit() ? state.getReceiveLimit() : NO_LIMIT;
   }
 
   private static boolean hasOtherPaths(Route previous, Route next) {
