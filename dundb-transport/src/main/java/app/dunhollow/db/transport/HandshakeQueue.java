@@ -1,35 +1,68 @@
 package app.dunhollow.db.transport;
 
+import app.dunhollow.db.core.runtime.Clock;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 
 /**
  * Runs the key agreements that unauthenticated peers request, off the event loops and with a
  * bounded backlog. A reconnect storm therefore cannot delay the frames of established connections.
+ *
+ * <p>Under overload the newest request goes first. In arrival order, each would be answered after
+ * its dialer had sent another or given up. See journal/fleet-capacity.md.
  */
 final class HandshakeQueue {
   /** Added to each request's size, so that one limit bounds both memory and waiting time. */
   static final int HANDSHAKE_COST_BYTES = 4 * 1024;
 
-  private final Executor executor;
-  private final Semaphore availableBytes;
+  /** A third of the shortest interval between a dialer's attempts. */
+  static final long OVERLOAD_WAIT_MILLIS = 250;
 
-  HandshakeQueue(Executor executor, int capacityBytes) {
+  private record Request(int costBytes, long arrivalMillis, Runnable handshake, Runnable refusal) {}
+
+  private final Executor executor;
+  private final Clock clock;
+  private final Deque<Request> requests = new ArrayDeque<>();
+  private long availableBytes;
+
+  /** The executor's tasks that have not taken a request yet; never fewer than the requests. */
+  private int taskCount;
+
+  HandshakeQueue(Executor executor, Clock clock, int capacityBytes) {
     this.executor = executor;
-    availableBytes = new Semaphore(capacityBytes);
+    this.clock = clock;
+    availableBytes = capacityBytes;
   }
 
-  /** Queues {@code handshake}, or returns false if the backlog is at its limit. */
-  boolean offerHandshake(int requestBytes, Runnable handshake) {
-    int cost = requestBytes + HANDSHAKE_COST_BYTES;
-    if (!availableBytes.tryAcquire(cost)) {
-      return false;
+  /**
+   * Runs {@code handshake} later, or the non-blocking {@code refusal} if newer requests displace
+   * it.
+   */
+  synchronized void addHandshake(int requestBytes, Runnable handshake, Runnable refusal) {
+    int costBytes = requestBytes + HANDSHAKE_COST_BYTES;
+    requests.add(new Request(costBytes, clock.getMonotonicMillis(), handshake, refusal));
+    availableBytes -= costBytes;
+    while (availableBytes < 0) {
+      Request oldest = requests.removeFirst();
+      availableBytes += oldest.costBytes();
+      oldest.refusal().run();
     }
-    executor.execute(
-        () -> {
-          availableBytes.release(cost);
-          handshake.run();
-        });
-    return true;
+    if (taskCount < requests.size()) {
+      taskCount++;
+      executor.execute(() -> takeHandshake().run());
+    }
+  }
+
+  private synchronized Runnable takeHandshake() {
+    taskCount--;
+    if (requests.isEmpty()) {
+      return () -> {};
+    }
+    boolean overloaded =
+        clock.getMonotonicMillis() - requests.getFirst().arrivalMillis() > OVERLOAD_WAIT_MILLIS;
+    Request request = overloaded ? requests.removeLast() : requests.removeFirst();
+    availableBytes += request.costBytes();
+    return request.handshake();
   }
 }

@@ -58,8 +58,15 @@ final class IncomingConnection extends SecureConnection {
     requestReceived = true;
     if (responder.acceptor().get() == null) {
       Requests.refuseRequest(channel, "The machine does not accept connections yet");
-    } else if (!responder.queue().offerHandshake(packet.size(), () -> computeResponse(packet))) {
-      Requests.refuseRequest(channel, "The handshake queue is full; retry later");
+    } else {
+      Runnable refusal =
+          () -> Requests.refuseRequest(channel, "The handshake queue is full; retry later");
+      responder
+          .queue()
+          .addHandshake(
+              packet.size(),
+              () -> computeResponse(packet),
+              () -> EventLoops.submitTask(channel.getEventLoop(), refusal));
     }
   }
 

@@ -7,6 +7,7 @@ import app.dunhollow.db.core.net.Connection;
 import app.dunhollow.db.core.net.ConnectionListener;
 import app.dunhollow.db.core.net.Transport;
 import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.transport.discovery.LanDiscovery;
 import app.dunhollow.db.transport.noise.Handshaker;
@@ -115,6 +116,17 @@ public final class NettyTransport implements Transport, AutoCloseable {
   /** Returns the listen address with the port that was bound, or null without one. */
   public @Nullable Address getListenAddress() {
     return server == null ? null : server.getAddress();
+  }
+
+  /**
+   * Returns {@code environment} with a scheduler that executes tasks on the network threads. It is
+   * for a link layer whose listeners never block, and keeps their events out of the workers' queue.
+   */
+  public Environment createLinkEnvironment(Environment environment) {
+    return new Environment(
+        environment.clock(),
+        environment.random(),
+        new EventLoopScheduler(threads.getEventLoops(), environment.scheduler()));
   }
 
   /** Returns the number of open connections and running handshakes, without relay registrations. */

@@ -1,5 +1,6 @@
 package app.dunhollow.db.transport;
 
+import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.DaemonThreads;
 import app.dunhollow.db.transport.socket.HostResolver;
 import io.netty.channel.EventLoopGroup;
@@ -40,7 +41,9 @@ public final class TransportThreads {
     resolverExecutor = createExecutor("dundb-resolver", RESOLVER_THREAD_COUNT);
     handshakeQueue =
         new HandshakeQueue(
-            handshakeExecutor, handshakeThreadCount * HANDSHAKE_BACKLOG_BYTES_PER_THREAD);
+            handshakeExecutor,
+            Clock.SYSTEM,
+            handshakeThreadCount * HANDSHAKE_BACKLOG_BYTES_PER_THREAD);
     resolver = new HostResolver(resolverExecutor);
   }
 

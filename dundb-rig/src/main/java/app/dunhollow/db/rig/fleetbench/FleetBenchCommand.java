@@ -110,7 +110,13 @@ public final class FleetBenchCommand implements Callable<Integer> {
           FleetReport.PhaseResult result = runner.runPhase(phase);
           results.add(result);
           for (FleetReport.OperationResult operation : result.operations()) {
-            recordFailures(operation.failureCount(), operation.name() + "s failed in " + phase);
+            operation
+                .failureCounts()
+                .forEach(
+                    (cause, count) ->
+                        recordFailures(
+                            count,
+                            operation.name() + "s in phase " + results.size() + ": " + cause));
           }
         }
         recordFailures(population.countGroupsWithLostWrites(), "groups lack a replicated write");

@@ -5,6 +5,7 @@ import app.dunhollow.db.rig.report.Report;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /** The result of {@link FleetBenchCommand}. */
 record FleetReport(double setupSeconds, List<PhaseResult> phases, List<String> failures)
@@ -22,7 +23,7 @@ record FleetReport(double setupSeconds, List<PhaseResult> phases, List<String> f
       double throughput,
       Distribution latencyMillis,
       Distribution otherGroupsLatencyMillis,
-      long failureCount) {
+      Map<String, Long> failureCounts) {
     String formatLine() {
       String line =
           String.format(

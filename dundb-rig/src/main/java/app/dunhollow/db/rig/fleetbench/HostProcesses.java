@@ -62,11 +62,7 @@ final class HostProcesses {
         first.process().kill();
         first.process().start();
       }
-      case ERASE -> {
-        first.process().kill();
-        Directories.deleteTree(first.dataDirectory());
-        first.process().start();
-      }
+
       case ADD -> {
         new FleetEditor(fleet)
             .addHost(Address.parse(cluster.allocateAddress()), new SecureRandom());
@@ -79,6 +75,13 @@ final class HostProcesses {
       }
       default -> {}
     }
+  }
+
+  void restartWithEmptyDisk() {
+    HostProcess first = hosts.get(0);
+    first.process().kill();
+    Directories.deleteTree(first.dataDirectory());
+    first.process().start();
   }
 
   /** Brings back a host that {@code event} has stopped. */
@@ -116,7 +119,10 @@ final class HostProcesses {
 
   void awaitRepair() {
     checkSettled(
-        () -> readGauge("dundb_groups_pending_repair").stream().allMatch(count -> count == 0));
+        () ->
+            hosts.stream()
+                .allMatch(
+                    host -> parseNumber(fetchMetrics(host), "dundb_groups_pending_repair ") == 0));
   }
 
   private static void checkSettled(BooleanSupplier settled) {

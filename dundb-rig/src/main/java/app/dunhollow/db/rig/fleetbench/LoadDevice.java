@@ -65,7 +65,7 @@ final class LoadDevice {
             delayMillis == 0
                 ? transport
                 : new DelayedTransport(transport, environment.scheduler(), delayMillis),
-            environment);
+            transport.createLinkEnvironment(environment));
     private final Replica replica =
         Replica.forDevice(new Machine(key, environment, network), groupId, store, state, this);
     private final List<Waiter> waiters = new ArrayList<>();

@@ -25,7 +25,7 @@ final class OpenLoop {
     private final long scheduledNanos;
     private volatile double latencyMillis = Double.POSITIVE_INFINITY;
     private volatile @Nullable LoadGroup group;
-    private volatile boolean failed;
+    private volatile @Nullable Throwable failure;
 
     Sample(long scheduledNanos) {
       this.scheduledNanos = scheduledNanos;
@@ -39,11 +39,11 @@ final class OpenLoop {
 
     /** Returns infinity if the operation was given up, or failed even after its measured part. */
     double getLatencyMillis() {
-      return failed ? Double.POSITIVE_INFINITY : latencyMillis;
+      return failure != null ? Double.POSITIVE_INFINITY : latencyMillis;
     }
 
-    boolean hasFailed() {
-      return failed;
+    @Nullable Throwable getFailure() {
+      return failure;
     }
 
     /**
@@ -86,7 +86,7 @@ final class OpenLoop {
               .thenComposeAsync(operation::start, executors.get())
               .handle(
                   (unused, failure) -> {
-                    sample.failed = failure != null;
+                    sample.failure = failure;
                     return sample;
                   }));
     }

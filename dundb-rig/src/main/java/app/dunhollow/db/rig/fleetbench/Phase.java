@@ -30,7 +30,7 @@ record Phase(
     PAUSE,
     /** SIGKILL and an immediate restart. */
     RESTART,
-    /** A restart with an empty disk, and the refill. */
+    /** A restart with an empty disk. The event is the refill, from when the host is ready. */
     ERASE,
     /** 300 devices join one group at once. */
     CLASSROOM,

@@ -10,9 +10,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the load and the event of each {@link Phase}, and measures them. */
@@ -33,6 +35,9 @@ record PhaseRunner(HostProcesses hosts, Population population, SampleGroup sampl
             });
 
     Tasks.sleep(duration.dividedBy(5));
+    if (phase.event() == Phase.Event.ERASE) {
+      hosts.restartWithEmptyDisk();
+    }
     long eventStartNanos = System.nanoTime();
     double refillRate = runEvent(phase.event(), endNanos);
     long eventEndNanos = System.nanoTime();
@@ -55,7 +60,11 @@ record PhaseRunner(HostProcesses hosts, Population population, SampleGroup sampl
                   Distribution.of(
                       samples.stream().filter(isOfOtherGroup).toList(),
                       OpenLoop.Sample::getLatencyMillis),
-                  samples.stream().filter(OpenLoop.Sample::hasFailed).count()));
+                  samples.stream()
+                      .map(OpenLoop.Sample::getFailure)
+                      .filter(Objects::nonNull)
+                      .map(failure -> String.valueOf(failure.getCause()))
+                      .collect(Collectors.groupingBy(text -> text, Collectors.counting()))));
         });
 
     List<Double> hostCores = new ArrayList<>();

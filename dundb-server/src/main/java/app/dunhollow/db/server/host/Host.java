@@ -60,7 +60,9 @@ public final class Host implements MeterBinder, AutoCloseable {
       transport = transportBuilder.open();
       closeActions.push(transport::close);
       Environment environment = new Environment(Clock.SYSTEM, new SecureRandom(), scheduler);
-      MultiplexedNetwork network = new MultiplexedNetwork(transport, environment);
+      // On the workers, a host link with thousands of streams would get the share of one device.
+      MultiplexedNetwork network =
+          new MultiplexedNetwork(transport, transport.createLinkEnvironment(environment));
       network.followPeerHeartbeats();
       service =
           new HostService(

@@ -216,6 +216,10 @@ public final class RocksDbEngine implements HostStorage {
         .setMinBlobSize(MIN_BLOB_BYTES)
         .setEnableBlobGarbageCollection(true)
         .setMaxOpenFiles(DescriptorBudget.forThisProcess().getStorageFileCount())
+
+        // Otherwise each group commit waits until all of its writers have had a core.
+        .setAllowConcurrentMemtableWrite(false)
+        .setEnableWriteThreadAdaptiveYield(false)
         .setMaxWriteBufferNumber(MEMTABLE_COUNT)
         .setMaxBackgroundJobs(BACKGROUND_JOB_COUNT)
         .setBytesPerSync(BYTES_PER_SYNC)

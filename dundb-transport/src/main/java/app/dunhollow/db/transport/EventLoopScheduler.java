@@ -1,0 +1,44 @@
+package app.dunhollow.db.transport;
+
+import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.core.runtime.Scheduler;
+import app.dunhollow.db.transport.packet.EventLoops;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
+
+/** Runs each task on the caller's event loop if it has one, which wakes no thread. */
+final class EventLoopScheduler implements Scheduler {
+  private final EventLoopGroup loops;
+  private final Scheduler scheduler;
+
+  /** {@code scheduler} runs the timers and the background tasks. */
+  EventLoopScheduler(EventLoopGroup loops, Scheduler scheduler) {
+    this.loops = loops;
+    this.scheduler = scheduler;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    EventLoops.submitTask(selectLoop(), task);
+  }
+
+  @Override
+  public Cancellable schedule(long delayMillis, Runnable task) {
+    return scheduler.schedule(delayMillis, task);
+  }
+
+  @Override
+  public void executeInBackground(Runnable task) {
+    scheduler.executeInBackground(task);
+  }
+
+  private EventLoop selectLoop() {
+    for (EventExecutor loop : loops) {
+      if (loop.inEventLoop()) {
+        return (EventLoop) loop;
+      }
+    }
+    return loops.next();
+  }
+}
