@@ -24,6 +24,7 @@ final class HandshakeQueue {
   private final Executor executor;
   private final Clock clock;
   private final Deque<Request> requests = new ArrayDeque<>();
+  private final int capacityBytes;
   private long availableBytes;
 
   /** The executor's tasks that have not taken a request yet; never fewer than the requests. */
@@ -32,7 +33,13 @@ final class HandshakeQueue {
   HandshakeQueue(Executor executor, Clock clock, int capacityBytes) {
     this.executor = executor;
     this.clock = clock;
+    this.capacityBytes = capacityBytes;
     availableBytes = capacityBytes;
+  }
+
+  /** The other half is for the sockets that are accepted and have not sent their requests yet. */
+  synchronized boolean isHalfFull() {
+    return availableBytes < capacityBytes / 2;
   }
 
   /**

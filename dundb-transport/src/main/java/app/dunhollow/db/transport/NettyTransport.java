@@ -16,6 +16,7 @@ import app.dunhollow.db.transport.relay.RelayRegistrations;
 import app.dunhollow.db.transport.socket.Proxy;
 import app.dunhollow.db.transport.socket.ServerLocation;
 import app.dunhollow.db.transport.socket.SocketDialer;
+import app.dunhollow.db.transport.socket.SocketLimit;
 import app.dunhollow.db.transport.socket.SocketServer;
 import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoop;
@@ -75,7 +76,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
             : new SocketServer(
                 builder.listenAddress,
                 threads.getEventLoops(),
-                builder.maxIncomingCount,
+                new SocketLimit(builder.maxIncomingCount, threads.getHandshakeQueue()::isHalfFull),
                 socket -> responder.acceptChannel(socket, socket::markEstablished));
     localAddresses = listLocalAddresses();
   }
@@ -192,7 +193,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private final Set<Address> advertisedAddresses = new LinkedHashSet<>();
     private final Set<Address> relays = new LinkedHashSet<>();
     private @Nullable Address listenAddress;
-    private int maxIncomingCount = SocketServer.DEFAULT_MAX_SOCKET_COUNT;
+    private int maxIncomingCount = SocketLimit.DEFAULT_MAX_SOCKET_COUNT;
     private @Nullable Proxy proxy;
     private @Nullable SSLContext sslContext;
 

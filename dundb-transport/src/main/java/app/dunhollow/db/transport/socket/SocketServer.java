@@ -28,17 +28,21 @@ import java.util.stream.Collectors;
 /** A listening port that accepts packet sockets, over raw TCP and over WebSocket. */
 public final class SocketServer implements AutoCloseable {
   private static final long UNAUTHENTICATED_BUDGET_BYTES = 64L << 20;
-  public static final int DEFAULT_MAX_SOCKET_COUNT = 250_000;
+
   private static final int BACKLOG = 8_192;
 
   private final ChannelGroup sockets;
   private final ListeningChannel serverChannel;
   private final Address address;
 
-  /** Accepts up to {@link #DEFAULT_MAX_SOCKET_COUNT} sockets. */
+  /** Accepts up to {@link SocketLimit#DEFAULT_MAX_SOCKET_COUNT} sockets. */
   public SocketServer(
       Address listenAddress, EventLoopGroup loops, Consumer<PacketSocket> acceptor) {
-    this(listenAddress, loops, DEFAULT_MAX_SOCKET_COUNT, acceptor);
+    this(
+        listenAddress,
+        loops,
+        new SocketLimit(SocketLimit.DEFAULT_MAX_SOCKET_COUNT, () -> false),
+        acceptor);
   }
 
   /**
@@ -50,7 +54,7 @@ public final class SocketServer implements AutoCloseable {
   public SocketServer(
       Address listenAddress,
       EventLoopGroup loops,
-      int maxSocketCount,
+      SocketLimit limit,
       Consumer<PacketSocket> acceptor) {
     ServerLocation location = ServerLocation.parse(listenAddress);
     if (listenAddress.isRelayed() || location.usesTls()) {
@@ -69,7 +73,7 @@ public final class SocketServer implements AutoCloseable {
         new ServerBootstrap()
             .group(loops)
             .channelFactory((ChannelFactory<ListeningChannel>) ListeningChannel::new)
-            .handler(new SocketLimit(maxSocketCount))
+            .handler(limit)
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childHandler(
