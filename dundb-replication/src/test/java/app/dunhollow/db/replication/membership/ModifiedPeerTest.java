@@ -128,6 +128,7 @@ class ModifiedPeerTest {
 
     sendSnapshot(earlyPeer);
     sendEntry(signCommit(member, Entry.KIND_COMMIT));
+    group.waitUntilQuiet();
 
     assertThat(countLogItems()).isEqualTo(itemCount);
     assertThat(group.founder.disk.getRows()).containsExactly("catalog");
@@ -135,6 +136,7 @@ class ModifiedPeerTest {
     MembershipProtocolTest.applyEdit(
         group.founder, editor -> editor.createRoleChange(memberId, Role.WRITER));
     sendSnapshot(new ModifiedPeer(group, member, target, ModifiedPeer.createSessionOpening()));
+    group.waitUntilQuiet();
     assertThat(group.founder.disk.getRows()).containsExactly("catalog", "injected");
   }
 

@@ -1,5 +1,6 @@
 package app.dunhollow.db.server.fleet;
 
+import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Scheduler;
@@ -8,10 +9,12 @@ import app.dunhollow.db.replication.link.PeerStream;
 import app.dunhollow.db.replication.link.StreamListener;
 import app.dunhollow.db.server.proto.FleetRequest;
 import app.dunhollow.db.server.proto.FleetResponse;
+import app.dunhollow.db.server.proto.GroupSummary;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +59,13 @@ public final class FleetCall implements StreamListener {
   /** Returns null unless {@code openingMessage} is a well-formed request of this version. */
   public static @Nullable FleetRequest parseRequest(ByteString openingMessage) {
     try {
-      return openingMessage.startsWith(HEADER)
-          ? FleetRequest.parseFrom(openingMessage.substring(HEADER.size()))
+      FleetRequest request =
+          openingMessage.startsWith(HEADER)
+              ? FleetRequest.parseFrom(openingMessage.substring(HEADER.size()))
+              : null;
+      return request != null
+              && listGroupIds(request).stream().allMatch(id -> id.size() == GroupId.LENGTH)
+          ? request
           : null;
     } catch (InvalidProtocolBufferException e) {
       return null;
@@ -96,6 +104,17 @@ public final class FleetCall implements StreamListener {
     } catch (IOException e) {
       throw new CompletionException(e);
     }
+  }
+
+  private static List<ByteString> listGroupIds(FleetRequest request) {
+    return switch (request.getKindCase()) {
+      case SUMMARIES ->
+          request.getSummaries().getGroupsList().stream().map(GroupSummary::getGroupId).toList();
+      case SYNC_GROUP_ID -> List.of(request.getSyncGroupId());
+      case DIGEST_GROUP_ID -> List.of(request.getDigestGroupId());
+      case COPY -> request.getCopy().getGroupIdsList();
+      case KIND_NOT_SET -> List.of();
+    };
   }
 
   private void failUnlessConnected() {
