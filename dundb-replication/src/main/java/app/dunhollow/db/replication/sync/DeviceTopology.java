@@ -152,9 +152,13 @@ final class DeviceTopology extends Topology {
     if (donor == null
         && sessionsByPeer.get(best) != previous
         && isWaitingForBetterPeer(best.id())) {
-      return;
+      if (previous == null || !previous.getChannel().isClosed()) {
+        return;
+      }
+      best = getSelf();
+    } else {
+      switchMillis = Long.MAX_VALUE;
     }
-    switchMillis = Long.MAX_VALUE;
     upstream = donor != null ? donor : sessionsByPeer.get(best);
     if (upstream != previous) {
       upstreamSinceMillis = context.getNowMillis();

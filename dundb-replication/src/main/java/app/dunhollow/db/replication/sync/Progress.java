@@ -62,7 +62,8 @@ final class Progress {
     CursorRecord.Builder builder = getCursor(peer).toBuilder().setReceived(batch.getPosition());
     // Only the end of the peer's log is sure to follow what the peer received from this machine.
     if (!batch.getMore()) {
-      builder.setConfirmedPosition(batch.getStoredPosition());
+      builder.setConfirmedPosition(
+          Math.max(builder.getConfirmedPosition(), batch.getStoredPosition()));
     }
     CursorRecord cursor = builder.build();
     if (!cursor.equals(cursors.put(peer, cursor)) && durable) {
@@ -73,11 +74,11 @@ final class Progress {
   /**
    * Records that the log of {@code peer} up to {@code peerEnd} holds the same entries as this log.
    */
-  void recordEqualLog(MachineId peer, LogPosition peerEnd) {
+  void recordEqualLog(MachineId peer, LogPosition peerEnd, boolean durable) {
     recordBatch(
         peer,
         Batch.newBuilder().setPosition(peerEnd).setStoredPosition(state.getLog().getEnd()).build(),
-        false);
+        durable);
   }
 
   /** On a device: records what a trusted {@code peer} confirmed about this machine's log. */

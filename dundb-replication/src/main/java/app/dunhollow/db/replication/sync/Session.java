@@ -243,7 +243,7 @@ final class Session implements ChannelHandler {
       // too.
       sendState(describeHoldings(!holdings.hasCursor()));
     } else if (context.holdings.matchesFrontier(holdings)) {
-      context.progress.recordEqualLog(peer, holdings.getLogEnd());
+      context.progress.recordEqualLog(peer, holdings.getLogEnd(), false);
       sendState(describeHoldings(false));
     } else {
       hashMismatch = true;
@@ -391,6 +391,16 @@ final class Session implements ChannelHandler {
     if (!receiver.isAwaitingRestart()) {
       if (!filter.hasRefused()) {
         confirmations.recordStoredBatch(batch, isActive());
+        if (!wasCaughtUp
+            && isCaughtUp()
+            && !context.isHost()
+            && context.isTrusted(peer)
+            && sender.isHeldByPeerAfter(
+                Math.max(
+                    confirmations.getPeerStoredPosition(),
+                    context.progress.getCursor(peer).getConfirmedPosition()))) {
+          context.progress.recordEqualLog(peer, batch.getPosition(), isActive());
+        }
       }
     } else if (!restartRequested) {
       sendState(describeHoldings(true).setRestart(true));
