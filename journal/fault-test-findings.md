@@ -34,7 +34,7 @@ limit of 20,000 file descriptors; a phone's limit can be 1,024.
 
 `DialingTest` checks the bound. Such a device still makes about 45 attempts a second in the foreground.
 
-## Open: hostless groups converge later as they accumulate
+## Hostless groups converge later as they accumulate
 
 The longest run (commit a9136d2, seed 3, 26 minutes; figures in `docs/rig.md`) lost nothing, but hostless
 groups were late in 13 of 40 heals. Old groups stay open and idle, each with a full mesh of sessions.
@@ -51,19 +51,21 @@ connection attempt repeats the opening messages of all waiting groups, and each 
 budget in `RedundancyWindow`. Their shares were not measured, nor was the lack of CPU separated from
 the lack of bandwidth.
 
-## Open: one member's uplink limits a hostless heal
+## One member's uplink limits a hostless heal
 
 `bench heal --scenario no-host` at 900 ms took 8.9 s for 439 commits, 11.4 s for 917 and 42.3 s for 5,933.
 The first guess was CPU, but the same happens in virtual time: 40 isolated members with 20 Mbit/s and
 10, 23 or 60 commits each converge in 5.0, 9.5 and 18.5 s. In the last case one member holds everything
 after 5.5 s and then sends it 39 times. Authors could send their own entries, or members could form a tree.
 
-## Open: the first heal of new JVMs can take over a minute
+## The first heal of new JVMs can take over a minute
 
 At 900 ms with hosts, all four runs (commits c51605a and db0f224) had one heal of 25-75 s among their first
 two, after a partition of only 2-3 s. All 40 members then dial each other at once, on 8 cores. The two
 runs on shared cores also exhausted the emulator's file descriptors; the two on dedicated cores did not.
 The unconfirmed explanation is that slow handshakes outlive their attempts, whose successors add load.
+
+These three findings led to [member-search.md](member-search.md) and [backlog-sources.md](backlog-sources.md).
 
 ## Slow first writes of a new JVM on an overloaded machine
 

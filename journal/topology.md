@@ -51,11 +51,10 @@ benchmark's proxy ran out of its 20,000 sockets and the run never finished. A de
 now dials one sampled member once the group has more than 16, and a sample is kept between admissions. Retries to
 unreachable peers were limited at the same time, so the two gains were not measured separately.
 
-## Open: the hub's uplink
+## Later changes
 
-Without hosts, the best-ranked member sends a heal's backlog to all others. With 40 members at 20 Mbit/s, 917
-commits took 11.4 s on real processes; in virtual time the hub itself had everything after 5.5 s. The next thing to
-try is a fan-out tree: a saturated hub names already-served members as upstreams, as it does for joiners.
+The full mesh of passive sessions gave way to [assigned dials](member-search.md), and the delays against duplicate
+backlogs to [sources that the receiver selects](backlog-sources.md).
 
 ## Corrections from the simulator
 

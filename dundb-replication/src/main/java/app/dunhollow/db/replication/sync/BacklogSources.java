@@ -17,7 +17,7 @@ import java.util.Map;
  * <p>After a partition, many peers hold the same missing entries. The first that names them becomes
  * their source, and the others are told to wait. In a group without hosts, a passive session can be
  * a source too, so that the root of the tree need not send the backlog once per member. Sequences
- * only guide this choice; nothing is skipped because of them. See journal/topology.md.
+ * only guide this choice; nothing is skipped because of them. See journal/backlog-sources.md.
  */
 final class BacklogSources {
   /** Duplicates of a smaller backlog cost less than the round trip that ends a wait. */
