@@ -53,8 +53,8 @@ final class JoinWarmUp {
           "UPDATE items SET name = 'the edited item, ' || size, weight = NULL WHERE size % 3 = 0",
           "DELETE FROM items WHERE size % 10 = 0");
 
-  /** Enough for the founder to build a snapshot. */
-  private static final int ROW_COUNT = 500;
+  /** Enough for the JVM to compile the installation of a snapshot. */
+  private static final int ROW_COUNT = 5_000;
 
   private final Path directory;
   private final Thread thread = new Thread(this::runAndCleanUp, "dundb-warm-up");

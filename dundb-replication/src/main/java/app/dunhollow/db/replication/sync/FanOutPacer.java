@@ -11,6 +11,7 @@ import java.util.Deque;
 final class FanOutPacer {
   private static final int BURST_JOIN_COUNT = 16;
   private static final long BURST_MILLIS = 10_000;
+  private static final int BURST_CONFIRMING_PEERS = 4;
 
   /** Just below the heartbeat interval, so that a batch replaces a packet that was due anyway. */
   private static final long BATCH_INTERVAL_MILLIS = 600;
@@ -31,6 +32,14 @@ final class FanOutPacer {
     }
   }
 
+  /**
+   * Returns how many peers a device asks to confirm its entries. One confirmation suffices, and in
+   * a burst every batch has an admission, which each member would otherwise confirm.
+   */
+  int getMaxConfirmingPeers() {
+    return isInBurst() ? BURST_CONFIRMING_PEERS : Integer.MAX_VALUE;
+  }
+
   /** Returns whether this pass sends new entries to the devices that are otherwise up to date. */
   boolean tryRelease() {
     long logEnd = context.state.getLog().getEnd();
@@ -42,9 +51,14 @@ final class FanOutPacer {
       return false;
     }
     releasedLogEnd = logEnd;
-    if (joinTimes.size() == BURST_JOIN_COUNT && nowMillis - joinTimes.element() < BURST_MILLIS) {
+    if (isInBurst()) {
       nextReleaseMillis = nowMillis + BATCH_INTERVAL_MILLIS;
     }
     return true;
+  }
+
+  private boolean isInBurst() {
+    return joinTimes.size() == BURST_JOIN_COUNT
+        && context.getNowMillis() - joinTimes.element() < BURST_MILLIS;
   }
 }

@@ -41,6 +41,16 @@ final class JoinAttempt implements ChannelHandler {
     return !requested && channel.isConnected();
   }
 
+  /** Returns whether the request travels with a handshake that has not ended. */
+  boolean isConnectingWithRequest() {
+    return requested && !channel.isConnected() && !isUnavailable();
+  }
+
+  /** Returns when {@link #isAnswerExpected} first found the donor connected. */
+  long getConnectedMillis() {
+    return startMillis + connectMillis;
+  }
+
   /** Returns whether the donor has refused the connection or parked the request. */
   boolean isUnavailable() {
     return parked || channel.hasDialFailed();

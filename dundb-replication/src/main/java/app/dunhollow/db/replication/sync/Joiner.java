@@ -139,7 +139,7 @@ final class Joiner {
       answerExpected |= attempt.isAnswerExpected(context);
     }
     for (JoinAttempt attempt : attempts.values()) {
-      if (!answerExpected && attempt.isStandingBy()) {
+      if (!answerExpected && attempt.isStandingBy() && hasProvedFaster(attempt)) {
         attempt.sendRequest(createRequest(attempt.getChannel().getPeer()));
         answerExpected = attempt.isAnswerExpected(context);
       }
@@ -191,6 +191,16 @@ final class Joiner {
   /** A joiner sends no entries, so it can request a key only after its gate has opened. */
   private boolean isGrantExpected(ByteString keyId) {
     return state.getKeyRing().isObtainable(keyId) && !state.getKeyRing().needsRequest(keyId);
+  }
+
+  /**
+   * When a transfer resumes after an outage, all dials succeed together, so the first has no head
+   * start. A second request would fill the downlink with a stream that is then discarded.
+   */
+  private boolean hasProvedFaster(JoinAttempt standby) {
+    return state.getSnapshots().getPartial() == null
+        || attempts.values().stream().noneMatch(JoinAttempt::isConnectingWithRequest)
+        || context.isDue(standby.getConnectedMillis() + HEDGE_DELAY_MILLIS);
   }
 
   private boolean isTransferProgressing() {

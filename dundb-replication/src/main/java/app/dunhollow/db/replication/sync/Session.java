@@ -51,6 +51,7 @@ final class Session implements ChannelHandler {
   private boolean hashMismatch;
   private boolean tipsRequested;
   private boolean trusted;
+  private long trustVersion;
   private boolean peerIsHost;
   private long peerSnapshotWeight;
   private boolean snapshotRequested;
@@ -183,6 +184,10 @@ final class Session implements ChannelHandler {
 
   /** Reevaluates the peer's membership, and ends the session if the peer has none. */
   void updateTrust() {
+    if (trusted && trustVersion == context.state.getMembershipVersion()) {
+      return;
+    }
+    trustVersion = context.state.getMembershipVersion();
     boolean wasTrusted = trusted;
     trusted = context.isTrusted(peer);
     peerIsHost = trusted && context.state.getMembership().isHost(peer);

@@ -274,11 +274,13 @@ public final class SyncEngine {
             ? context.progress.getUnreplicatedEnd()
             : hostTopology.getAwaitedPosition();
     boolean holdFanOut = !pacer.tryRelease();
+    int confirmingPeers = pacer.getMaxConfirmingPeers();
     for (Session session : context.sessions) {
       session.getConfirmations().recordMajorityPosition(majorityPosition);
+      boolean confirms = session.isPeerHost() || (hostTopology == null && confirmingPeers > 0);
+      confirmingPeers -= session.isActive() ? 1 : 0;
       try {
-        session.sendPending(
-            hostTopology == null || session.isPeerHost() ? awaitedPosition : 0, holdFanOut);
+        session.sendPending(confirms ? awaitedPosition : 0, holdFanOut);
       } catch (CorruptRecordException e) {
         // The sender stays at the corrupt record, and continues when a peer has replaced it.
         context.repair.scheduleRepair(e, context.getNowMillis());
