@@ -2,14 +2,9 @@ package app.dunhollow.db.replication.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import app.dunhollow.db.core.id.MachineId;
-import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.keys.KeyRing;
-import app.dunhollow.db.replication.membership.AdmissionDecision;
-import app.dunhollow.db.replication.membership.AdmissionRequest;
-import app.dunhollow.db.replication.membership.Attestations;
 import app.dunhollow.db.replication.membership.ControlGroup;
 import app.dunhollow.db.replication.membership.ControlReplica;
 import app.dunhollow.db.replication.membership.ControlReplica.ControlEntry;
@@ -55,16 +50,7 @@ final class ControlRecordTarget implements FuzzTarget {
       host.syncFrom(founder);
     }
     for (ControlReplica host : group.hosts.subList(0, 2)) {
-      MachineId joiner = group.createDevice().getId();
-      AdmissionDecision decision =
-          new AdmissionRequest(
-                  host.membership,
-                  host.getId(),
-                  new Endpoint(joiner, List.of()),
-                  limited.createJoinProof(joiner),
-                  1)
-              .createAdmission();
-      host.appendRecord(((AdmissionDecision.Admit) decision).controlRecord());
+      group.createDevice().joinWithoutVote(limited, host, 1);
       founder.syncFrom(host);
     }
     ByteString departure = new MembershipEditor(founder.membership, founder.getId()).createLeave();
@@ -75,9 +61,9 @@ final class ControlRecordTarget implements FuzzTarget {
     founder.syncFrom(writer);
     founder.appendRecord(departure);
     for (ControlReplica host : group.hosts.subList(0, 2)) {
-      Attestations attestations = new Attestations(host.membership);
+
       host.syncFrom(founder);
-      attestations.createRecords(host.getId()).forEach(host::appendRecord);
+      host.attestOmittedRecords();
       founder.syncFrom(host);
     }
     history = founder.getEntries();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
@@ -29,12 +30,14 @@ public final class ControlReplica {
   private final Set<ControlEntry> entries = new LinkedHashSet<>();
   private final Environment environment;
   private final List<Invitation> redeemed = new ArrayList<>();
+  private final Attestations attestations;
   private KeyRing keyRing;
 
   ControlReplica(Identity identity, Founding founding, Environment environment) {
     this.identity = identity;
     this.environment = environment;
     membership = new Membership(founding);
+    attestations = new Attestations(membership);
     keyRing = new KeyRing(membership, identity, redeemed);
   }
 
@@ -92,12 +95,25 @@ public final class ControlReplica {
             List.of(),
             environment.clock().getWallMillis());
     if (decision instanceof AdmissionDecision.Admit admit) {
-      donor.appendRecord(admit.controlRecord());
-      syncFrom(donor);
-      redeemed.add(invitation);
-      keyRing = new KeyRing(membership, identity, redeemed);
+      completeJoin(invitation, donor, admit);
     }
     return decision;
+  }
+
+  /** Lets {@code host} admit this device, as if every host had lost the count of the uses. */
+  public void joinWithoutVote(Invitation invitation, ControlReplica host, long wallMillis) {
+    AdmissionRequest request =
+        new AdmissionRequest(
+            host.membership,
+            host.getId(),
+            new Endpoint(getId(), List.of()),
+            invitation.createJoinProof(getId()),
+            wallMillis);
+    completeJoin(invitation, host, (AdmissionDecision.Admit) request.createAdmission());
+  }
+
+  public void attestOmittedRecords() {
+    attestations.createRecords(getId()).forEach(this::appendRecord);
   }
 
   /** Returns the id of the key under which this device would commit, after a rotation if needed. */
@@ -126,6 +142,14 @@ public final class ControlReplica {
   /** Returns a record under this device's present grants, to be completed without any check. */
   ControlRecord.Builder createUncheckedRecord() {
     return membership.createRecordBuilder(membership.getResolution().findAuthority(getId()));
+  }
+
+  private void completeJoin(
+      Invitation invitation, ControlReplica donor, AdmissionDecision.Admit admit) {
+    donor.appendRecord(admit.controlRecord());
+    syncFrom(donor);
+    redeemed.add(invitation);
+    keyRing = new KeyRing(membership, identity, redeemed);
   }
 
   private void addEntry(ControlEntry entry) {

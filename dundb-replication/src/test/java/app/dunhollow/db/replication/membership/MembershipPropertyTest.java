@@ -7,6 +7,7 @@ import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.NotFoundException;
 import app.dunhollow.db.error.PermissionDeniedException;
 import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.membership.ControlReplica.ControlEntry;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -26,6 +28,7 @@ class MembershipPropertyTest {
   private final List<ControlReplica> devices = new ArrayList<>();
   private final List<Invitation> invitations = new ArrayList<>();
   private final Set<ByteString> usedKeyIds = new LinkedHashSet<>();
+  private final List<List<ControlReplica>> singleUseJoiners = new ArrayList<>();
   private ControlGroup group;
   private Random random;
 
@@ -38,6 +41,25 @@ class MembershipPropertyTest {
   @ParameterizedTest
   @MethodSource("getSeeds")
   void invariantsHoldAfterARandomHistory(long seed) {
+    checkRandomHistory(seed, this::runRandomOperation);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void invariantsHoldWithModifiedAndRestoredMachines(long seed) {
+    checkRandomHistory(
+        seed,
+        device -> {
+          if (random.nextInt(3) == 0) {
+            runFaultyOperation(device);
+          } else {
+            runRandomOperation(device);
+          }
+          group.hosts.forEach(ControlReplica::attestOmittedRecords);
+        });
+  }
+
+  private void checkRandomHistory(long seed, Consumer<ControlReplica> operation) {
     group = new ControlGroup(seed);
     random = group.random;
     devices.add(group.founder);
@@ -48,7 +70,7 @@ class MembershipPropertyTest {
     for (int step = 0; step < STEP_COUNT; step++) {
       ControlReplica device = selectRandom(devices);
       try {
-        runRandomOperation(device);
+        operation.accept(device);
       } catch (PermissionDeniedException | InvalidRequestException | NotFoundException e) {
         device.syncFrom(selectRandom(devices));
       }
@@ -58,6 +80,8 @@ class MembershipPropertyTest {
     }
     syncEverything();
     checkEqualMembership();
+    assertThat(singleUseJoiners)
+        .noneMatch(joiners -> joiners.stream().allMatch(this::holdsFirstGrant));
     checkRemovedDevicesLackNewKeys();
     checkNoLockOut();
     checkGrantsEnd();
@@ -91,6 +115,27 @@ class MembershipPropertyTest {
     }
   }
 
+  private void runFaultyOperation(ControlReplica device) {
+    switch (random.nextInt(5)) {
+      case 0 -> device.applyEdit(editor -> ResignationTest.omitSeenIds(editor.createLeave()));
+      case 1 -> admitPastTheUseLimit(device);
+      default -> group.hosts.forEach(host -> ControlGroup.syncAll(device, host));
+    }
+  }
+
+  private void admitPastTheUseLimit(ControlReplica inviter) {
+    Invitation invitation =
+        inviter.issueInvitation(new InvitationOptions(Role.ADMIN, 1_000, 1, false)).invitation();
+    List<ControlReplica> joiners = List.of(group.createDevice(), group.createDevice());
+    for (ControlReplica joiner : joiners) {
+      ControlReplica host = selectRandom(group.hosts);
+      host.syncFrom(inviter);
+      joiner.joinWithoutVote(invitation, host, random.nextInt(3));
+    }
+    devices.addAll(joiners);
+    singleUseJoiners.add(joiners);
+  }
+
   private void redeemRandomInvitation(ControlReplica device) {
     ControlReplica donor = random.nextBoolean() ? device : selectRandom(group.hosts);
     donor.syncFrom(device);
@@ -104,6 +149,17 @@ class MembershipPropertyTest {
         && !devices.contains(joiner)) {
       devices.add(joiner);
     }
+  }
+
+  private boolean holdsFirstGrant(ControlReplica device) {
+    Membership membership = group.founder.membership;
+    return membership
+        .getResolution()
+        .isActive(
+            membership.getGraph().getGrants(device.getId()).stream()
+                .filter(grant -> grant.invitation.isLimited())
+                .findAny()
+                .orElseThrow());
   }
 
   private void checkEqualMembership() {

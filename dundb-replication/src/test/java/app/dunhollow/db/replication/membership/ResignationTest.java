@@ -101,7 +101,7 @@ class ResignationTest {
         .isEqualTo(group.founder.replica.getMembership().getMembers());
   }
 
-  private static ByteString omitSeenIds(ByteString resignation) {
+  static ByteString omitSeenIds(ByteString resignation) {
     ControlRecord record = RefusedInputException.parseInput(ControlRecord.parser(), resignation);
     return record.toBuilder()
         .setRevocation(record.getRevocation().toBuilder().clearSeen())
