@@ -327,9 +327,9 @@ public final class Replica {
   }
 
   private void publishChanges(SyncEngine currentEngine) {
-    if (currentEngine.getState().isErasureDue()) {
+    if (currentEngine.getState().getEraser().isErasureDue()) {
       currentEngine.close();
-      currentEngine.getState().eraseCommits();
+      currentEngine.getState().getEraser().eraseCommits();
       engine = null;
       open();
       return;

@@ -8,7 +8,6 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.state.ReplicatedState;
 import app.dunhollow.db.core.storage.GroupStore;
-import app.dunhollow.db.core.storage.MemoryGroupStore;
 import app.dunhollow.db.error.LimitExceededException;
 import app.dunhollow.db.error.NotYetSyncedException;
 import app.dunhollow.db.replication.LocalCommit;
@@ -28,7 +27,6 @@ import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.membership.wire.DropRecord;
-import app.dunhollow.db.replication.proto.DeletionState;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.proto.SignedEntry;
@@ -36,7 +34,6 @@ import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.store.RecordStore;
-import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,14 +54,12 @@ public final class GroupState {
   private final EntryLog log;
   private final SnapshotStore snapshots;
   private final @Nullable LogApplier applier;
+  private final LogEraser eraser;
   private @Nullable Membership membership;
   private @Nullable Attestations attestations;
   private @Nullable KeyRing keyRing;
   private long commitBytesAtEarlyRotation = -1;
   private long membershipVersion;
-
-  /** Null unless {@link #requestErasure} was called. */
-  private @Nullable List<ByteString> refusedHashes;
 
   /** Loads the group from {@code groupStore}. A host has no {@code tables}. */
   public GroupState(
@@ -81,6 +76,7 @@ public final class GroupState {
         tables == null
             ? null
             : new LogApplier(groupId, machine, log, store, snapshots, deletion, tables);
+    eraser = new LogEraser(this, machine.environment().clock());
     if (!gate.getFounding().isEmpty()) {
       initializeMembership(Founding.parseTrusted(gate.getFounding()));
       log.readControlItems().forEach(item -> addControlItem(getMembership(), item));
@@ -119,6 +115,10 @@ public final class GroupState {
 
   public DeletionProgress getDeletion() {
     return deletion;
+  }
+
+  public LogEraser getEraser() {
+    return eraser;
   }
 
   public RollbackDetector getRollbacks() {
@@ -311,68 +311,6 @@ public final class GroupState {
       }
     }
     snapshots.markComplete(snapshot, log);
-  }
-
-  /** Erases the tables of a deleted group. Its log stays, and continues to sync. */
-  public void beginDeletion() {
-    deletion.beginRetention(machine.environment().clock().getWallMillis());
-    if (applier != null) {
-      applier.clearTablesForReplay();
-    }
-  }
-
-  /** Restores a group whose deletion is void. */
-  public void reverseDeletion() {
-    if (deletion.getStage() == DeletionState.Stage.ERASED) {
-      // The cursors cover commits that were discarded on arrival, and an erasure resets them.
-      requestErasure(List.of());
-      return;
-    }
-    deletion.markVoid();
-    if (applier != null) {
-      applier.authorizeDrops(getMembership(), getKeyRing());
-      applier.replayLog(getKeyRing());
-    }
-  }
-
-  /**
-   * Asks the replica to discard its commits.
-   *
-   * @param hashes the entries of a reader that no other member accepts; empty for a deletion
-   */
-  public void requestErasure(List<ByteString> hashes) {
-    refusedHashes = hashes;
-  }
-
-  /** Returns whether {@link #eraseCommits} was requested. */
-  public boolean isErasureDue() {
-    return refusedHashes != null;
-  }
-
-  /**
-   * Durably replaces the log by its control records, and removes all snapshots and tables. The log
-   * must be durable, and this object must be discarded afterward.
-   */
-  public void eraseCommits() {
-    RecordStore replacement = new RecordStore(new MemoryGroupStore());
-    EntryLog controls = new EntryLog(replacement);
-    log.readControlItems()
-        .forEach(item -> controls.appendEntry(Entry.parse(groupId, item.getEntry()), false));
-    controls.commit();
-    for (RecordType type : RecordType.values()) {
-      if (type != RecordType.GATE && type != RecordType.QUOTA && type != RecordType.USE_VOTE) {
-        store.deleteRecords(type);
-        store.copyRecords(type, replacement);
-      }
-    }
-    if (applier != null) {
-      applier.clearTables();
-    }
-    if (getMembership().isDeleted()) {
-      deletion.markErased();
-    }
-    gate.recordErasure(requireNonNull(refusedHashes));
-    store.commit();
   }
 
   /** Applies the items whose keys have arrived, and the drops that are now authorized. */

@@ -145,7 +145,7 @@ final class CommitFilter {
     } else if (membership.getRole(context.self) == Role.READER
         && !state.getGate().hasErasedFor(report.getHashesList())) {
       if (sender.isHeldByPeerAfter(report.getPosition())) {
-        state.requestErasure(report.getHashesList());
+        state.getEraser().requestErasure(report.getHashesList());
       } else {
         // The peer has yet to store this log's latest entries. The next session reports again.
         channel.close();

@@ -28,12 +28,12 @@ final class DeletionDuties {
     DeletionState.Stage stage = state.getDeletion().getStage();
     if (!state.hasFounding() || !state.getMembership().isDeleted()) {
       if (stage != DeletionState.Stage.NONE) {
-        state.reverseDeletion();
+        state.getEraser().reverseDeletion();
       }
       return;
     }
     if (stage == DeletionState.Stage.NONE) {
-      state.beginDeletion();
+      state.getEraser().beginDeletion();
     }
     Deletions deletions = new Deletions(state.getMembership());
     // A receipt speaks for a key, and a clone of this device may hold a removal.
@@ -46,7 +46,7 @@ final class DeletionDuties {
     if (stage != DeletionState.Stage.ERASED
         && (deletions.isAcknowledgedByAll()
             || (hasRetentionEnded(context) && areOwnCommitsDelivered(context, deletions)))) {
-      state.requestErasure(List.of());
+      state.getEraser().requestErasure(List.of());
     }
   }
 
