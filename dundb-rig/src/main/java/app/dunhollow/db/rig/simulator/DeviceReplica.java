@@ -172,7 +172,7 @@ final class DeviceReplica extends SimulatedReplica {
       checkOpenedGate(current);
     }
     view = current;
-    reader = getState() == JoinState.READ_ONLY;
+    reader = getState() == JoinState.READ_ONLY || (reader && getState() == JoinState.REMOVED);
     if (synced && !(mayRebuild() && view.tables().isEmpty())) {
       group.rowChecker.checkView(
           toString(),
