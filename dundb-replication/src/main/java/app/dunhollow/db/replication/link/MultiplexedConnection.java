@@ -71,7 +71,7 @@ final class MultiplexedConnection implements ConnectionListener {
   private @Nullable Address dialedAddress;
   private State state = State.ACCEPTED;
   private boolean relayed;
-  private boolean slow;
+  private long roundTripMillis;
 
   /** The tick time since which the peer reports silence. */
   private long peerSilenceMillis = Long.MAX_VALUE;
@@ -304,7 +304,7 @@ final class MultiplexedConnection implements ConnectionListener {
         receiveSegment(segment);
       }
     }
-    if (state == State.CONFIRMED) {
+    if (state == State.CONFIRMED && !suspected && !link.expectsEarlierAnswer(roundTripMillis)) {
       link.useConnection(this);
     }
   }
@@ -366,7 +366,7 @@ final class MultiplexedConnection implements ConnectionListener {
   private void updateSuspicion() {
     boolean suspect =
         state == State.CONFIRMED
-            && (slow
+            && (roundTripMillis >= SLOW_ROUND_TRIP_MILLIS
                 ? liveness.isSuspect() || peerSilenceMillis != Long.MAX_VALUE
                 : liveness.isOverdue()
                     || timer.getTickTimeMillis() - peerSilenceMillis
@@ -381,7 +381,7 @@ final class MultiplexedConnection implements ConnectionListener {
   }
 
   private void markConfirmed() {
-    slow = getStateDurationMillis() >= (isDialing() ? 2 : 1) * SLOW_ROUND_TRIP_MILLIS;
+    roundTripMillis = getStateDurationMillis() / (isDialing() ? 2 : 1);
     state = State.CONFIRMED;
     stateStartMillis = timer.getTickTimeMillis();
     lastUsedMillis = stateStartMillis;

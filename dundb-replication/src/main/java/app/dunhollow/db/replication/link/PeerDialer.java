@@ -52,6 +52,7 @@ final class PeerDialer {
   private List<Address> latestAddresses = List.of();
   private long nextRoundMillis;
   private long previousRoundMillis;
+  private long pendingSinceMillis;
 
   /** The fraction of a sweep that passes before the next low-priority round. */
   private double sweepFraction;
@@ -83,6 +84,7 @@ final class PeerDialer {
 
   void addPendingStream(MultiplexedStream stream, List<Address> addresses, DialPriority priority) {
     boolean first = pendingStreams.isEmpty();
+    pendingSinceMillis = first ? context.timer().getTickTimeMillis() : pendingSinceMillis;
     pendingStreams.put(
         stream.getId(), new PendingStream(stream, priority, addresses, new HashSet<>(addresses)));
     updatePriority();
@@ -101,6 +103,10 @@ final class PeerDialer {
   void removePendingStream(MultiplexedStream stream) {
     pendingStreams.remove(stream.getId());
     updatePriority();
+  }
+
+  long getPendingMillis() {
+    return hasPendingStreams() ? context.timer().getTickTimeMillis() - pendingSinceMillis : 0;
   }
 
   boolean hasPendingStreams() {

@@ -133,6 +133,15 @@ final class PeerLink {
     dialer.recordRefusal(address, reason);
   }
 
+  /**
+   * Returns whether the first attempt of the pending streams will probably be answered within
+   * {@code roundTripMillis}, which is what opening them on another connection would take.
+   */
+  boolean expectsEarlierAnswer(long roundTripMillis) {
+    long pendingMillis = dialer.getPendingMillis();
+    return pendingMillis > roundTripMillis && pendingMillis <= 2 * roundTripMillis;
+  }
+
   /** Binds the pending streams to {@code connection}, which has just shown that it works. */
   void useConnection(MultiplexedConnection connection) {
     if (dialer.hasPendingStreams()) {

@@ -23,6 +23,9 @@ final class BacklogSources {
   /** Duplicates of a smaller backlog cost less than the round trip that ends a wait. */
   private static final int MIN_LARGE_BYTES = 32 * 1024;
 
+  /** The present upstream waits for a better one only with a backlog of this size. */
+  private static final int MIN_LARGE_UPSTREAM_BYTES = 256 * 1024;
+
   /** In a classroom, those messages would cost more than the duplicates. */
   private static final int MAX_SUSPENDED_SESSION_COUNT = 128;
 
@@ -168,7 +171,9 @@ final class BacklogSources {
     long newBytes = estimateMissingBytes(backlog, expectedSequences);
     long duplicateBytes = estimateMissingBytes(backlog, Map.of()) - newBytes;
     if (newBytes >= MIN_LARGE_BYTES
-        && (isAwaitingUpstream(session) || (!backlog.soleAuthor && isAwaitingAuthors()))) {
+        && (((!session.getRoute().getActive() || newBytes >= MIN_LARGE_UPSTREAM_BYTES)
+                && isAwaitingUpstream(session))
+            || (!backlog.soleAuthor && isAwaitingAuthors()))) {
       return false;
     }
     return session.isActive()

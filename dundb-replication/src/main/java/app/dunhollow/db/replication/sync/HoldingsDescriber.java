@@ -23,9 +23,15 @@ final class HoldingsDescriber {
   /** A log that has not changed for this long probably equals the peer's. */
   private static final long IDLE_MILLIS = 60_000;
 
+  private static final int MAX_SMALL_TIP_COUNT = 32;
+
+  /** The first answer arrives within this time at 900 ms of delay. */
+  private static final long STARTUP_MILLIS = 4_000;
+
   private final GroupState state;
   private final Progress progress;
   private final Clock clock;
+  private final long startupEndMillis;
   private long observedLogEnd;
   private long idleMillis;
   private long hashedLogEnd = -1;
@@ -35,6 +41,7 @@ final class HoldingsDescriber {
     this.state = state;
     this.progress = progress;
     this.clock = clock;
+    startupEndMillis = clock.getMonotonicMillis() + STARTUP_MILLIS;
     observedLogEnd = state.getLog().getEnd();
     idleMillis = clock.getMonotonicMillis();
   }
@@ -59,7 +66,27 @@ final class HoldingsDescriber {
   /** Lists the tips that changed since the last session with {@code peer}, if there was one. */
   Holdings.Builder describeChanges(MachineId peer) {
     CursorRecord cursor = progress.getCursor(peer);
-    return describeTips(cursor, !cursor.hasReceived());
+    return describeTips(
+        cursor,
+        !cursor.hasReceived()
+            || (state.getApplier() != null
+                && !isStarting()
+                && (cursor.getConfirmedPosition() < progress.getUnreplicatedEnd()
+                    || !state.getMembership().isHost(peer))
+                && isFrontierSmall()));
+  }
+
+  /**
+   * Returns whether the group has just been opened. Those reconnects are frequent, so they save
+   * bytes. Later ones follow a fault, so they save round trips.
+   */
+  private boolean isStarting() {
+    return clock.getMonotonicMillis() < startupEndMillis;
+  }
+
+  /** A complete frontier also works if a restored or cloned disk has made the cursor void. */
+  boolean isFrontierSmall() {
+    return state.getAncestry().getTipsAfter(0).size() <= MAX_SMALL_TIP_COUNT;
   }
 
   /**

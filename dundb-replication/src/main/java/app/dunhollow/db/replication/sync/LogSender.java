@@ -216,7 +216,10 @@ final class LogSender {
       sendNextItems(endPosition, awaitedPosition);
       snapshots.sendOrderedChunks();
     }
-    if (hasSentAll() && (!endAnnounced || confirmationRequestedPosition < awaitedPosition)) {
+    if (hasSentAll()
+        && (!endAnnounced
+            || confirmationRequestedPosition < awaitedPosition
+            || !unsentAssumptions.isEmpty())) {
       sendBatch(Batch.newBuilder(), awaitedPosition);
     }
   }

@@ -120,7 +120,7 @@ final class OutgoingHandshake implements ChannelHandler {
     if (route.getActive()) {
       return context.holdings.describeChanges(peer.id());
     }
-    return state.getMembership().isHost(peer.id())
+    return state.getMembership().isHost(peer.id()) && route.getUpstream().isEmpty()
         ? context.holdings.describeByHash()
         : context.holdings.describeBriefly(peer.id());
   }

@@ -246,7 +246,11 @@ final class Session implements ChannelHandler {
     if (!holdings.hasFrontierHash()) {
       // A peer without a valid cursor has a new or restored disk, so this side's cursor is void
       // too.
-      sendState(describeHoldings(!holdings.hasCursor()));
+      sendState(
+          describeHoldings(
+              !holdings.hasCursor()
+                  || !context.state.getLog().hasPrefix(holdings.getCursor())
+                  || (holdings.getTipsCount() > 0 && context.holdings.isFrontierSmall())));
     } else if (context.holdings.matchesFrontier(holdings)) {
       context.progress.recordEqualLog(peer, holdings.getLogEnd(), false);
       sendState(describeHoldings(false));

@@ -1,5 +1,6 @@
 package app.dunhollow.db.rig.simulator;
 
+import app.dunhollow.db.error.ErrorCode;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.MachineId;
@@ -242,8 +243,10 @@ final class DeviceReplica extends SimulatedReplica {
       world.scheduler.execute(
           () -> Invariant.EQUAL_WRITES_EQUAL_ROWS.check(false, () -> this + " reports " + error));
     }
-    if (!synced && isMember()) {
-      world.scheduler.execute(this::observe);
+    if (error != null && error.code().equals(ErrorCode.STORAGE_FAILURE.name()) && corruptKeys.isEmpty()) {
+ world.scheduler.execute(() -> Invariant.NO_UNEXPECTED_EXCEPTION.check(false, () -> this + " reloads without a disk fault: " + error));
+}
+if (!synced && isMember()) { world.scheduler.execute(this::observe);
     }
   }
 
