@@ -305,6 +305,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     connection.rollback();
     try {
       store.reload();
+      keyValues.reloadRecords();
     } catch (StorageException e) {
       connection.markAborted();
       throw e;

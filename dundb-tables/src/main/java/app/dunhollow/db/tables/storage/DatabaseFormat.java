@@ -13,7 +13,7 @@ public final class DatabaseFormat {
           "_dundb_store (key BLOB NOT NULL UNIQUE, value BLOB NOT NULL)",
           "_dundb_ids (number INTEGER PRIMARY KEY, id BLOB NOT NULL)",
           "_dundb_schema (author BLOB, change BLOB, PRIMARY KEY (author, change)) WITHOUT ROWID",
-          "_dundb_recent (key BLOB PRIMARY KEY, value BLOB) WITHOUT ROWID",
+          "_dundb_recent (slot INTEGER PRIMARY KEY, content BLOB)",
           "_dundb_losses (id INTEGER PRIMARY KEY, timestamp INTEGER)",
           "_dundb_visible (table_number INTEGER, row_number INTEGER, state BLOB, PRIMARY KEY (table_number, row_number)) WITHOUT ROWID",
           "_dundb_hidden (table_number INTEGER, key BLOB, state BLOB, PRIMARY KEY (table_number, key)) WITHOUT ROWID",

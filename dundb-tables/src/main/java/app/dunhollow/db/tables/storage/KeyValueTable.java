@@ -2,9 +2,8 @@ package app.dunhollow.db.tables.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.id.Bytes;
 import com.google.protobuf.ByteString;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.BiPredicate;
@@ -14,104 +13,90 @@ import org.jspecify.annotations.Nullable;
  * The records of replication, in the order of their keys.
  *
  * <p>The few small records of a commit belong to four pages of {@code _dundb_store} and its index.
- * So they first go to {@code _dundb_recent}, which is a single page and takes precedence, and move
- * together when that page is full.
+ * So they first go to {@link RecentRecords}, which costs one page and takes precedence, and those
+ * of about a hundred commits move together.
  */
 public final class KeyValueTable {
-  private static final int MAX_RECENT_BYTES = 4_000;
-
-  /** SQLite would put the rest of a larger record on an overflow page. */
-  private static final int MAX_RECENT_RECORD_BYTES = 1_000;
-
-  private static final int RECORD_OVERHEAD_BYTES = 8;
-
-  private static final String SELECT_VALUE =
-      """
-      SELECT value FROM _dundb_recent WHERE key = ?1
-      UNION ALL SELECT value FROM _dundb_store WHERE key = ?1
-      """;
-  private static final String SELECT_RANGE =
-      """
-      SELECT key, value FROM _dundb_recent WHERE key >= ?1 AND key < ?2
-      UNION ALL SELECT key, value FROM _dundb_store
-        WHERE key >= ?1 AND key < ?2 AND key NOT IN (SELECT key FROM _dundb_recent)
-      ORDER BY key
-      """;
-  private static final String OR_UPDATE = " ON CONFLICT DO UPDATE SET value = excluded.value";
-
   private final SqlConnection connection;
-  private final BatchedInsert recentRecords;
-
-  /** Decides only when records move, so it need not follow a rollback. */
-  private final Map<ByteString, Integer> recentSizes = new HashMap<>();
+  private RecentRecords recent;
 
   public KeyValueTable(SqlConnection connection) {
     this.connection = connection;
-    recentRecords = new BatchedInsert(connection, "_dundb_recent", 2, OR_UPDATE);
-    for (List<Object> row : connection.queryRows("SELECT key, value FROM _dundb_recent")) {
-      ByteString key = (ByteString) row.get(0);
-      recentSizes.put(key, measureRecord(key, (ByteString) row.get(1)));
-    }
+    recent = new RecentRecords(connection);
+  }
+
+  /** Call after a rollback that followed {@link #writeChanges}. */
+  public void reloadRecords() {
+    recent = new RecentRecords(connection);
   }
 
   public @Nullable ByteString readValue(ByteString key) {
-    return (ByteString) connection.queryValue(SELECT_VALUE, key);
+    // After a failure the buffer can hold records that are not on disk; the query then throws.
+    ByteString value = connection.isAborted() ? null : recent.getRecords().get(key);
+    return value != null
+        ? value
+        : (ByteString) connection.queryValue("SELECT value FROM _dundb_store WHERE key = ?", key);
   }
 
   /** Visits the keys in {@code [startKey, endKey)} until {@code visitor} returns false. */
   public void scanRange(
       ByteString startKey, ByteString endKey, BiPredicate<ByteString, ByteString> visitor) {
-    try (RowCursor cursor = connection.query(SELECT_RANGE, startKey, endKey)) {
-      @Nullable Object[] row = cursor.readValues();
-      while (row != null
-          && visitor.test(
-              (ByteString) requireNonNull(row[0]), (ByteString) requireNonNull(row[1]))) {
-        row = cursor.readValues();
+    try (RowCursor cursor =
+        connection.query(
+            "SELECT key, value FROM _dundb_store WHERE key >= ? AND key < ? ORDER BY key",
+            startKey,
+            endKey)) {
+      Map.Entry<ByteString, ByteString> stored = readRecord(cursor);
+      Map.Entry<ByteString, ByteString> buffered = recent.getRecords().ceilingEntry(startKey);
+      while (true) {
+        Map.Entry<ByteString, ByteString> next = selectFirst(buffered, stored);
+        if (next == null
+            || Bytes.ORDER.compare(next.getKey(), endKey) >= 0
+            || !visitor.test(next.getKey(), next.getValue())) {
+          return;
+        }
+        buffered = recent.getRecords().higherEntry(next.getKey());
+        if (stored != null && stored.getKey().equals(next.getKey())) {
+          stored = readRecord(cursor);
+        }
       }
     }
   }
 
   /** Writes {@code changes} in the open transaction. An empty value deletes its key. */
   public void writeChanges(SortedMap<ByteString, ByteString> changes) {
-    if (fitsRecentPage(changes)) {
-      recentRecords.discardRows();
-      changes.forEach(
-          (key, value) -> {
-            recentSizes.put(key, measureRecord(key, value));
-            recentRecords.addRow(key, value);
-          });
-      recentRecords.flushRows();
-      return;
+    if (!recent.tryAppend(changes)) {
+      recent.getRecords().forEach(this::storeRecord);
+      recent.clearRecords(changes.containsValue(ByteString.EMPTY));
+      changes.forEach(this::storeRecord);
     }
-    connection.execute("INSERT INTO _dundb_store SELECT * FROM _dundb_recent WHERE 1" + OR_UPDATE);
-    connection.execute("DELETE FROM _dundb_recent");
-    recentSizes.clear();
-    changes.forEach(
-        (key, value) -> {
-          if (value.isEmpty()) {
-            connection.execute("DELETE FROM _dundb_store WHERE key = ?", key);
-          } else {
-            connection.execute("INSERT INTO _dundb_store VALUES (?, ?)" + OR_UPDATE, key, value);
-          }
-        });
   }
 
-  private boolean fitsRecentPage(Map<ByteString, ByteString> changes) {
-    long byteCount = 0;
-    for (int size : recentSizes.values()) {
-      byteCount += size;
+  private void storeRecord(ByteString key, ByteString value) {
+    if (value.isEmpty()) {
+      connection.execute("DELETE FROM _dundb_store WHERE key = ?", key);
+    } else {
+      connection.execute(
+          "INSERT INTO _dundb_store VALUES (?, ?) ON CONFLICT DO UPDATE SET value = excluded.value",
+          key,
+          value);
     }
-    for (Map.Entry<ByteString, ByteString> change : changes.entrySet()) {
-      int size = measureRecord(change.getKey(), change.getValue());
-      if (change.getValue().isEmpty() || size > MAX_RECENT_RECORD_BYTES) {
-        return false;
-      }
-      byteCount += size - recentSizes.getOrDefault(change.getKey(), 0);
-    }
-    return byteCount <= MAX_RECENT_BYTES;
   }
 
-  private static int measureRecord(ByteString key, ByteString value) {
-    return key.size() + value.size() + RECORD_OVERHEAD_BYTES;
+  /** Returns the record with the lesser key, and {@code buffered} for equal keys. */
+  private static Map.@Nullable Entry<ByteString, ByteString> selectFirst(
+      Map.@Nullable Entry<ByteString, ByteString> buffered,
+      Map.@Nullable Entry<ByteString, ByteString> stored) {
+    return stored == null
+            || (buffered != null && Bytes.ORDER.compare(buffered.getKey(), stored.getKey()) <= 0)
+        ? buffered
+        : stored;
+  }
+
+  private static Map.@Nullable Entry<ByteString, ByteString> readRecord(RowCursor cursor) {
+    @Nullable Object[] row = cursor.readValues();
+    return row == null
+        ? null
+        : Map.entry((ByteString) requireNonNull(row[0]), (ByteString) requireNonNull(row[1]));
   }
 }
