@@ -79,9 +79,21 @@ and 0.014 cores in background mode. Detection within 2.5 s is what makes it expe
 85,000 foreground registrations would need nine cores. Devices whose upstream is a host should not stay
 registered without need.
 
-## Open: one slow join from a relayed founder
+## A path that becomes longer
 
-At 900 ms and 20,000 rows, the slowest join of a run took 10.0 s, and 10.9 s in a second run; the medians were 4.1 s.
-The likely cause, not yet confirmed: the benchmark raises the founder's delay after it has registered, and
-`CongestionWindow` keeps the small window of the short path until a transfer grows it. A phone whose path slows down
-would see the same. The next thing to try is to resize the window from pings on an idle registration.
+At 900 ms and 20,000 rows, the slowest join from a relayed founder took 10-11 s, and the median 4.1 s. The benchmark
+raises the founder's delay after it has registered, as a phone's path changes, and `CongestionWindow` kept the window
+and the base round-trip time of the short path. It then took the longer path for a queue. Now a registration pings
+every 2 s, and starts over when two samples of the empty path differ from its base by an eighth.
+
+| 100 such joins in 50 s, one run each | p50 s | p99 s |
+| --- | --- | --- |
+| Before (1f34fe8) | 13.04 | 33.34 |
+| With this change alone (6568a6f) | 4.13 | 5.51 |
+| Later, without the donor's byte window ([one-flight-join.md](one-flight-join.md)) | 4.14 | 4.41 |
+
+## Overlapping dials
+
+A dialer starts an attempt every second, so at 900 ms two or three sockets connected and each ran a handshake.
+`PendingHandshakes` holds a later attempt's first flight until the earlier one is overdue by its own connect time.
+Handshakes were 5% of a serving host's classroom profile before; the gain was not measured by itself.
