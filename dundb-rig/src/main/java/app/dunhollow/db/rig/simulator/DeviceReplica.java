@@ -1,11 +1,11 @@
 package app.dunhollow.db.rig.simulator;
 
-import app.dunhollow.db.error.ErrorCode;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.core.storage.MemoryGroupStore;
+import app.dunhollow.db.error.ErrorCode;
 import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.Replica;
@@ -243,10 +243,16 @@ final class DeviceReplica extends SimulatedReplica {
       world.scheduler.execute(
           () -> Invariant.EQUAL_WRITES_EQUAL_ROWS.check(false, () -> this + " reports " + error));
     }
-    if (error != null && error.code().equals(ErrorCode.STORAGE_FAILURE.name()) && corruptKeys.isEmpty()) {
- world.scheduler.execute(() -> Invariant.NO_UNEXPECTED_EXCEPTION.check(false, () -> this + " reloads without a disk fault: " + error));
-}
-if (!synced && isMember()) { world.scheduler.execute(this::observe);
+    if (error != null
+        && error.code().equals(ErrorCode.STORAGE_FAILURE.name())
+        && corruptKeys.isEmpty()) {
+      world.scheduler.execute(
+          () ->
+              Invariant.NO_UNEXPECTED_EXCEPTION.check(
+                  false, () -> this + " reloads without a disk fault: " + error));
+    }
+    if (!synced && isMember()) {
+      world.scheduler.execute(this::observe);
     }
   }
 

@@ -37,6 +37,21 @@ class RelayFaultTest extends NetworkFixture {
   }
 
   @Test
+  void heartbeatsOfManyStreamsArriveWithoutOtherTraffic() throws Exception {
+    TestMachine target = startMachine(options -> options.relay(relayAddress));
+    TestMachine dialer = startMachine();
+    for (int index = 0; index < 52; index++) {
+      RecordingConnection outgoing = dialer.dial(target, relayAddress);
+      RecordingConnection incoming = target.takeConnection();
+      outgoing.awaitOpen();
+      outgoing.sendText("h");
+
+      assertThat(incoming.takeText()).isEqualTo("first");
+      assertThat(incoming.takeText()).isEqualTo("h");
+    }
+  }
+
+  @Test
   void registrationReturnsAfterTheRelayRestarts() throws Exception {
     AtomicInteger relayPort = new AtomicInteger(relayAddress.getServerUri().getPort());
     TestProxy front =

@@ -30,6 +30,14 @@ public final class RelaySession implements PacketChannel.Listener {
   /** Only a peer that provokes replies and never reads them reaches this limit. */
   private static final int MAX_UNSENT_CONTROL_COUNT = 2 * MAX_STREAM_COUNT;
 
+  /**
+   * With this many streams, a relay lets their heartbeats wait for other packets. Waking a machine
+   * for each one is most of what an idle connection costs it; see journal/classroom-cpu.md.
+   */
+  private static final int MIN_COALESCING_STREAMS = 50;
+
+  private static final long COALESCING_MILLIS = 100;
+
   private final PacketSocket socket;
   private final @Nullable Consumer<PacketChannel> streamAcceptor;
   private final Consumer<String> closeHandler;
@@ -41,6 +49,7 @@ public final class RelaySession implements PacketChannel.Listener {
   private long lastStreamId;
   private int unsentControlCount;
   private boolean sending;
+  private boolean coalescing;
 
   private RelaySession(
       PacketSocket socket,
@@ -144,7 +153,18 @@ public final class RelaySession implements PacketChannel.Listener {
   /** Gives {@code stream}, which has a packet and credit for it, a turn. */
   void scheduleStream(RelayStream stream) {
     readyStreams.add(stream);
-    sendReadyPackets();
+    if (!isAtRelay() || streams.size() < MIN_COALESCING_STREAMS || !stream.hasOnlyHeartbeat()) {
+      sendReadyPackets();
+    } else if (!coalescing) {
+      coalescing = true;
+      EventLoops.scheduleTask(
+          getEventLoop(),
+          COALESCING_MILLIS,
+          () -> {
+            coalescing = false;
+            sendReadyPackets();
+          });
+    }
   }
 
   void removeStream(RelayStream stream) {

@@ -30,6 +30,9 @@ public final class RelayStream implements PacketChannel {
   private static final int CREDIT_BATCH_BYTES = 128 * 1024;
   private static final int PACKET_OVERHEAD_BYTES = 256;
 
+  /** An encrypted link frame without segments: its version, two flags and the tag. */
+  private static final int MAX_HEARTBEAT_BYTES = 21;
+
   private static final Logger LOG = LoggerFactory.getLogger(RelayStream.class);
 
   private record QueuedPacket(ByteString packet, Runnable onSent) {}
@@ -109,6 +112,11 @@ public final class RelayStream implements PacketChannel {
 
   long getId() {
     return id;
+  }
+
+  /** Returns whether the only queued packet is too small to carry a message. */
+  boolean hasOnlyHeartbeat() {
+    return queue.size() == 1 && queue.element().packet().size() <= MAX_HEARTBEAT_BYTES;
   }
 
   void addCredit(long byteCount) {
