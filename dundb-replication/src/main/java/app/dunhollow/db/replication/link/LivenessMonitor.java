@@ -57,6 +57,12 @@ final class LivenessMonitor {
   }
 
   void recordReceivedFrame(LinkFrame frame, int byteCount) {
+    if (frame.getSendsSlowHeartbeats() && !announcedRequestsSlow) {
+      // The peer has not heard of the mode change, so it would notice a one-way cut only in a
+      // minute.
+      peerSendsSlow = true;
+      return;
+    }
     long gapMillis = getSilenceMillis();
     lastReceivedTickMillis += gapMillis;
     receivingBulk = byteCount >= BULK_FRAME_BYTES;

@@ -256,7 +256,7 @@ final class Session implements ChannelHandler {
       sendState(describeHoldings(false));
     } else {
       hashMismatch = true;
-      sendState(isWorthComparing() ? describeHoldings(false) : null);
+      sendState(isWorthComparing() ? describeHoldings(context.holdings.isFrontierSmall()) : null);
       return;
     }
     applyHoldings(holdings);

@@ -30,6 +30,7 @@ final class Connectivity {
   private final Map<SimulatedReplica, List<SimulatedReplica>> neighbors = new LinkedHashMap<>();
   private final List<HostReplica> hosts;
   private final Set<SimulatedReplica> readers = new HashSet<>();
+  private final Set<SimulatedReplica> settledDevices = new HashSet<>();
   private boolean allLinksWork = true;
 
   /** Includes the running owners among the hosts, and the running synced members. */
@@ -44,6 +45,9 @@ final class Connectivity {
             .toList();
     List<SimulatedReplica> replicas = new ArrayList<>(hosts);
     group.getDevices().stream().filter(DeviceReplica::isMember).forEach(replicas::add);
+    replicas.stream()
+        .filter(replica -> replica instanceof DeviceReplica && hasSufficientUpstream(replica))
+        .forEach(settledDevices::add);
     for (SimulatedReplica replica : replicas) {
       if (replica instanceof DeviceReplica device && device.getState() == JoinState.READ_ONLY) {
         readers.add(replica);
@@ -145,7 +149,7 @@ final class Connectivity {
       return dialer.getMembership().isHost(target.getId());
     }
     return knowsAddress(dialer, target)
-        && (knowsAddress(target, dialer) || !hasSufficientUpstream(dialer));
+        && (knowsAddress(target, dialer) || !settledDevices.contains(dialer));
   }
 
   /** A device need not dial members if its best-ranked reachable host reaches all other hosts. */
@@ -174,9 +178,7 @@ final class Connectivity {
     while (!pending.isEmpty()) {
       SimulatedReplica next = pending.remove();
       for (SimulatedReplica peer : getNeighbors(next)) {
-        long delayMillis =
-            requireNonNull(delays.get(next))
-                + world.getLink(peer.machine, next.machine).getDelayMillis();
+        long delayMillis = requireNonNull(delays.get(next)) + getHopMillis(peer, next);
         if (delayMillis < delays.getOrDefault(peer, Long.MAX_VALUE) && passable.test(peer)) {
           delays.put(peer, delayMillis);
           pending.add(peer);
@@ -184,6 +186,13 @@ final class Connectivity {
       }
     }
     return delays;
+  }
+
+  /** Two devices that need only their hosts have no session, and sync through up to two hosts. */
+  private long getHopMillis(SimulatedReplica sender, SimulatedReplica receiver) {
+    return settledDevices.contains(sender) && settledDevices.contains(receiver)
+        ? 3L * world.scenario.maxDelayMillis()
+        : world.getLink(sender.machine, receiver.machine).getDelayMillis();
   }
 
   private boolean isLinked(SimulatedReplica first, SimulatedReplica second) {
