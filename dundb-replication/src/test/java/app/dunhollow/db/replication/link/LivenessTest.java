@@ -32,6 +32,44 @@ class LivenessTest extends LinkFixture {
   }
 
   @Test
+  void bothEndsOfASlowLinkSuspectAOneWayCutBeforeItsTimeout() {
+    RecordingListener opened = connectClient();
+
+    network.getLink(client.transport, server.transport).cut();
+
+    assertWithin(1_500, () -> server.accepted.get(0).suspected);
+    assertWithin(900, () -> opened.suspected);
+    assertThat(opened.closeReason).isNull();
+  }
+
+  @Test
+  void suspicionEndsWhenStalledFramesArrive() {
+    RecordingListener opened = connectClient();
+    network.getLink(server.transport, client.transport).setDelayMillis(2_000);
+    assertWithin(3_000, () -> opened.suspected);
+
+    assertWithin(1_000, () -> !opened.suspected);
+    assertThat(opened.closeReason).isNull();
+  }
+
+  @Test
+  void returnToForegroundDetectsAOneWayCutDespiteIncomingMessages() {
+    server.network.followPeerHeartbeats();
+    RecordingListener opened = connectClient();
+    client.network.setForeground(false);
+    scheduler.advanceTime(10_000);
+    network.getLink(client.transport, server.transport).cut();
+
+    client.network.setForeground(true);
+    for (int index = 0; index < 7; index++) {
+      server.accepted.get(0).stream.sendMessage(generateBytes(10));
+      scheduler.advanceTime(500);
+    }
+
+    assertThat(opened.isClosed()).isTrue();
+  }
+
+  @Test
   void saturatedOneMegabitLinkStaysOpenInBothDirections() {
     network.getLink(client.transport, server.transport).setBytesPerSecond(125_000);
     network.getLink(server.transport, client.transport).setBytesPerSecond(125_000);

@@ -12,6 +12,7 @@ final class RecordingListener implements StreamListener {
   ByteString openingMessage;
   String closeReason;
   boolean connected;
+  boolean suspected;
   boolean releasing = true;
   int writableEventCount;
 
@@ -31,6 +32,11 @@ final class RecordingListener implements StreamListener {
     if (releasing) {
       stream.releaseBytes(message.size());
     }
+  }
+
+  @Override
+  public void onSuspicionChanged(boolean newSuspected) {
+    suspected = newSuspected;
   }
 
   @Override

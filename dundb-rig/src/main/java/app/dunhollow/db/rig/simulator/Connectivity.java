@@ -121,6 +121,25 @@ final class Connectivity {
     return expected;
   }
 
+  /**
+   * Returns the devices that a neighbor has to refuse, because the records of both remove them. A
+   * record elsewhere may void that removal later.
+   */
+  Set<MachineId> findRefusedDevices() {
+    Set<MachineId> refused = new HashSet<>();
+    Set<MachineId> restricted = group.findRestrictedDevices();
+    for (SimulatedReplica replica : getReplicas()) {
+      if (restricted.contains(replica.getId())
+          && getNeighbors(replica).stream()
+              .anyMatch(
+                  peer ->
+                      group.readMembership(List.of(replica, peer)).isRemoved(replica.getId()))) {
+        refused.add(replica.getId());
+      }
+    }
+    return refused;
+  }
+
   Map<SimulatedReplica, BitSet> readDeliverableWrites() {
     Map<SimulatedReplica, BitSet> writes = new HashMap<>();
     getReplicas().forEach(replica -> writes.put(replica, replica.getDeliverableWrites()));

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,7 +42,10 @@ final class ConvergenceCheck {
       Connectivity connectivity = new Connectivity(group);
       groups.add(
           new HealedGroup(
-              group, connectivity, connectivity.readDeliverableWrites(), new HashSet<>()));
+              group,
+              connectivity,
+              connectivity.readDeliverableWrites(),
+              connectivity.findRefusedDevices()));
     }
     fullyHealed = groups.stream().allMatch(healed -> healed.connectivity().isFullyHealed());
     long backlogBytes = groups.stream().mapToLong(ConvergenceCheck::countBacklogBytes).sum();
