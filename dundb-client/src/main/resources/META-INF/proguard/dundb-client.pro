@@ -1,2 +1,2 @@
 # The JDBC proxies find these methods by name.
--keepclassmembers class app.dunhollow.db.jdbc.Jdbc* { public <methods>; }
+-keepclassmembers class app.dunhollow.db.internal.jdbc.Jdbc* { public <methods>; }

@@ -2,7 +2,7 @@ package app.dunhollow.db.cli;
 
 import app.dunhollow.db.Device;
 import app.dunhollow.db.Group;
-import app.dunhollow.db.rig.cluster.Directories;
+import app.dunhollow.db.core.files.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

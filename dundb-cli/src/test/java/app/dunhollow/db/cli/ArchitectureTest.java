@@ -35,7 +35,7 @@ class ArchitectureTest {
             .layer("core")
             .definedBy(toPatterns("core", "error"))
             .layer("client")
-            .definedBy(ROOT, ROOT + ".internal..", ROOT + ".jdbc..");
+            .definedBy(ROOT, ROOT + ".internal..");
     for (String module : List.of("replication", "tables", "transport", "server", "rig", "cli")) {
       architecture = architecture.layer(module).definedBy(toPatterns(module));
     }
@@ -64,14 +64,27 @@ class ArchitectureTest {
 
   @Test
   void hostsAndRelaysHaveNoTableCode() {
-    forbidDependencies(toPatterns("server.host", "server.relay"), toPatterns("tables", "jdbc"));
+    forbidDependencies(toPatterns("server.host", "server.relay"), toPatterns("tables"));
   }
 
   @Test
   void httpApiAndUserCommandsAreLayersOverTheJavaApi() {
     forbidDependencies(
         toPatterns("server.node", "cli.user"),
-        toPatterns("core", "replication", "tables", "transport"));
+        toPatterns(
+            "core.crypto",
+            "core.id",
+            "core.net",
+            "core.state",
+            "core.storage",
+            "replication",
+            "tables",
+            "transport"));
+  }
+
+  @Test
+  void serverAndCommandsUseNoInternalClassOfTheClient() {
+    forbidDependencies(toPatterns("server", "cli"), toPatterns("internal"));
   }
 
   @Test

@@ -2,9 +2,9 @@ package app.dunhollow.db.cli.demo;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import app.dunhollow.db.core.files.DataDirectory;
+import app.dunhollow.db.core.files.PrivateFiles;
 import app.dunhollow.db.core.net.Address;
-import app.dunhollow.db.internal.files.DataDirectory;
-import app.dunhollow.db.internal.files.PrivateFiles;
 import app.dunhollow.db.rig.cluster.ChildProcess;
 import app.dunhollow.db.rig.cluster.LocalCluster;
 import app.dunhollow.db.rig.cluster.Tasks;

@@ -2,6 +2,7 @@ package app.dunhollow.db.internal.files;
 
 import app.dunhollow.db.DeviceKeyStore;
 import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.files.PrivateFiles;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.StorageException;

@@ -1,6 +1,7 @@
 package app.dunhollow.db.internal.files;
 
 import app.dunhollow.db.DeviceKeyStore;
+import app.dunhollow.db.core.files.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

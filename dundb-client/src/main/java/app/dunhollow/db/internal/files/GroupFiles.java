@@ -1,5 +1,6 @@
 package app.dunhollow.db.internal.files;
 
+import app.dunhollow.db.core.files.PrivateFiles;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.error.StorageException;

@@ -1,7 +1,7 @@
 package app.dunhollow.db.internal.transfer;
 
+import app.dunhollow.db.core.files.PrivateFiles;
 import app.dunhollow.db.error.InvalidRequestException;
-import app.dunhollow.db.internal.files.PrivateFiles;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.schema.Definition;

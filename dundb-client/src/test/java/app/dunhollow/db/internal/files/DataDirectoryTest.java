@@ -3,6 +3,8 @@ package app.dunhollow.db.internal.files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import app.dunhollow.db.core.files.DataDirectory;
+import app.dunhollow.db.core.files.PrivateFiles;
 import app.dunhollow.db.error.InvalidRequestException;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,8 +2,8 @@ package app.dunhollow.db.rig.bench;
 
 import static app.dunhollow.db.rig.cluster.TestbedOptions.requireAtLeast;
 
+import app.dunhollow.db.core.files.Directories;
 import app.dunhollow.db.core.runtime.Cancellable;
-import app.dunhollow.db.rig.cluster.Directories;
 import app.dunhollow.db.rig.cluster.EmulatedDevice;
 import app.dunhollow.db.rig.cluster.Tasks;
 import app.dunhollow.db.rig.cluster.Testbed;

@@ -2,13 +2,13 @@ package app.dunhollow.db.rig.bench;
 
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.files.Directories;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.core.state.SnapshotInstaller;
 import app.dunhollow.db.core.state.SnapshotSource;
-import app.dunhollow.db.rig.cluster.Directories;
 import app.dunhollow.db.rig.dataset.Dataset;
 import app.dunhollow.db.rig.dataset.DatasetSummary;
 import app.dunhollow.db.rig.dataset.DatasetTable;

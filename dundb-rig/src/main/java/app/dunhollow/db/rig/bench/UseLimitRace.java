@@ -2,9 +2,9 @@ package app.dunhollow.db.rig.bench;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.files.Directories;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.rig.cluster.DeviceClient;
-import app.dunhollow.db.rig.cluster.Directories;
 import app.dunhollow.db.rig.cluster.EmulatedDevice;
 import app.dunhollow.db.rig.cluster.Tasks;
 import app.dunhollow.db.rig.cluster.Testbed;

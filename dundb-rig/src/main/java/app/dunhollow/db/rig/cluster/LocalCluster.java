@@ -1,5 +1,6 @@
 package app.dunhollow.db.rig.cluster;
 
+import app.dunhollow.db.core.files.Directories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;

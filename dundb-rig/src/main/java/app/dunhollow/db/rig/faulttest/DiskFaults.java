@@ -2,8 +2,8 @@ package app.dunhollow.db.rig.faulttest;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.files.Directories;
 import app.dunhollow.db.rig.checker.Event;
-import app.dunhollow.db.rig.cluster.Directories;
 import app.dunhollow.db.rig.cluster.EmulatedDevice;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,9 +1,9 @@
 package app.dunhollow.db.rig.fleetbench;
 
+import app.dunhollow.db.core.files.Directories;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.rig.cluster.ChildProcess;
-import app.dunhollow.db.rig.cluster.Directories;
 import app.dunhollow.db.rig.cluster.LocalCluster;
 import app.dunhollow.db.rig.cluster.Tasks;
 import app.dunhollow.db.server.fleet.FleetDirectory;

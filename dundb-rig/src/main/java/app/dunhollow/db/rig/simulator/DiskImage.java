@@ -1,7 +1,7 @@
 package app.dunhollow.db.rig.simulator;
 
+import app.dunhollow.db.core.files.Directories;
 import app.dunhollow.db.core.id.Bytes;
-import app.dunhollow.db.rig.cluster.Directories;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;

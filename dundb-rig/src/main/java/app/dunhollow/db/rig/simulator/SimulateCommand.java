@@ -2,7 +2,7 @@ package app.dunhollow.db.rig.simulator;
 
 import static java.util.Objects.requireNonNull;
 
-import app.dunhollow.db.rig.cluster.Directories;
+import app.dunhollow.db.core.files.Directories;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package app.dunhollow.db.rig.simulator;
 
-import app.dunhollow.db.rig.cluster.Directories;
+import app.dunhollow.db.core.files.Directories;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package app.dunhollow.db.rig.sqlbench;
 
+import app.dunhollow.db.core.files.Directories;
 import app.dunhollow.db.error.InvalidRequestException;
-import app.dunhollow.db.rig.cluster.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

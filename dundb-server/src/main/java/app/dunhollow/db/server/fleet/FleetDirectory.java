@@ -1,10 +1,10 @@
 package app.dunhollow.db.server.fleet;
 
 import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.files.PrivateFiles;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.error.InvalidRequestException;
-import app.dunhollow.db.internal.files.PrivateFiles;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.fleet.FleetHost;
 import app.dunhollow.db.replication.fleet.HostList;

@@ -1,8 +1,8 @@
 package app.dunhollow.db.server.host;
 
+import app.dunhollow.db.core.files.PrivateFiles;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.error.StorageException;
-import app.dunhollow.db.internal.files.PrivateFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

@@ -2,12 +2,12 @@ package app.dunhollow.db.server.host;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.files.DataDirectory;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.ThreadPoolScheduler;
 import app.dunhollow.db.error.InvalidRequestException;
-import app.dunhollow.db.internal.files.DataDirectory;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.fleet.FleetHost;
 import app.dunhollow.db.replication.fleet.HostList;

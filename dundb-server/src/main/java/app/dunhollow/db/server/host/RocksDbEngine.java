@@ -1,10 +1,10 @@
 package app.dunhollow.db.server.host;
 
+import app.dunhollow.db.core.files.PrivateFiles;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.error.StorageException;
-import app.dunhollow.db.internal.files.PrivateFiles;
 import app.dunhollow.db.server.proto.GroupSummary;
 import com.google.protobuf.ByteString;
 import java.io.IOException;

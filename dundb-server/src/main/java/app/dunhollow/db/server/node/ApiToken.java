@@ -2,8 +2,8 @@ package app.dunhollow.db.server.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import app.dunhollow.db.core.files.PrivateFiles;
 import app.dunhollow.db.error.InvalidRequestException;
-import app.dunhollow.db.internal.files.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

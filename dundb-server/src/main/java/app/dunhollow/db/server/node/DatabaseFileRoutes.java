@@ -5,6 +5,7 @@ import static app.dunhollow.db.server.node.WorkerPools.Kind.QUERY;
 import static app.dunhollow.db.server.node.WorkerPools.Kind.WRITE;
 
 import app.dunhollow.db.Group;
+import app.dunhollow.db.core.files.Directories;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.server.node.http.BodyStream;
 import app.dunhollow.db.server.node.http.Response;
@@ -16,7 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.stream.Stream;
 
 /**
  * Routes that import and export SQLite files. The file is the body of the request or the response,
@@ -66,13 +66,8 @@ final class DatabaseFileRoutes {
     }
 
     @Override
-    public void close() throws IOException {
-      try (Stream<Path> files = Files.list(directory)) {
-        for (Path file : files.toList()) {
-          Files.delete(file);
-        }
-      }
-      Files.delete(directory);
+    public void close() {
+      Directories.deleteTree(directory);
     }
   }
 

@@ -1,4 +1,4 @@
-package app.dunhollow.db.internal.files;
+package app.dunhollow.db.core.files;
 
 import static java.util.Objects.requireNonNull;
 

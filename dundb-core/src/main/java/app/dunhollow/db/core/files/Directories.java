@@ -1,4 +1,4 @@
-package app.dunhollow.db.rig.cluster;
+package app.dunhollow.db.core.files;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.stream.Stream;
 
-/** Erases and copies the data directories of stopped processes. */
+/** Deletes and copies directory trees that no process is changing. */
 public final class Directories {
   private Directories() {}
 
@@ -17,7 +17,7 @@ public final class Directories {
       return;
     }
     try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toArray(Path[]::new)) {
         Files.delete(path);
       }
     } catch (IOException e) {
@@ -29,7 +29,7 @@ public final class Directories {
   public static void copyTree(Path source, Path target) {
     deleteTree(target);
     try (Stream<Path> paths = Files.walk(source)) {
-      for (Path path : paths.toList()) {
+      for (Path path : paths.toArray(Path[]::new)) {
         Files.copy(path, target.resolve(source.relativize(path)));
       }
     } catch (IOException e) {

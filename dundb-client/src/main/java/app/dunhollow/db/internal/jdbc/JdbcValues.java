@@ -1,4 +1,4 @@
-package app.dunhollow.db.jdbc;
+package app.dunhollow.db.internal.jdbc;
 
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;

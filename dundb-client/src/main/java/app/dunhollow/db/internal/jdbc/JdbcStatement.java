@@ -1,4 +1,4 @@
-package app.dunhollow.db.jdbc;
+package app.dunhollow.db.internal.jdbc;
 
 import static java.util.Objects.requireNonNull;
 

@@ -1,4 +1,4 @@
-package app.dunhollow.db.jdbc;
+package app.dunhollow.db.internal.jdbc;
 
 import java.sql.SQLException;
 import java.sql.Savepoint;
