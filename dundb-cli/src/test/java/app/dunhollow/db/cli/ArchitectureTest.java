@@ -88,6 +88,11 @@ class ArchitectureTest {
   }
 
   @Test
+  void userAndServerCommandsDoNotUseTheRig() {
+    forbidDependencies(toPatterns("cli.user", "cli.server"), toPatterns("rig"));
+  }
+
+  @Test
   void publicApiExposesNoInternalOrThirdPartyType() {
     List<JavaClass> publicTypes =
         CLASSES.stream()

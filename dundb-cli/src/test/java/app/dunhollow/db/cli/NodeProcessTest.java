@@ -11,6 +11,7 @@ import app.dunhollow.db.rig.cluster.DeviceClient;
 import app.dunhollow.db.rig.cluster.DeviceClient.Statement;
 import app.dunhollow.db.rig.cluster.LocalCluster;
 import app.dunhollow.db.rig.cluster.Tasks;
+import app.dunhollow.db.server.node.ApiClient;
 import app.dunhollow.db.server.node.ApiToken;
 import app.dunhollow.db.server.node.http.HttpServer;
 import app.dunhollow.db.server.node.json.JsonObject;
@@ -227,7 +228,7 @@ class NodeProcessTest {
               client
                   .openStream(
                       "POST",
-                      DeviceClient.getGroupPath(groupId, isQuery ? "query" : "execute"),
+                      ApiClient.getGroupPath(groupId, isQuery ? "query" : "execute"),
                       isQuery ? query : Map.of("statements", List.of(query)))
                   .body()) {
             assertThat(body.transferTo(OutputStream.nullOutputStream()))
@@ -250,7 +251,7 @@ class NodeProcessTest {
                 client
                     .openStream(
                         "POST",
-                        DeviceClient.getGroupPath(groupId, "query"),
+                        ApiClient.getGroupPath(groupId, "query"),
                         Statement.of(sql, "x".repeat(300)))
                     .body())) {
       while (parser.nextToken() != null) {

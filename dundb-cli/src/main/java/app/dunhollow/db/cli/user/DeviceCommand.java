@@ -73,7 +73,7 @@ abstract class DeviceCommand implements Callable<Integer> {
   }
 
   /** Keeps an embedded device open until its changes are replicated, or says that they are not. */
-  final void awaitReplication(DeviceSession session, String groupId) {
+  final void awaitReplication(DeviceSession session, String groupId) throws IOException {
     Duration timeout = Duration.ofSeconds(Math.max(0, replicationTimeoutSeconds));
     if (session.getEmbeddedDevice() != null
         && !session.awaitStatus(groupId, "replicated", timeout).path("replicated").asBoolean()) {

@@ -3,8 +3,8 @@ package app.dunhollow.db.cli.user;
 import app.dunhollow.db.Device;
 import app.dunhollow.db.cli.ApiUrlFile;
 import app.dunhollow.db.error.InvalidRequestException;
-import app.dunhollow.db.rig.cluster.DeviceClient;
 import app.dunhollow.db.server.command.NetworkOptions;
+import app.dunhollow.db.server.node.ApiClient;
 import app.dunhollow.db.server.node.ApiServer;
 import app.dunhollow.db.server.node.ApiToken;
 import com.fasterxml.jackson.core.JsonFactory;
@@ -42,11 +42,11 @@ final class DeviceSession implements AutoCloseable {
 
   private record EmbeddedNode(Device device, ApiServer server) {}
 
-  private final DeviceClient client;
+  private final ApiClient client;
   private final @Nullable EmbeddedNode embedded;
 
   private DeviceSession(String url, ApiToken token, @Nullable EmbeddedNode embedded) {
-    this.client = new DeviceClient(url, token.getSecret());
+    this.client = new ApiClient(url, token.getSecret());
     this.embedded = embedded;
   }
 
@@ -82,15 +82,25 @@ final class DeviceSession implements AutoCloseable {
 
   /** Streams the body of a successful response, or throws {@link ApiException}. */
   InputStream openResponse(String method, String path, @Nullable Object body) throws IOException {
-    HttpResponse<InputStream> response = client.openStream(method, path, body);
+    return openResponse(method, path, body, Duration.ZERO);
+  }
+
+  private InputStream openResponse(
+      String method, String path, @Nullable Object body, Duration serverWait) throws IOException {
+    HttpResponse<InputStream> response =
+        client.exchangeRequest(
+            method, path, body, serverWait, HttpResponse.BodyHandlers.ofInputStream());
     if (response.statusCode() / 100 == 2) {
       return response.body();
     }
     throw new ApiException(JSON.readTree(response.body()));
   }
 
-  JsonNode awaitStatus(String groupId, String condition, Duration timeout) {
-    return client.awaitStatus(groupId, condition, timeout);
+  JsonNode awaitStatus(String groupId, String condition, Duration timeout) throws IOException {
+    String path = ApiClient.getWaitPath(groupId, condition, timeout);
+    try (InputStream response = openResponse("GET", path, null, timeout)) {
+      return JSON.readTree(response);
+    }
   }
 
   /** Returns the status of every group. */

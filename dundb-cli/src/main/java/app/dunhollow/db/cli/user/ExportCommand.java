@@ -1,7 +1,7 @@
 package app.dunhollow.db.cli.user;
 
 import app.dunhollow.db.error.InvalidRequestException;
-import app.dunhollow.db.rig.cluster.DeviceClient;
+import app.dunhollow.db.server.node.ApiClient;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -21,7 +21,7 @@ public final class ExportCommand extends DeviceCommand {
 
   @Override
   void runCommand(DeviceSession session) throws IOException {
-    String path = DeviceClient.getGroupPath(group.selectGroupId(session), "export");
+    String path = ApiClient.getGroupPath(group.selectGroupId(session), "export");
     if (Files.exists(sqliteFile)) {
       throw new InvalidRequestException("File " + sqliteFile + " already exists");
     }

@@ -2,7 +2,7 @@ package app.dunhollow.db.cli.user;
 
 import app.dunhollow.db.Device;
 import app.dunhollow.db.error.InvalidRequestException;
-import app.dunhollow.db.rig.cluster.DeviceClient;
+import app.dunhollow.db.server.node.ApiClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +43,6 @@ public final class ImportCommand extends DeviceCommand {
             .importGroup(name == null ? String.valueOf(sqliteFile.getFileName()) : name, sqliteFile)
             .getId();
     printResult(
-        session.sendRequest("GET", DeviceClient.getGroupPath(groupId, "status"), null), groupId);
+        session.sendRequest("GET", ApiClient.getGroupPath(groupId, "status"), null), groupId);
   }
 }

@@ -2,7 +2,7 @@ package app.dunhollow.db.cli.user;
 
 import app.dunhollow.db.Role;
 import app.dunhollow.db.cli.TerminalText;
-import app.dunhollow.db.rig.cluster.DeviceClient;
+import app.dunhollow.db.server.node.ApiClient;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.Objects;
@@ -58,7 +58,7 @@ public final class InviteCommand extends DeviceCommand {
             .put("max_uses", maxUses)
             .put("link_device", linkDevice);
     JsonNode result =
-        session.sendRequest("POST", DeviceClient.getGroupPath(groupId, "invitations"), options);
+        session.sendRequest("POST", ApiClient.getGroupPath(groupId, "invitations"), options);
     String invitation = result.path("invitation").asText();
     if (Objects.requireNonNullElse(drawQrCode, TerminalText.isInteractive() && !isJson())) {
       TerminalText.drawQrCode(invitation).forEach(getErr()::println);

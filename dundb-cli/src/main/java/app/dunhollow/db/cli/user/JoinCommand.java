@@ -71,7 +71,8 @@ public final class JoinCommand extends DeviceCommand {
     return TextInput.readStream(System.in, "Standard input");
   }
 
-  private JsonNode followProgress(DeviceSession session, JsonNode initialStatus) {
+  private JsonNode followProgress(DeviceSession session, JsonNode initialStatus)
+      throws IOException {
     JsonNode status = initialStatus;
     long progressNanos = System.nanoTime();
     printProgress(status, true);

@@ -3,7 +3,7 @@ package app.dunhollow.db.cli.user;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import app.dunhollow.db.Role;
-import app.dunhollow.db.rig.cluster.DeviceClient;
+import app.dunhollow.db.server.node.ApiClient;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URLEncoder;
@@ -37,7 +37,7 @@ public final class MembersCommand extends DeviceCommand {
   @Override
   void runCommand(DeviceSession session) throws IOException {
     String groupId = group.selectGroupId(session);
-    String path = DeviceClient.getGroupPath(groupId, "members");
+    String path = ApiClient.getGroupPath(groupId, "members");
     for (Map.Entry<String, Role> change : rolesByMemberId.entrySet()) {
       session.sendRequest(
           "PATCH",

@@ -6,8 +6,8 @@ import app.dunhollow.db.SqlStatement;
 import app.dunhollow.db.cli.TerminalText;
 import app.dunhollow.db.error.ErrorCode;
 import app.dunhollow.db.error.InvalidSqlException;
-import app.dunhollow.db.rig.cluster.DeviceClient;
 import app.dunhollow.db.server.command.TextInput;
+import app.dunhollow.db.server.node.ApiClient;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -81,7 +81,7 @@ final class SqlRunner {
   void printCatalog(String resource, String suffix) throws IOException {
     for (JsonNode element :
         session
-            .sendRequest("GET", DeviceClient.getGroupPath(groupId, resource), null)
+            .sendRequest("GET", ApiClient.getGroupPath(groupId, resource), null)
             .path(resource)) {
       (element.asText() + suffix)
           .lines()
@@ -119,7 +119,7 @@ final class SqlRunner {
     try {
       result =
           session.openResponse(
-              "POST", DeviceClient.getGroupPath(groupId, "query"), Map.of("sql", sql));
+              "POST", ApiClient.getGroupPath(groupId, "query"), Map.of("sql", sql));
     } catch (ApiException e) {
       if (type == StatementType.QUERY || !e.hasCode(ErrorCode.INVALID_SQL)) {
         throw e;
@@ -133,7 +133,7 @@ final class SqlRunner {
   private void executeTransaction(List<String> statements) throws IOException {
     Object body = Map.of("statements", statements.stream().map(sql -> Map.of("sql", sql)).toList());
     InputStream acknowledgement =
-        session.openResponse("POST", DeviceClient.getGroupPath(groupId, "execute"), body);
+        session.openResponse("POST", ApiClient.getGroupPath(groupId, "execute"), body);
     committed = true;
     printResponse(acknowledgement);
   }

@@ -10,6 +10,7 @@ import app.dunhollow.db.rig.cluster.Tasks;
 import app.dunhollow.db.rig.cluster.Testbed;
 import app.dunhollow.db.rig.network.EmulatedMachine;
 import app.dunhollow.db.rig.report.Distribution;
+import app.dunhollow.db.server.node.ApiClient;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -111,9 +112,7 @@ final class UseLimitRace {
         founder
             .client()
             .send(
-                "POST",
-                DeviceClient.getGroupPath(groupId, "invitations"),
-                Map.of("max_uses", maxUses))
+                "POST", ApiClient.getGroupPath(groupId, "invitations"), Map.of("max_uses", maxUses))
             .requireSuccess()
             .path("invitation")
             .asText();
@@ -215,7 +214,7 @@ final class UseLimitRace {
   private int countListedJoiners(String groupId) {
     return founder
             .client()
-            .send("GET", DeviceClient.getGroupPath(groupId, "members"), null)
+            .send("GET", ApiClient.getGroupPath(groupId, "members"), null)
             .requireSuccess()
             .path("members")
             .size()

@@ -1,13 +1,11 @@
 package app.dunhollow.db.rig.cluster;
 
+import app.dunhollow.db.server.node.ApiClient;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Arrays;
@@ -22,12 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DeviceClient {
   private static final ObjectMapper JSON = new ObjectMapper();
-  private static final HttpClient HTTP =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .proxy(HttpClient.Builder.NO_PROXY)
-          .build();
-  private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
 
   /** One SQL statement with the values of its placeholders. */
   public record Statement(String sql, List<?> params) {
@@ -56,17 +48,15 @@ public final class DeviceClient {
     }
   }
 
-  private final String baseUrl;
-  private final String apiToken;
+  private final ApiClient api;
 
   public DeviceClient(String baseUrl, String apiToken) {
-    this.baseUrl = baseUrl;
-    this.apiToken = apiToken;
+    api = new ApiClient(baseUrl, apiToken);
   }
 
   /** Returns the URL that precedes {@code /v1}. */
   public String getBaseUrl() {
-    return baseUrl;
+    return api.getBaseUrl();
   }
 
   /** Founds a group and returns its id. */
@@ -79,7 +69,7 @@ public final class DeviceClient {
 
   /** Creates an invitation with the default role, expiry and use limit. */
   public String createInvitation(String groupId) {
-    return send("POST", getGroupPath(groupId, "invitations"), Map.of())
+    return send("POST", ApiClient.getGroupPath(groupId, "invitations"), Map.of())
         .requireSuccess()
         .path("invitation")
         .asText();
@@ -96,7 +86,7 @@ public final class DeviceClient {
   }
 
   public JsonNode getStatus(String groupId) {
-    return send("GET", getGroupPath(groupId, "status"), null).requireSuccess();
+    return send("GET", ApiClient.getGroupPath(groupId, "status"), null).requireSuccess();
   }
 
   /**
@@ -105,15 +95,14 @@ public final class DeviceClient {
    * @param condition {@code writable}, {@code replicated} or {@code caught_up}
    */
   public JsonNode awaitStatus(String groupId, String condition, Duration timeout) {
-    String resource = "status?wait=" + condition + "&timeout_ms=" + timeout.toMillis();
-    return sendWithTimeout(
-            "GET", getGroupPath(groupId, resource), null, timeout.plus(REQUEST_TIMEOUT))
+    return exchangeJson("GET", ApiClient.getWaitPath(groupId, condition, timeout), null, timeout)
         .requireSuccess();
   }
 
   /** Runs {@code statements} as one transaction. A success is the acknowledgement. */
   public Response execute(String groupId, List<Statement> statements) {
-    return send("POST", getGroupPath(groupId, "execute"), Map.of("statements", statements));
+    return send(
+        "POST", ApiClient.getGroupPath(groupId, "execute"), Map.of("statements", statements));
   }
 
   public Response execute(String groupId, String sql, Object... params) {
@@ -121,7 +110,7 @@ public final class DeviceClient {
   }
 
   public Response query(String groupId, String sql, Object... params) {
-    return send("POST", getGroupPath(groupId, "query"), Statement.of(sql, params));
+    return send("POST", ApiClient.getGroupPath(groupId, "query"), Statement.of(sql, params));
   }
 
   /** Returns the result of a query as an array of arrays. */
@@ -131,54 +120,24 @@ public final class DeviceClient {
 
   /** Sends any request; {@code path} starts with {@code /v1}, and {@code body} becomes JSON. */
   public Response send(String method, String path, @Nullable Object body) {
-    return sendWithTimeout(method, path, body, REQUEST_TIMEOUT);
+    return exchangeJson(method, path, body, Duration.ZERO);
   }
 
   /** Like {@link #send}, but returns at the response's headers. The caller closes the body. */
   public HttpResponse<InputStream> openStream(String method, String path, @Nullable Object body) {
-    return exchangeRequest(
-        method, path, body, REQUEST_TIMEOUT, HttpResponse.BodyHandlers.ofInputStream());
+    return api.exchangeRequest(
+        method, path, body, Duration.ZERO, HttpResponse.BodyHandlers.ofInputStream());
   }
 
-  public static String getGroupPath(String groupId, String resource) {
-    return "/v1/groups/" + groupId + "/" + resource;
-  }
-
-  private Response sendWithTimeout(
-      String method, String path, @Nullable Object body, Duration timeout) {
+  private Response exchangeJson(
+      String method, String path, @Nullable Object body, Duration serverWait) {
     HttpResponse<byte[]> response =
-        exchangeRequest(method, path, body, timeout, HttpResponse.BodyHandlers.ofByteArray());
+        api.exchangeRequest(
+            method, path, body, serverWait, HttpResponse.BodyHandlers.ofByteArray());
     try {
       return new Response(response.statusCode(), JSON.readTree(response.body()));
     } catch (IOException e) {
       throw new UncheckedIOException("Response to " + method + " " + path + " is not JSON", e);
-    }
-  }
-
-  private <T> HttpResponse<T> exchangeRequest(
-      String method,
-      String path,
-      @Nullable Object body,
-      Duration timeout,
-      HttpResponse.BodyHandler<T> bodyHandler) {
-    try {
-      HttpRequest.BodyPublisher publisher =
-          body == null
-              ? HttpRequest.BodyPublishers.noBody()
-              : HttpRequest.BodyPublishers.ofByteArray(JSON.writeValueAsBytes(body));
-      HttpRequest request =
-          HttpRequest.newBuilder(URI.create(baseUrl + path))
-              .header("Authorization", "Bearer " + apiToken)
-              .header("Content-Type", "application/json")
-              .method(method, publisher)
-              .timeout(timeout)
-              .build();
-      return HTTP.send(request, bodyHandler);
-    } catch (IOException e) {
-      throw new UncheckedIOException("No response to " + method + " " + baseUrl + path, e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new IllegalStateException("Interrupted during " + method + " " + baseUrl + path, e);
     }
   }
 }

@@ -10,6 +10,7 @@ import app.dunhollow.db.rig.cluster.EmulatedDevice;
 import app.dunhollow.db.rig.faulttest.TestGroup.IssuedInvitation;
 import app.dunhollow.db.rig.faulttest.Transactions.Row;
 import app.dunhollow.db.rig.faulttest.Transactions.Transaction;
+import app.dunhollow.db.server.node.ApiClient;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.UncheckedIOException;
@@ -58,7 +59,7 @@ final class Recorder {
   }
 
   Optional<IssuedInvitation> createInvitation(TestGroup group) {
-    String path = DeviceClient.getGroupPath(group.id, "invitations");
+    String path = ApiClient.getGroupPath(group.id, "invitations");
     Exchange exchange =
         sendRequest(group.founder, group.name, client -> client.send("POST", path, Map.of()));
     recordEvent(new Event.Invite(exchange.call()));
@@ -80,7 +81,7 @@ final class Recorder {
   /** Returns whether the transaction was acknowledged, in which case its rows are read back. */
   boolean runTransaction(EmulatedDevice device, TestGroup group, Transaction transaction) {
     if (!transaction.requiredSchema.isEmpty()) {
-      String path = DeviceClient.getGroupPath(group.id, "schema");
+      String path = ApiClient.getGroupPath(group.id, "schema");
       Call call =
           sendRequest(
                   device,
@@ -124,14 +125,14 @@ final class Recorder {
   }
 
   JsonNode readStatus(EmulatedDevice device, TestGroup group) {
-    String path = DeviceClient.getGroupPath(group.id, "status");
+    String path = ApiClient.getGroupPath(group.id, "status");
     Exchange exchange = sendRequest(device, group.name, client -> client.send("GET", path, null));
     recordEvent(new Event.Status(exchange.call(), exchange.body().path("replicated").asBoolean()));
     return exchange.body();
   }
 
   Call removeMember(TestGroup group, EmulatedDevice member, String memberId) {
-    String path = DeviceClient.getGroupPath(group.id, "members/" + memberId);
+    String path = ApiClient.getGroupPath(group.id, "members/" + memberId);
     Call call =
         sendRequest(group.founder, group.name, client -> client.send("DELETE", path, null)).call();
     recordEvent(new Event.Removal(call, member.getName()));
