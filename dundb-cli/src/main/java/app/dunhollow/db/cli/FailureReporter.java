@@ -1,9 +1,9 @@
 package app.dunhollow.db.cli;
 
+import app.dunhollow.db.core.runtime.Futures;
 import app.dunhollow.db.error.DunDbException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
-import java.util.concurrent.CompletionException;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
@@ -22,10 +22,7 @@ final class FailureReporter
 
   @Override
   public int handleExecutionException(Exception thrown, CommandLine command, ParseResult result) {
-    Throwable failure = thrown;
-    while (failure instanceof CompletionException && failure.getCause() != null) {
-      failure = failure.getCause();
-    }
+    Throwable failure = Futures.unwrapFailure(thrown);
     LoggerFactory.getLogger(FailureReporter.class).debug("Command failed", failure);
     // The message of a FileSystemException is often only the path; its type names the problem.
     boolean needsType = failure.getMessage() == null || failure instanceof FileSystemException;

@@ -8,8 +8,8 @@ import app.dunhollow.db.core.files.DataDirectory;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Cancellable;
-import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.core.runtime.ResourceStack;
 import app.dunhollow.db.error.NotFoundException;
 import app.dunhollow.db.internal.events.CallbackExecutors;
 import app.dunhollow.db.internal.files.DeviceKeys;
@@ -21,12 +21,9 @@ import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.invitation.RecoveryKey;
 import app.dunhollow.db.replication.membership.Founding;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class DefaultDevice implements Device {
   private static final int DIRECTORY_FORMAT_VERSION = 1;
 
-  /** Releases the resources, latest first. */
-  private final Deque<Runnable> closeActions = new ArrayDeque<>();
+  private final ResourceStack resources = new ResourceStack();
 
   private final JoinWarmUp warmUp;
   private final Machine machine;
@@ -48,33 +44,32 @@ public final class DefaultDevice implements Device {
     try {
       DataDirectory directory =
           DataDirectory.open(options.dataDirectory, "device", DIRECTORY_FORMAT_VERSION);
-      closeActions.push(directory::close);
+      resources.addResource(directory);
       GroupFiles files = new GroupFiles(directory.getPath().resolve("groups"));
       List<GroupId> groupIds = files.recoverGroups();
       warmUp = new JoinWarmUp(directory.getPath().resolve("warm-up"));
-      closeActions.push(warmUp::close);
+      resources.addResource(warmUp::close);
       if (groupIds.isEmpty()) {
         warmUp.startOnce();
       }
       ThreadPools threadPools = options.threadPools;
       if (threadPools == null) {
         threadPools = new ThreadPools();
-        closeActions.push(threadPools::close);
+        resources.addResource(threadPools);
       }
       executors = CallbackExecutors.create(threadPools::executeCallback, options.listenerExecutor);
-      Environment environment =
-          new Environment(Clock.SYSTEM, new SecureRandom(), threadPools.getScheduler());
+      Environment environment = Environment.forProduction(threadPools.getScheduler());
       Identity identity =
           DeviceKeys.loadIdentity(directory.getPath(), options.keyStore, environment.random());
       network = new DeviceNetwork(options, identity, environment);
-      closeActions.push(network::close);
+      resources.addResource(network::close);
       machine = new Machine(identity, environment, network.getPeerNetwork());
       registry = new GroupRegistry(machine, files, executors, options.fleet);
-      closeActions.push(registry::close);
+      resources.addResource(registry::close);
       registry.resumeGroups(groupIds);
       machine.network().acceptStreams(new ReplicaRouter(registry::findReplica));
     } catch (RuntimeException e) {
-      close();
+      resources.close();
       throw e;
     }
   }
@@ -192,11 +187,9 @@ public final class DefaultDevice implements Device {
   }
 
   @Override
-  public synchronized void close() {
-    while (!closeActions.isEmpty()) {
-      closeActions.element().run();
-      closeActions.pop();
-    }
+  public void close() {
+    registry.checkNoOpenTransaction();
+    resources.close();
   }
 
   @Override

@@ -159,8 +159,12 @@ final class GroupRegistry {
     return fleet;
   }
 
-  void close() {
+  /** Throws if the calling thread has an open transaction, for which {@link #close} would wait. */
+  void checkNoOpenTransaction() {
     groups.values().forEach(group -> group.getEngine().getLock().checkNotOwner());
+  }
+
+  void close() {
     synchronized (this) {
       closed = true;
     }

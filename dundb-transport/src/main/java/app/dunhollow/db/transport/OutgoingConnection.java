@@ -15,7 +15,6 @@ import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.ProtocolException;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The dialing end of a connection, direct or through a relay. */
@@ -43,7 +42,7 @@ final class OutgoingConnection extends SecureConnection {
 
   /** Opens the socket, and sends the first flight once it connects. Runs on the event loop. */
   void connect(SocketDialer dialer, Handshaker handshaker, ByteString firstFrame) {
-    long dialMillis = getNowMillis();
+    long dialMillis = EventLoops.getNowMillis(loop);
     try {
       attachChannel(
           dialer.openSocket(
@@ -80,16 +79,13 @@ final class OutgoingConnection extends SecureConnection {
   }
 
   private void scheduleFirstFlight(long dialMillis, Runnable send) {
-    long delayMillis = pendingHandshakes.beginHandshake(target, this, dialMillis, getNowMillis());
+    long delayMillis =
+        pendingHandshakes.beginHandshake(target, this, dialMillis, EventLoops.getNowMillis(loop));
     if (delayMillis == 0) {
       send.run();
     } else {
       EventLoops.scheduleTask(loop, delayMillis, send);
     }
-  }
-
-  private long getNowMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(loop.ticker().nanoTime());
   }
 
   private void sendFirstFlight(PacketSocket socket, Handshaker handshaker, ByteString firstFrame) {

@@ -1,6 +1,7 @@
 package app.dunhollow.db.transport;
 
 import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.runtime.DaemonThreads;
 import app.dunhollow.db.transport.noise.Handshaker;
 import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.packet.Requests;
@@ -16,15 +17,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Loads the classes of a first connection in the background, while the app opens its database. In a
  * new JVM that work would otherwise delay the first join. Nothing is sent over the network.
  */
 final class WarmUp {
-  private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final AtomicBoolean STARTED = new AtomicBoolean();
 
   private WarmUp() {}
@@ -32,17 +30,9 @@ final class WarmUp {
   /** Returns at once. Only the first call in a process has an effect. */
   static void startOnce(Identity identity) {
     if (!STARTED.getAndSet(true)) {
-      startThread(() -> exerciseHandshake(identity));
-      startThread(WarmUp::exerciseSocket);
+      DaemonThreads.startThread("dundb-warm-up", () -> exerciseHandshake(identity));
+      DaemonThreads.startThread("dundb-warm-up", WarmUp::exerciseSocket);
     }
-  }
-
-  private static void startThread(Runnable task) {
-    Thread thread = new Thread(task, "dundb-warm-up");
-    thread.setDaemon(true);
-    thread.setUncaughtExceptionHandler(
-        (failed, failure) -> LOG.warn("Transport warm-up failed", failure));
-    thread.start();
   }
 
   private static void exerciseHandshake(Identity identity) {

@@ -1,10 +1,10 @@
 package app.dunhollow.db.internal.engine;
 
 import app.dunhollow.db.QueryResult;
+import app.dunhollow.db.core.runtime.Futures;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 
 /**
  * The outcome of a transaction that is on disk.
@@ -18,10 +18,6 @@ public record CommitReceipt(
     ByteString hash, long position, boolean duplicate, List<QueryResult> results) {
   /** Blocks until the flush has ended, also if interrupted, so that the outcome is known. */
   public static CommitReceipt awaitReceipt(CompletableFuture<CommitReceipt> future) {
-    try {
-      return future.join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
-    }
+    return Futures.awaitResult(future);
   }
 }

@@ -7,7 +7,6 @@ import app.dunhollow.db.GroupState;
 import app.dunhollow.db.GroupStatus;
 import app.dunhollow.db.SqlStatement;
 import app.dunhollow.db.SyncError;
-import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.error.InvalidRequestException;
@@ -44,8 +43,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupEngine {
   private static final long REVOCATION_TIMEOUT_SECONDS = 10;
-
-  private static final ByteString END_KEY = Bytes.wrap(new byte[] {(byte) 0xFF});
 
   private final Machine machine;
   private final GroupId groupId;
@@ -113,7 +110,8 @@ public final class GroupEngine {
     return lock.callExclusively(
         () -> {
           AtomicBoolean hasRecord = new AtomicBoolean();
-          database.scan(ByteString.EMPTY, END_KEY, (key, value) -> hasRecord.getAndSet(true));
+          database.scan(
+              ByteString.EMPTY, GroupStore.END_KEY, (key, value) -> hasRecord.getAndSet(true));
           if (hasRecord.get()) {
             replica.open();
           }

@@ -10,7 +10,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -65,12 +64,7 @@ public final class VirtualTransport implements Transport {
   public Cancellable registerAtRelay(Address relay) {
     Address relayed = relay.toRelayed();
     registrations.add(relayed);
-    AtomicBoolean cancelled = new AtomicBoolean();
-    return () -> {
-      if (!cancelled.getAndSet(true)) {
-        registrations.remove(relayed);
-      }
-    };
+    return Cancellable.forAction(() -> registrations.remove(relayed));
   }
 
   public MachineId getId() {

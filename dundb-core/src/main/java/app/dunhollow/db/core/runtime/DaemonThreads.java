@@ -5,6 +5,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.LoggerFactory;
 
 /** Threads and pools that do not keep a process alive. */
 public final class DaemonThreads {
@@ -18,6 +19,16 @@ public final class DaemonThreads {
       thread.setDaemon(true);
       return thread;
     };
+  }
+
+  /** Runs {@code task} on a new daemon thread, which logs its failure, and returns that thread. */
+  public static Thread startThread(String name, Runnable task) {
+    Thread thread = createFactory(name).newThread(task);
+    thread.setUncaughtExceptionHandler(
+        (failed, failure) ->
+            LoggerFactory.getLogger(DaemonThreads.class).warn("Thread {} failed", name, failure));
+    thread.start();
+    return thread;
   }
 
   /** Returns a pool with an unbounded queue, whose threads start on demand and end when idle. */

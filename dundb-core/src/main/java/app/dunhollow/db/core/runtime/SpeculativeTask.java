@@ -1,7 +1,6 @@
 package app.dunhollow.db.core.runtime;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
@@ -27,11 +26,7 @@ public final class SpeculativeTask<T> {
   /** Returns the computation's result, or throws its exception. */
   public T getResult() {
     computeOnce();
-    try {
-      return result.join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
-    }
+    return Futures.awaitResult(result);
   }
 
   private void computeOnce() {

@@ -1,5 +1,6 @@
 package app.dunhollow.db.core.storage;
 
+import app.dunhollow.db.core.id.Bytes;
 import com.google.protobuf.ByteString;
 import java.util.SortedMap;
 import java.util.function.BiPredicate;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Keys have at most 64 bytes. Most values have 50 bytes to 128 KiB; a commit can have 32 MiB.
  */
 public interface GroupStore {
+  /** Follows the key of every record, whose first byte is a letter. */
+  ByteString END_KEY = Bytes.wrap(new byte[] {(byte) 0xFF});
+
   @Nullable ByteString get(ByteString key);
 
   /**

@@ -2,6 +2,7 @@ package app.dunhollow.db.rig.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.runtime.DaemonThreads;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -137,9 +138,7 @@ public final class ChildProcess implements AutoCloseable {
     }
     BufferedReader output = process.inputReader(StandardCharsets.UTF_8);
     CompletableFuture<Boolean> ready = new CompletableFuture<>();
-    Thread reader = new Thread(() -> copyOutput(output, ready), name + "-output");
-    reader.setDaemon(true);
-    reader.start();
+    DaemonThreads.startThread(name + "-output", () -> copyOutput(output, ready));
     return ready;
   }
 

@@ -1,5 +1,6 @@
 package app.dunhollow.db.rig.cluster;
 
+import app.dunhollow.db.core.runtime.DaemonThreads;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -16,9 +17,7 @@ public final class ParentWatchdog {
    */
   public static void installIfRequested() {
     if (Boolean.getBoolean(PROPERTY)) {
-      Thread thread = new Thread(ParentWatchdog::haltAtEndOfInput, "parent-watchdog");
-      thread.setDaemon(true);
-      thread.start();
+      DaemonThreads.startThread("parent-watchdog", ParentWatchdog::haltAtEndOfInput);
     }
   }
 

@@ -1,11 +1,11 @@
 package app.dunhollow.db.rig.cluster;
 
 import app.dunhollow.db.core.runtime.DaemonThreads;
+import app.dunhollow.db.core.runtime.Futures;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
@@ -43,11 +43,7 @@ public final class Tasks {
 
   /** Waits until all {@code futures} have ended, and then rethrows the first failure, if any. */
   public static <T> List<T> awaitAll(List<CompletableFuture<T>> futures) {
-    try {
-      CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new)).join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
-    }
+    Futures.awaitResult(CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new)));
     return futures.stream().map(CompletableFuture::join).toList();
   }
 

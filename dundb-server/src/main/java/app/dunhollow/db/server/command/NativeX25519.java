@@ -27,16 +27,15 @@ public final class NativeX25519 implements X25519Agreement {
 
   /** Returns at once. Handshakes use the portable implementation until the library has loaded. */
   public static void installInBackground() {
-    DaemonThreads.createFactory("dundb-native-loader")
-        .newThread(
-            () -> {
-              if (Conscrypt.isAvailable()) {
-                X25519Agreement.installAgreement(new NativeX25519());
-              } else {
-                LOG.info("Conscrypt cannot be loaded; handshakes use the portable X25519");
-              }
-            })
-        .start();
+    DaemonThreads.startThread(
+        "dundb-native-loader",
+        () -> {
+          if (Conscrypt.isAvailable()) {
+            X25519Agreement.installAgreement(new NativeX25519());
+          } else {
+            LOG.info("Conscrypt cannot be loaded; handshakes use the portable X25519");
+          }
+        });
   }
 
   @Override

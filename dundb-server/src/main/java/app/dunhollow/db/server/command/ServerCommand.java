@@ -1,7 +1,6 @@
 package app.dunhollow.db.server.command;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import app.dunhollow.db.core.runtime.ResourceStack;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.jline.utils.Signals;
@@ -11,7 +10,7 @@ import org.jline.utils.Signals;
  * line, wait for SIGTERM or SIGINT, close the resources in reverse order, and exit with code 0.
  */
 public abstract class ServerCommand implements Callable<Integer> {
-  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+  private final ResourceStack resources = new ResourceStack();
 
   /**
    * Starts the server, and passes everything that it opens to {@link #closeOnStop}.
@@ -23,8 +22,7 @@ public abstract class ServerCommand implements Callable<Integer> {
 
   /** Closes {@code resource} when the server stops, or if the rest of its start fails. */
   protected final <T extends AutoCloseable> T closeOnStop(T resource) {
-    resources.add(resource);
-    return resource;
+    return resources.addResource(resource);
   }
 
   @Override
@@ -40,15 +38,7 @@ public abstract class ServerCommand implements Callable<Integer> {
       stopRequested.await();
       return 0;
     } finally {
-      closeResources();
-    }
-  }
-
-  private void closeResources() throws Exception {
-    try (AutoCloseable oldest = resources.poll()) {
-      if (oldest != null) {
-        closeResources();
-      }
+      resources.close();
     }
   }
 }

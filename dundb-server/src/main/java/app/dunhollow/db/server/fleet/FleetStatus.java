@@ -1,7 +1,6 @@
 package app.dunhollow.db.server.fleet;
 
 import app.dunhollow.db.core.crypto.Identity;
-import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.ThreadPoolScheduler;
 import app.dunhollow.db.replication.Machine;
@@ -11,7 +10,6 @@ import app.dunhollow.db.replication.link.MultiplexedNetwork;
 import app.dunhollow.db.server.proto.FleetRequest;
 import app.dunhollow.db.server.proto.FleetResponse;
 import app.dunhollow.db.transport.NettyTransport;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +36,7 @@ public record FleetStatus(HostList hostList, List<Entry> entries) {
     NettyTransport.Builder builder = NettyTransport.builder(operator);
     try (ThreadPoolScheduler scheduler = new ThreadPoolScheduler(1);
         NettyTransport transport = (proxyUri == null ? builder : builder.proxy(proxyUri)).open()) {
-      Environment environment = new Environment(Clock.SYSTEM, new SecureRandom(), scheduler);
+      Environment environment = Environment.forProduction(scheduler);
       try (MultiplexedNetwork network = new MultiplexedNetwork(transport, environment)) {
         Machine machine = new Machine(operator, environment, network);
         List<CompletableFuture<Entry>> entries = new ArrayList<>();

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.files.DataDirectory;
 import app.dunhollow.db.core.net.Address;
-import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.core.runtime.ResourceStack;
 import app.dunhollow.db.core.runtime.ThreadPoolScheduler;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.replication.Machine;
@@ -17,9 +17,6 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.nio.file.Path;
-import java.security.SecureRandom;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Objects;
 
 /** An always-on replica of many groups, on real sockets and disks. It holds no content key. */
@@ -29,7 +26,7 @@ public final class Host implements MeterBinder, AutoCloseable {
   /** A commit blocks its worker until the fsync, so this is also the largest fsync batch. */
   private static final int WORKER_COUNT = 64;
 
-  private final Deque<Runnable> closeActions = new ArrayDeque<>();
+  private final ResourceStack resources = new ResourceStack();
 
   private final NettyTransport transport;
   private final HostService service;
@@ -48,18 +45,18 @@ public final class Host implements MeterBinder, AutoCloseable {
     try {
       DataDirectory directory =
           DataDirectory.open(options.dataDirectory(), "host", DATA_FORMAT_VERSION);
-      closeActions.push(directory::close);
+      resources.addResource(directory);
       HostList hostList = listFiles.readNewestList(options.hostList());
       listFiles.saveList(hostList);
       Path storageDirectory = directory.getPath().resolve("groups");
       long createdAtMillis = CreationTimeFile.readOrCreate(storageDirectory);
       HostStorage storage = new RocksDbEngine(storageDirectory);
-      closeActions.push(storage::close);
+      resources.addResource(storage);
       scheduler = new ThreadPoolScheduler(WORKER_COUNT);
-      closeActions.push(scheduler::close);
+      resources.addResource(scheduler);
       transport = transportBuilder.open();
-      closeActions.push(transport::close);
-      Environment environment = new Environment(Clock.SYSTEM, new SecureRandom(), scheduler);
+      resources.addResource(transport);
+      Environment environment = Environment.forProduction(scheduler);
       // On the workers, a host link with thousands of streams would get the share of one device.
       MultiplexedNetwork network =
           new MultiplexedNetwork(transport, transport.createLinkEnvironment(environment));
@@ -70,10 +67,10 @@ public final class Host implements MeterBinder, AutoCloseable {
               hostList,
               storage,
               listFiles::saveList);
-      closeActions.push(() -> service.closeReplicas().join());
-      closeActions.push(network::close);
+      resources.addResource(() -> service.closeReplicas().join());
+      resources.addResource(network);
     } catch (RuntimeException e) {
-      close();
+      resources.close();
       throw e;
     }
   }
@@ -99,15 +96,8 @@ public final class Host implements MeterBinder, AutoCloseable {
   }
 
   @Override
-  public synchronized void close() {
-    Runnable closeAction = closeActions.poll();
-    if (closeAction != null) {
-      try {
-        closeAction.run();
-      } finally {
-        close();
-      }
-    }
+  public void close() {
+    resources.close();
   }
 
   private static NettyTransport.Builder configureTransport(

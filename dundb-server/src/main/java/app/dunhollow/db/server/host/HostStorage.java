@@ -13,9 +13,6 @@ public interface HostStorage extends StorageEngine {
   /** The key, in a group's store, of the digest that {@link #listSummaries} returns. */
   ByteString DIGEST_KEY = ByteString.EMPTY;
 
-  /** Follows the key of every record, whose first byte is a letter. */
-  ByteString END_KEY = ByteString.copyFrom(new byte[] {-1});
-
   /**
    * Returns up to {@code limit} groups whose ids follow {@code afterGroupId}, which may be empty,
    * in order and without reading their data.

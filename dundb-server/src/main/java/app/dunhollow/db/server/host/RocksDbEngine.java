@@ -334,7 +334,7 @@ public final class RocksDbEngine implements HostStorage {
         return false;
       }
       List<ByteString> keys = new ArrayList<>();
-      scanRange(prefix, prefix.concat(END_KEY), (key, value) -> keys.add(key));
+      scanRange(prefix, prefix.concat(GroupStore.END_KEY), (key, value) -> keys.add(key));
       try (WriteBatch batch = new WriteBatch()) {
         batch.delete(groupKey);
         for (ByteString key : keys) {

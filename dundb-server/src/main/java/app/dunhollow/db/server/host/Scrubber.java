@@ -224,7 +224,7 @@ final class Scrubber {
       stepBytes = 0;
       finished = true;
       try {
-        store.scan(currentKey, HostStorage.END_KEY, this::verifyRecord);
+        store.scan(currentKey, GroupStore.END_KEY, this::verifyRecord);
       } catch (StorageException e) {
         LOG.error("Cannot read a group: cause={}", e.getMessage());
         corruptKeys.add(currentKey);

@@ -1,8 +1,7 @@
 package app.dunhollow.db.server.node;
 
-import static java.util.Objects.requireNonNull;
-
 import app.dunhollow.db.Device;
+import app.dunhollow.db.core.runtime.Futures;
 import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.NotFoundException;
@@ -18,7 +17,6 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** Authenticates each request, selects its device and route, and runs it on a worker thread. */
@@ -66,8 +64,7 @@ final class ApiDispatcher implements RequestHandler {
 
   @Override
   public Response createErrorResponse(Throwable failure) {
-    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-    return Responses.createError(requireNonNull(cause), null);
+    return Responses.createError(Futures.unwrapFailure(failure), null);
   }
 
   /** Only a request without a body qualifies, so that no body is buffered without the token. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import app.dunhollow.db.GroupState;
 import app.dunhollow.db.GroupStatus;
 import app.dunhollow.db.QueryResult;
+import app.dunhollow.db.core.runtime.DaemonThreads;
 import app.dunhollow.db.server.node.json.JsonOutput;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -32,15 +33,12 @@ final class ApiWarmUp {
 
   /** Sends one request to this process's own server at {@code address}, in the background. */
   static void start(InetSocketAddress address, ApiToken token) {
-    Thread thread =
-        new Thread(
-            () -> {
-              sendRequest(address, token);
-              encodeResponses();
-            },
-            "dundb-warm-up");
-    thread.setDaemon(true);
-    thread.start();
+    DaemonThreads.startThread(
+        "dundb-warm-up",
+        () -> {
+          sendRequest(address, token);
+          encodeResponses();
+        });
   }
 
   private static void sendRequest(InetSocketAddress address, ApiToken token) {

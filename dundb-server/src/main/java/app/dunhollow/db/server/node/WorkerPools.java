@@ -2,13 +2,13 @@ package app.dunhollow.db.server.node;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
+import app.dunhollow.db.core.runtime.DaemonThreads;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
@@ -39,17 +39,19 @@ final class WorkerPools implements AutoCloseable {
 
   WorkerPools() {
     for (Kind kind : Kind.values()) {
-      boolean queues = kind != Kind.STREAM;
+      ThreadFactory threads =
+          DaemonThreads.createFactory("dundb-api-" + kind.name().toLowerCase(Locale.ROOT));
       ThreadPoolExecutor pool =
-          new ThreadPoolExecutor(
-              queues ? MAX_THREADS_PER_POOL : 0,
-              queues ? MAX_THREADS_PER_POOL : Integer.MAX_VALUE,
-              IDLE_TIMEOUT_SECONDS,
-              TimeUnit.SECONDS,
-              queues ? new LinkedBlockingQueue<>() : new SynchronousQueue<>(),
-              new DefaultThreadFactory("dundb-api-" + kind.name().toLowerCase(Locale.ROOT), true),
-              new ThreadPoolExecutor.DiscardPolicy());
-      pool.allowCoreThreadTimeOut(true);
+          kind == Kind.STREAM
+              ? new ThreadPoolExecutor(
+                  0,
+                  Integer.MAX_VALUE,
+                  IDLE_TIMEOUT_SECONDS,
+                  TimeUnit.SECONDS,
+                  new SynchronousQueue<>(),
+                  threads)
+              : DaemonThreads.createPool(threads, MAX_THREADS_PER_POOL, IDLE_TIMEOUT_SECONDS);
+      pool.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
       pools.put(kind, pool);
     }
   }

@@ -23,6 +23,11 @@ public final class EventLoops {
     }
   }
 
+  /** Returns the monotonic time on which {@code loop} schedules its tasks. */
+  public static long getNowMillis(EventLoop loop) {
+    return TimeUnit.NANOSECONDS.toMillis(loop.ticker().nanoTime());
+  }
+
   public static Cancellable scheduleTask(EventLoop loop, long delayMillis, Runnable task) {
     Future<?> future = loop.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
     return () -> future.cancel(false);

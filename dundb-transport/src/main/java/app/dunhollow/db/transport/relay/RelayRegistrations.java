@@ -11,7 +11,6 @@ import app.dunhollow.db.transport.socket.SocketDialer;
 import io.netty.channel.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /** The relays at which one machine keeps itself registered. Thread-safe. */
@@ -43,12 +42,7 @@ public final class RelayRegistrations {
             registration.renew();
           }
         });
-    AtomicBoolean cancelled = new AtomicBoolean();
-    return () -> {
-      if (!cancelled.getAndSet(true)) {
-        submitTask(() -> removeRequest(relay));
-      }
-    };
+    return Cancellable.forAction(() -> submitTask(() -> removeRequest(relay)));
   }
 
   public void setForeground(boolean newForeground) {

@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -119,7 +118,7 @@ public final class RelaySession implements PacketChannel.Listener {
       }
       case PING -> sendControl(SessionPacket.newBuilder().setPong(true));
       case PONG -> {
-        window.recordPong(getNowMillis());
+        window.recordPong(EventLoops.getNowMillis(getEventLoop()));
         sendReadyPackets();
       }
       case KIND_NOT_SET -> {}
@@ -237,7 +236,7 @@ public final class RelaySession implements PacketChannel.Listener {
   }
 
   private void sendPing() {
-    window.recordPing(getNowMillis());
+    window.recordPing(EventLoops.getNowMillis(getEventLoop()));
     sendControl(SessionPacket.newBuilder().setPing(true));
   }
 
@@ -258,16 +257,12 @@ public final class RelaySession implements PacketChannel.Listener {
       return;
     }
     // In the background, a ping only replaces a heartbeat, so that it never wakes the radio.
-    if (window.needsMeasurement(getNowMillis())
+    if (window.needsMeasurement(EventLoops.getNowMillis(getEventLoop()))
         && (liveness.isHeartbeatDue() || (!liveness.isBackground() && !streams.isEmpty()))) {
       sendPing();
     } else if (liveness.isHeartbeatDue()) {
       sendHeartbeat();
     }
     scheduleTick();
-  }
-
-  private long getNowMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(getEventLoop().ticker().nanoTime());
   }
 }
