@@ -45,9 +45,7 @@ final class FailureReporter
   }
 
   private static void printMessage(CommandLine command, String message) {
-    (command.getCommandSpec().qualifiedName() + ": " + message)
-        .lines()
-        .map(TerminalText::escapeControls)
-        .forEach(command.getErr()::println);
+    TerminalText.printLines(
+        command.getCommandSpec().qualifiedName() + ": " + message, command.getErr());
   }
 }

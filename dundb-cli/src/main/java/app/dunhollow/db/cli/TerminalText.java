@@ -1,9 +1,7 @@
 package app.dunhollow.db.cli;
 
-import app.dunhollow.db.server.node.QrCodes;
 import java.io.Console;
-import java.util.ArrayList;
-import java.util.List;
+import java.io.PrintWriter;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -12,11 +10,6 @@ import java.util.regex.Pattern;
 public final class TerminalText {
   private static final Pattern CONTROL_CHARACTER =
       Pattern.compile("[\\p{Cc}\\x{202A}-\\x{202E}\\x{2066}-\\x{2069}]");
-  private static final String BLACK_ON_WHITE = "\033[30;107m";
-  private static final String RESET_COLORS = "\033[0m";
-
-  /** Indexed by 1 if the upper module is dark, plus 2 if the lower one is. */
-  private static final String HALF_BLOCKS = " ▀▄█";
 
   private TerminalText() {}
 
@@ -41,21 +34,9 @@ public final class TerminalText {
         .replaceAll(match -> Matcher.quoteReplacement(escapeCharacter(match.group().charAt(0))));
   }
 
-  /** Returns the lines of a QR code, in explicit colors so that it scans on a dark theme too. */
-  public static List<String> drawQrCode(String text) {
-    List<String> rows = QrCodes.encodeRows(text);
-    List<String> lines = new ArrayList<>();
-    for (int rowIndex = 0; rowIndex < rows.size(); rowIndex += 2) {
-      String upper = rows.get(rowIndex);
-      String lower = rows.get(Math.min(rowIndex + 1, rows.size() - 1));
-      StringBuilder line = new StringBuilder(BLACK_ON_WHITE);
-      for (int index = 0; index < upper.length(); index++) {
-        line.append(
-            HALF_BLOCKS.charAt((upper.charAt(index) - '0') + 2 * (lower.charAt(index) - '0')));
-      }
-      lines.add(line + RESET_COLORS);
-    }
-    return lines;
+  /** Prints {@code text} with its line breaks, and with every other control character escaped. */
+  public static void printLines(String text, PrintWriter output) {
+    text.lines().map(TerminalText::escapeControls).forEach(output::println);
   }
 
   private static String escapeCharacter(char character) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.cli.ExitCode;
 import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.server.command.ProxyOption;
 import app.dunhollow.db.server.fleet.FleetDirectory;
 import app.dunhollow.db.server.fleet.FleetEditor;
 import app.dunhollow.db.server.fleet.FleetStatus;
@@ -15,6 +16,7 @@ import java.security.SecureRandom;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -33,11 +35,7 @@ abstract class FleetSubcommand implements Callable<Integer> {
       description = "The directory of `fleet init`.")
   private @Nullable Path directory;
 
-  @Option(
-      names = "--proxy",
-      paramLabel = "URI",
-      description = "socks5://[USER:PASSWORD@]ADDR, for the connections to the hosts.")
-  private @Nullable String proxyUri;
+  @Mixin private final ProxyOption proxy = new ProxyOption();
 
   /** Changes the files of {@code fleet}, and describes the next step on {@code output}. */
   abstract void editFleet(FleetDirectory fleet, PrintWriter output) throws IOException;
@@ -51,7 +49,7 @@ abstract class FleetSubcommand implements Callable<Integer> {
     FleetDirectory fleet = new FleetDirectory(requireNonNull(directory));
     PrintWriter output = requireNonNull(spec).commandLine().getOut();
     editFleet(fleet, output);
-    FleetStatus status = FleetStatus.publishAndQuery(fleet, proxyUri);
+    FleetStatus status = FleetStatus.publishAndQuery(fleet, proxy.getUri());
     output.printf(ROW_FORMAT, "HOST", "ADDRESS", "STATE", "LIST", "GROUPS", "PENDING");
     status.entries().forEach(entry -> printEntry(entry, output));
     output.println(

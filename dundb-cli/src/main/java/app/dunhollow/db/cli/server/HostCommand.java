@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.SignatureCache;
 import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.server.command.ProxyOption;
 import app.dunhollow.db.server.command.ServerCommand;
 import app.dunhollow.db.server.fleet.FleetFiles;
 import app.dunhollow.db.server.host.Host;
@@ -48,11 +49,7 @@ public final class HostCommand extends ServerCommand {
       description = "The address to bind (default: this host's address in the list).")
   private @Nullable String listenAddress;
 
-  @Option(
-      names = "--proxy",
-      paramLabel = "URI",
-      description = "socks5://[USER:PASSWORD@]ADDR, for every outgoing connection.")
-  private @Nullable String proxyUri;
+  @Mixin private final ProxyOption proxy = new ProxyOption();
 
   @Mixin private final MetricsOption metricsOption = new MetricsOption();
 
@@ -65,7 +62,7 @@ public final class HostCommand extends ServerCommand {
             FleetFiles.readHostList(requireNonNull(hostListFile)),
             requireNonNull(dataDirectory),
             listenAddress == null ? null : Address.parse(listenAddress),
-            proxyUri);
+            proxy.getUri());
     SignatureCache.setSlotCount(SIGNATURE_CACHE_SLOT_COUNT);
     Host host = closeOnStop(new Host(options));
     String addresses = "listen=" + host.getListenAddress().getServerUri().getAuthority();

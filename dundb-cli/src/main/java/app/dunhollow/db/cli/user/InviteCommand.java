@@ -61,7 +61,7 @@ public final class InviteCommand extends DeviceCommand {
         session.sendRequest("POST", ApiClient.getGroupPath(groupId, "invitations"), options);
     String invitation = result.path("invitation").asText();
     if (Objects.requireNonNullElse(drawQrCode, TerminalText.isInteractive() && !isJson())) {
-      TerminalText.drawQrCode(invitation).forEach(getErr()::println);
+      TerminalQrCode.drawLines(invitation).forEach(getErr()::println);
     }
     printResult(result, invitation);
     awaitReplication(session, groupId);

@@ -35,7 +35,7 @@ public final class SqlCommand extends DeviceCommand {
       throw new InvalidRequestException("Both SQL and --file are given, expected one of them");
     }
     String groupId = group.selectGroupId(session);
-    SqlRunner runner = new SqlRunner(session, groupId, getOut(), isJson());
+    SqlRunner runner = new SqlRunner(session, groupId, new ResultPrinter(getOut(), isJson()));
     SqlShell shell = new SqlShell(runner, getErr());
     if (script != null) {
       shell.runInput(script);

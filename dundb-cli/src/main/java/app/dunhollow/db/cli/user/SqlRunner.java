@@ -1,46 +1,37 @@
 package app.dunhollow.db.cli.user;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import app.dunhollow.db.SqlStatement;
-import app.dunhollow.db.cli.TerminalText;
 import app.dunhollow.db.error.ErrorCode;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.server.command.TextInput;
 import app.dunhollow.db.server.node.ApiClient;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
-import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs SQL scripts on one group and prints their results. The statements between BEGIN and COMMIT
- * are sent together at the COMMIT, so an open transaction never blocks the group's sync.
+ * Runs SQL scripts on one group. The statements between BEGIN and COMMIT are sent together at the
+ * COMMIT, so an open transaction never blocks the group's sync.
  */
 final class SqlRunner {
   private final DeviceSession session;
   private final String groupId;
-  private final PrintWriter output;
-  private final boolean json;
+  private final ResultPrinter printer;
   private @Nullable List<String> openTransaction;
   private boolean committed;
 
-  SqlRunner(DeviceSession session, String groupId, PrintWriter output, boolean json) {
+  SqlRunner(DeviceSession session, String groupId, ResultPrinter printer) {
     this.session = session;
     this.groupId = groupId;
-    this.output = output;
-    this.json = json;
+    this.printer = printer;
   }
 
   /** Reads a SQL file. An empty one is an error, because a failed export leaves such a file. */
@@ -83,10 +74,7 @@ final class SqlRunner {
         session
             .sendRequest("GET", ApiClient.getGroupPath(groupId, resource), null)
             .path(resource)) {
-      (element.asText() + suffix)
-          .lines()
-          .map(TerminalText::escapeControls)
-          .forEach(output::println);
+      printer.printText(element.asText() + suffix);
     }
   }
 
@@ -127,7 +115,7 @@ final class SqlRunner {
       executeTransaction(List.of(sql));
       return;
     }
-    printResponse(result);
+    printer.printResponse(result);
   }
 
   private void executeTransaction(List<String> statements) throws IOException {
@@ -135,47 +123,6 @@ final class SqlRunner {
     InputStream acknowledgement =
         session.openResponse("POST", ApiClient.getGroupPath(groupId, "execute"), body);
     committed = true;
-    printResponse(acknowledgement);
-  }
-
-  private void printResponse(InputStream response) throws IOException {
-    try (response) {
-      if (json) {
-        new InputStreamReader(response, UTF_8).transferTo(output);
-        output.println();
-      } else {
-        printTables(DeviceSession.JSON.createParser(response));
-      }
-    }
-  }
-
-  /** Prints every result in a response to a query or a transaction, one row at a time. */
-  private void printTables(JsonParser parser) throws IOException {
-    List<String> columns = List.of();
-    while (parser.nextToken() != null) {
-      String field = parser.currentToken().isStructStart() ? parser.currentName() : null;
-      if ("columns".equals(field)) {
-        columns = readValues(parser);
-      } else if ("rows".equals(field) && !columns.isEmpty()) {
-        TablePrinter table = new TablePrinter(output, columns);
-        while (parser.nextToken() == JsonToken.START_ARRAY) {
-          table.addRow(readValues(parser));
-        }
-        table.flushRows();
-      } else if ("error".equals(field)) {
-        throw new ApiException(parser.readValueAs(JsonNode.class));
-      }
-    }
-  }
-
-  private static List<String> readValues(JsonParser parser) throws IOException {
-    List<String> values = new ArrayList<>();
-    for (JsonNode value : parser.readValueAs(JsonNode.class)) {
-      values.add(
-          value.isObject()
-              ? "x'" + HexFormat.of().formatHex(value.path("base64").binaryValue()) + "'"
-              : value.asText("NULL"));
-    }
-    return values;
+    printer.printResponse(acknowledgement);
   }
 }

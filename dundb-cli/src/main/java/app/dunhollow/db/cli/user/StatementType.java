@@ -1,5 +1,6 @@
 package app.dunhollow.db.cli.user;
 
+import app.dunhollow.db.SqlStatement;
 import app.dunhollow.db.error.InvalidSqlException;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -15,12 +16,12 @@ enum StatementType {
   ROLLBACK,
   WRITE;
 
-  private static final Pattern FIRST_KEYWORD =
-      Pattern.compile("(?s)(?:\\s++|--[^\\n]*+|/\\*.*?\\*/)*+(\\w+)");
+  private static final Pattern FIRST_KEYWORD = Pattern.compile("\\w+");
 
+  /** {@code sql} is from {@link SqlStatement#splitScript}, so no comment precedes its keyword. */
   static StatementType classify(String sql) {
     Matcher matcher = FIRST_KEYWORD.matcher(sql);
-    return switch (matcher.lookingAt() ? matcher.group(1).toUpperCase(Locale.ROOT) : "") {
+    return switch (matcher.lookingAt() ? matcher.group().toUpperCase(Locale.ROOT) : "") {
       case "SELECT", "VALUES", "EXPLAIN" -> QUERY;
       case "WITH" -> COMMON_TABLE_EXPRESSION;
       case "BEGIN" -> BEGIN;

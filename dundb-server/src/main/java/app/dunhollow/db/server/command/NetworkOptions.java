@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options with which a command connects its devices to other machines. */
@@ -36,12 +37,7 @@ public final class NetworkOptions {
       description = "Where members reach --listen, such as a reverse proxy's URI. Repeatable.")
   private List<String> advertisedAddresses = new ArrayList<>();
 
-  @Option(
-      names = "--proxy",
-      paramLabel = "URI",
-      description =
-          "Send every outgoing connection through socks5://[USER:PASSWORD@]ADDR or http://[USER:PASSWORD@]ADDR.")
-  private @Nullable String proxyUri;
+  @Mixin private final ProxyOption proxy = new ProxyOption();
 
   @Option(names = "--lan-discovery", description = "Find members on the local network by mDNS.")
   private boolean lanDiscovery;
@@ -52,7 +48,7 @@ public final class NetworkOptions {
         && relays.isEmpty()
         && advertisedAddresses.isEmpty()
         && listenAddress == null
-        && proxyUri == null
+        && proxy.getUri() == null
         && !lanDiscovery;
   }
 
@@ -67,8 +63,8 @@ public final class NetworkOptions {
     if (listenAddress != null) {
       builder.listen(listenAddress);
     }
-    if (proxyUri != null) {
-      builder.proxy(proxyUri.replace("{index}", Integer.toString(deviceIndex)));
+    if (proxy.getUri() != null) {
+      builder.proxy(proxy.getUri().replace("{index}", Integer.toString(deviceIndex)));
     }
     return builder;
   }
