@@ -11,7 +11,7 @@ import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.keys.KeyRing;
-import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.rig.cluster.ChildProcess;
 import app.dunhollow.db.rig.cluster.DeviceClient;
 import app.dunhollow.db.rig.cluster.LocalCluster;
@@ -110,7 +110,7 @@ class ConfidentialityTest {
     try (GroupDatabase database =
         new GroupDatabase(file, groupId, identity.getId(), environment, changes -> {})) {
       KeyRing keys =
-          new GroupState(new Machine(identity, environment, null), groupId, database, database)
+          new ReplicaState(new Machine(identity, environment, null), groupId, database, database)
               .getKeyRing();
       secrets.put(
           "content key of " + groupId,

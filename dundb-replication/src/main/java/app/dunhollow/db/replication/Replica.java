@@ -15,7 +15,7 @@ import app.dunhollow.db.replication.link.StreamListener;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.state.Gate;
-import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import app.dunhollow.db.replication.sync.Channel;
 import app.dunhollow.db.replication.sync.OpeningMessage;
@@ -140,7 +140,7 @@ public final class Replica {
 
   /** Stores a new group: its founding record, its first commit and that commit's rows, at once. */
   public void found(Founding founding, ByteString firstPayload) {
-    GroupState state = getEngine().getState();
+    ReplicaState state = getEngine().getState();
     if (state.hasFounding()
         || !founding.getGroupId().equals(groupId)
         || !founding.getFounder().equals(machine.identity().getId())) {
@@ -177,7 +177,7 @@ public final class Replica {
   /** Appends a control record. It is not durable until the next flush. */
   public LocalCommit appendControl(ByteString record) {
     createPermissions().checkMember();
-    GroupState state = getEngine().getState();
+    ReplicaState state = getEngine().getState();
     LocalCommit appended = state.appendControl(record);
     state.rotateKeyEarly();
     return appended;
@@ -312,7 +312,7 @@ public final class Replica {
         engine =
             new SyncEngine(
                 machine,
-                new GroupState(machine, groupId, store, tables),
+                new ReplicaState(machine, groupId, store, tables),
                 hostPolicy,
                 this::queueEvent);
       } catch (CorruptRecordException e) {

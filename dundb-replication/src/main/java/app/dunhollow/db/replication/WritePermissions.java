@@ -5,10 +5,10 @@ import app.dunhollow.db.error.NotYetSyncedException;
 import app.dunhollow.db.error.PermissionDeniedException;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.GateRecord;
-import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.state.ReplicaState;
 
 /** Checks a local write of {@code self} against the gate and the device's role. */
-record WritePermissions(GroupState state, MachineId self, JoinState joinState) {
+record WritePermissions(ReplicaState state, MachineId self, JoinState joinState) {
   /** Throws unless the gate is open and this device has the role that a commit needs. */
   void checkCommit(boolean needsAdmin) {
     Role role = checkMember();

@@ -19,10 +19,10 @@ import java.util.Set;
 
 /** The checks that entries and snapshots from one peer pass before they change anything. */
 public final class EntryValidator {
-  private final GroupState state;
+  private final ReplicaState state;
   private final MachineId forwarder;
 
-  public EntryValidator(GroupState state, MachineId forwarder) {
+  public EntryValidator(ReplicaState state, MachineId forwarder) {
     this.state = state;
     this.forwarder = forwarder;
   }

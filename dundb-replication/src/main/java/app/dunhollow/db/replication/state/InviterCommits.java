@@ -21,14 +21,14 @@ public final class InviterCommits {
   private InviterCommits() {}
 
   /** Returns whether the log holds as many commits of each present writer as the inviter did. */
-  public static boolean areHeld(GroupState state, InvitationRecord invitation) {
+  public static boolean areHeld(ReplicaState state, InvitationRecord invitation) {
     return listSequences(state).entrySet().stream()
         .allMatch(
             held -> held.getValue() >= invitation.getCommitSequencesOrDefault(held.getKey(), 0));
   }
 
   /** Adds the log's sequences to {@code record} if it is an invitation. */
-  static ByteString addToInvitation(GroupState state, ByteString record) {
+  static ByteString addToInvitation(ReplicaState state, ByteString record) {
     if (!Membership.isInvitationRecord(record)) {
       return record;
     }
@@ -42,7 +42,7 @@ public final class InviterCommits {
   }
 
   /** Former writers are left out, because other machines may refuse their late commits for good. */
-  private static Map<Long, Long> listSequences(GroupState state) {
+  private static Map<Long, Long> listSequences(ReplicaState state) {
     Map<Long, Long> sequences = new TreeMap<>();
     for (Endpoint device : state.getMembership().getDevices()) {
       if (requireNonNull(state.getMembership().getRole(device.id())).canWrite()) {

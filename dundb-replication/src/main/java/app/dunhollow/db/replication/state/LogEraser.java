@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * deletion.
  */
 public final class LogEraser {
-  private final GroupState state;
+  private final ReplicaState state;
   private final Clock clock;
   private final RecordStore store;
   private final DeletionProgress deletion;
@@ -27,7 +27,7 @@ public final class LogEraser {
   /** Null unless {@link #requestErasure} was called. */
   private @Nullable List<ByteString> refusedHashes;
 
-  LogEraser(GroupState state, Clock clock) {
+  LogEraser(ReplicaState state, Clock clock) {
     this.state = state;
     this.clock = clock;
     store = state.getStore();

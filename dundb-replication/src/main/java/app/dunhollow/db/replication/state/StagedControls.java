@@ -22,12 +22,12 @@ public final class StagedControls {
   private final EntryValidator validator;
   private final Membership membership;
   private final Map<EntryId, Entry> entries = new LinkedHashMap<>();
-  private final GroupState state;
+  private final ReplicaState state;
   private long byteCount;
   private long membershipVersion;
 
   /** Stages records on top of {@code membership}, which this object modifies. */
-  public StagedControls(GroupState state, MachineId forwarder, Membership membership) {
+  public StagedControls(ReplicaState state, MachineId forwarder, Membership membership) {
     this.validator = new EntryValidator(state, forwarder);
     this.membership = membership;
     this.state = state;

@@ -12,7 +12,7 @@ import app.dunhollow.db.replication.proto.DeletionState;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.state.EntryValidator;
-import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -31,7 +31,7 @@ final class CommitFilter {
   private static final long QUOTA_RETRY_MILLIS = 5_000;
 
   private final SyncContext context;
-  private final GroupState state;
+  private final ReplicaState state;
   private final Channel channel;
   private final Map<MachineId, ByteString> firstRefusedHashes = new LinkedHashMap<>();
 

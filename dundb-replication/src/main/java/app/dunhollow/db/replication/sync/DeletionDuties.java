@@ -5,7 +5,7 @@ import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.membership.Deletions;
 import app.dunhollow.db.replication.proto.DeletionState;
-import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +24,7 @@ final class DeletionDuties {
 
   /** Runs before each commit, so that a control record and its effect on the tables are atomic. */
   static void updateStage(SyncContext context) {
-    GroupState state = context.state;
+    ReplicaState state = context.state;
     DeletionState.Stage stage = state.getDeletion().getStage();
     if (!state.hasFounding() || !state.getMembership().isDeleted()) {
       if (stage != DeletionState.Stage.NONE) {

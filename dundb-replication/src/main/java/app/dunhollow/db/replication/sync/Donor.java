@@ -14,7 +14,7 @@ import app.dunhollow.db.replication.proto.Refusal;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
-import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Donor {
 
   private final SyncContext context;
-  private final GroupState state;
+  private final ReplicaState state;
   private final JoinTransfers transfers;
   private final JoinQueue queue;
   private final FanOutPacer pacer;

@@ -8,7 +8,7 @@ import app.dunhollow.db.replication.proto.CursorRecord;
 import app.dunhollow.db.replication.proto.EntryReference;
 import app.dunhollow.db.replication.proto.Holdings;
 import app.dunhollow.db.replication.proto.LogPosition;
-import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
 import java.util.List;
 
@@ -28,7 +28,7 @@ final class HoldingsDescriber {
   /** The first answer arrives within this time at 900 ms of delay. */
   private static final long STARTUP_MILLIS = 4_000;
 
-  private final GroupState state;
+  private final ReplicaState state;
   private final Progress progress;
   private final Clock clock;
   private final long startupEndMillis;
@@ -37,7 +37,7 @@ final class HoldingsDescriber {
   private long hashedLogEnd = -1;
   private ByteString frontierHash = ByteString.EMPTY;
 
-  HoldingsDescriber(GroupState state, Progress progress, Clock clock) {
+  HoldingsDescriber(ReplicaState state, Progress progress, Clock clock) {
     this.state = state;
     this.progress = progress;
     this.clock = clock;

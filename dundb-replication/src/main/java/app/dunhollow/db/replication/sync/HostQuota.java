@@ -8,7 +8,7 @@ import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.Role;
-import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +25,11 @@ final class HostQuota {
 
   private static final ByteString KEY = RecordType.QUOTA.createKey();
 
-  private final GroupState state;
+  private final ReplicaState state;
   private final @Nullable HostPolicy policy;
   private long initialQuotaBytes;
 
-  HostQuota(GroupState state, @Nullable HostPolicy policy) {
+  HostQuota(ReplicaState state, @Nullable HostPolicy policy) {
     this.state = state;
     this.policy = policy;
   }

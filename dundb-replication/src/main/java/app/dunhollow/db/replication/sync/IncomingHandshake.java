@@ -12,7 +12,7 @@ import app.dunhollow.db.replication.proto.ProofRequest;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.proto.SessionState;
 import app.dunhollow.db.replication.proto.SyncMessage;
-import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.state.StagedControls;
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class IncomingHandshake implements ChannelHandler {
   private final SyncContext context;
-  private final GroupState state;
+  private final ReplicaState state;
   private final Channel channel;
   private final Donor donor;
   private @Nullable SessionState openingState;

@@ -19,8 +19,8 @@ import app.dunhollow.db.replication.proto.JoinRequest;
 import app.dunhollow.db.replication.proto.Refusal;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
-import app.dunhollow.db.replication.state.GroupState;
 import app.dunhollow.db.replication.state.InviterCommits;
+import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -45,7 +45,7 @@ final class Joiner {
   private static final int MAX_CANDIDATES = 16;
 
   private final SyncContext context;
-  private final GroupState state;
+  private final ReplicaState state;
   private final Invitation invitation;
   private final ByteString proof;
   private final List<Endpoint> candidates = new ArrayList<>();

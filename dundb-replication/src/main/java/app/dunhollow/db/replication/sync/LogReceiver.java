@@ -8,7 +8,7 @@ import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.Holdings;
 import app.dunhollow.db.replication.state.EntryValidator;
-import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,7 +18,7 @@ final class LogReceiver {
   private static final int MAX_UNPROVED_TIPS = 8_192;
 
   private final SyncContext context;
-  private final GroupState state;
+  private final ReplicaState state;
   private final MachineId peer;
   private final EntryValidator validator;
   private final LogSender sender;

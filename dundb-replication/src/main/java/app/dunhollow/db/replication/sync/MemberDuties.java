@@ -4,7 +4,7 @@ import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.membership.KeyAccess;
-import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -50,7 +50,7 @@ final class MemberDuties {
 
   /** Runs when the device has synced or loaded, and after each change of the membership. */
   void update() {
-    GroupState state = context.state;
+    ReplicaState state = context.state;
     if (state.getMembership().getRole(context.self) == null) {
       return;
     }

@@ -8,7 +8,7 @@ import app.dunhollow.db.replication.proto.ProofRequest;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.proto.SessionState;
 import app.dunhollow.db.replication.proto.SyncMessage;
-import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
 import java.util.List;
 
@@ -24,7 +24,7 @@ final class OutgoingHandshake implements ChannelHandler {
   private static final int MAX_BACKOFF_EXPONENT = 8;
 
   private final SyncContext context;
-  private final GroupState state;
+  private final ReplicaState state;
   private final Endpoint peer;
   private final Route route;
   private final DialPriority priority;

@@ -8,7 +8,7 @@ import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.CursorRecord;
 import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.replication.proto.ProgressRecord;
-import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
@@ -26,7 +26,7 @@ final class Progress {
   private static final ByteString KEY = RecordType.PROGRESS.createKey();
 
   private final MachineId self;
-  private final GroupState state;
+  private final ReplicaState state;
   private final Map<MachineId, CursorRecord> cursors = new HashMap<>();
   private final Map<ByteString, MessageLite> unsavedRecords = new HashMap<>();
   private ProgressRecord record;
@@ -39,7 +39,7 @@ final class Progress {
 
   private long countedPosition;
 
-  Progress(MachineId self, GroupState state) {
+  Progress(MachineId self, ReplicaState state) {
     this.self = self;
     this.state = state;
     record = loadRecord(KEY, ProgressRecord.parser(), ProgressRecord.getDefaultInstance());

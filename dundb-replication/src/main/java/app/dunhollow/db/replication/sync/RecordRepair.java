@@ -8,8 +8,8 @@ import app.dunhollow.db.replication.proto.RepairReply;
 import app.dunhollow.db.replication.proto.RepairRequest;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
-import app.dunhollow.db.replication.state.GroupState;
 import app.dunhollow.db.replication.state.LogApplier;
+import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
@@ -28,7 +28,7 @@ final class RecordRepair {
   /** Damage is often local, and each entry that is found later costs another round trip. */
   private static final int NEIGHBOR_CHECK_COUNT = 64;
 
-  private final GroupState state;
+  private final ReplicaState state;
 
   /**
    * The request for each corrupt record, in key order: an entry is rebuilt from its predecessor.
@@ -37,7 +37,7 @@ final class RecordRepair {
 
   private long nextRequestMillis;
 
-  RecordRepair(GroupState state) {
+  RecordRepair(ReplicaState state) {
     this.state = state;
   }
 

@@ -9,7 +9,7 @@ import app.dunhollow.db.replication.proto.EntryReference;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.state.Gate;
-import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -75,7 +75,7 @@ final class ReinstatementProbe implements ChannelHandler {
   }
 
   /** A removed admin's last records may have reached nobody but the device that it removed. */
-  private static boolean canJudgeRemoval(GroupState state, EntryId removal) {
+  private static boolean canJudgeRemoval(ReplicaState state, EntryId removal) {
     MachineId author = removal.chain().author();
     return state.getAncestry().containsEntry(removal)
         || (state.getMembership().couldCommit(author, true)

@@ -7,7 +7,7 @@ import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.proto.ProofRequest;
-import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.state.StagedControls;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -25,7 +25,7 @@ final class RemovalNotice {
    * @param peerEntries the records in {@code membership} that only the peer has stored
    */
   static ProofRequest.Builder createRequest(
-      GroupState state, MachineId peer, Membership membership, Collection<Entry> peerEntries) {
+      ReplicaState state, MachineId peer, Membership membership, Collection<Entry> peerEntries) {
     ProofRequest.Builder request = ProofRequest.newBuilder();
     if (!membership.isRemoved(peer)) {
       return request;
@@ -36,7 +36,7 @@ final class RemovalNotice {
     List<ByteString> entries = new ArrayList<>();
     int removalIndex = 0;
     for (LogItem item : state.getLog().readControlItems()) {
-      GroupState.addControlItem(replayed, item);
+      ReplicaState.addControlItem(replayed, item);
       entries.add(item.getEntry());
       if (!replayed.isRemoved(peer)) {
         removalIndex = entries.size();
@@ -57,7 +57,7 @@ final class RemovalNotice {
     if (entries.isEmpty() || context.isHost()) {
       return false;
     }
-    GroupState state = context.state;
+    ReplicaState state = context.state;
     StagedControls evidence = new StagedControls(state, peer, state.getMembership().copy());
     evidence.addEntries(entries);
     if (!evidence.getMembership().isRemoved(context.self)) {

@@ -10,7 +10,7 @@ import app.dunhollow.db.replication.proto.SnapshotOffer;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
-import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.state.StagedControls;
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -31,7 +31,7 @@ final class SnapshotReceiver {
       StoredSnapshot snapshot, StagedControls controls, @Nullable SymmetricKey earlyKey) {}
 
   private final SyncContext context;
-  private final GroupState state;
+  private final ReplicaState state;
   private final Channel channel;
   private final CommitFilter filter;
   private final LogSender sender;

@@ -10,7 +10,7 @@ import app.dunhollow.db.replication.proto.SnapshotBuildRequest;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.snapshot.SnapshotBuilder;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
-import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +35,7 @@ final class SnapshotScheduler {
   private static final long RETRY_MILLIS = 60_000;
 
   private final SyncContext context;
-  private final GroupState state;
+  private final ReplicaState state;
   private final SnapshotBuilder builder;
   private long commitBytes;
   private long lastCommitMillis;

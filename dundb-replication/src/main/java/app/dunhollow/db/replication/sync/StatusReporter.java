@@ -6,14 +6,14 @@ import app.dunhollow.db.replication.ReplicaStatus;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
-import app.dunhollow.db.replication.state.GroupState;
 import app.dunhollow.db.replication.state.LogApplier;
+import app.dunhollow.db.replication.state.ReplicaState;
 import org.jspecify.annotations.Nullable;
 
 /** Derives a replica's status from its durable state and its sessions. */
 final class StatusReporter {
   private final SyncContext context;
-  private final GroupState state;
+  private final ReplicaState state;
   private boolean caughtUp;
   private int connectedPeerCount;
 

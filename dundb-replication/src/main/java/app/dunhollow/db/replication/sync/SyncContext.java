@@ -7,7 +7,7 @@ import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.Route;
-import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class SyncContext {
   final Machine machine;
   final MachineId self;
-  final GroupState state;
+  final ReplicaState state;
 
   /** Null on a device. */
   final @Nullable HostPolicy hostPolicy;
@@ -77,7 +77,7 @@ final class SyncContext {
   private long timerMillis = Long.MAX_VALUE;
 
   SyncContext(
-      Machine machine, GroupState state, @Nullable HostPolicy hostPolicy, Executor executor) {
+      Machine machine, ReplicaState state, @Nullable HostPolicy hostPolicy, Executor executor) {
     this.machine = machine;
     this.self = machine.identity().getId();
     this.state = state;

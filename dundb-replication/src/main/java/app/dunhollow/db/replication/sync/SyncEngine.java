@@ -10,7 +10,7 @@ import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.link.PeerStream;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.Refusal;
-import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -30,7 +30,7 @@ public final class SyncEngine {
   private static final long PROGRESS_SAVE_DELAY_MILLIS = 1_000;
 
   private final SyncContext context;
-  private final GroupState state;
+  private final ReplicaState state;
   private final FanOutPacer pacer;
   private final Donor donor;
   private final MemberDuties duties;
@@ -50,7 +50,7 @@ public final class SyncEngine {
    * @param executor the group's executor, which runs the commit sequence after its tasks
    */
   public SyncEngine(
-      Machine machine, GroupState state, @Nullable HostPolicy hostPolicy, Executor executor) {
+      Machine machine, ReplicaState state, @Nullable HostPolicy hostPolicy, Executor executor) {
     this.state = state;
     context = new SyncContext(machine, state, hostPolicy, executor);
     pacer = new FanOutPacer(context);
@@ -62,7 +62,7 @@ public final class SyncEngine {
     topology = hostTopology;
   }
 
-  public GroupState getState() {
+  public ReplicaState getState() {
     return state;
   }
 

@@ -3,8 +3,8 @@ package app.dunhollow.db.rig.bench;
 import static app.dunhollow.db.rig.cluster.TestbedOptions.requireAtLeast;
 
 import app.dunhollow.db.core.runtime.Cancellable;
-import app.dunhollow.db.rig.cluster.Choices;
 import app.dunhollow.db.rig.cluster.EmulatedDevice;
+import app.dunhollow.db.rig.cluster.Sampling;
 import app.dunhollow.db.rig.cluster.Tasks;
 import app.dunhollow.db.rig.cluster.Testbed;
 import app.dunhollow.db.rig.cluster.TestbedOptions;
@@ -204,11 +204,11 @@ final class HealBenchCommand implements Callable<Integer> {
 
   private Set<EmulatedMachine> drawSide(Testbed testbed, List<EmulatedDevice> members) {
     Set<EmulatedMachine> side = new HashSet<>();
-    Choices.drawHalf(members, random).forEach(member -> side.add(member.machine()));
+    Sampling.drawHalf(members, random).forEach(member -> side.add(member.machine()));
     for (List<Testbed.Server> servers : List.of(testbed.getHosts(), testbed.getRelays())) {
       List<Testbed.Server> liveServers =
           servers.stream().filter(server -> server.process().isAlive()).toList();
-      Choices.drawHalf(liveServers, random).forEach(server -> side.add(server.machine()));
+      Sampling.drawHalf(liveServers, random).forEach(server -> side.add(server.machine()));
     }
     return side;
   }

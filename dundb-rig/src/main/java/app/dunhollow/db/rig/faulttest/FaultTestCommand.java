@@ -108,8 +108,8 @@ public final class FaultTestCommand implements Callable<Integer> {
     Recorder recorder = new Recorder(history);
     Workload workload =
         new Workload(recorder, devices, getHostedDeviceCount(), groupCount, random.nextLong());
-    FaultInjector injector =
-        new FaultInjector(testbed, devices, workload, recorder, random.nextLong());
+    ClusterFaultInjector injector =
+        new ClusterFaultInjector(testbed, devices, workload, recorder, random.nextLong());
     HealObserver observer = new HealObserver(recorder);
     boolean lastRound = false;
     for (int round = 0; !lastRound; round++) {

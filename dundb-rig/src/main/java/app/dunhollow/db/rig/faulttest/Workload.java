@@ -2,8 +2,8 @@ package app.dunhollow.db.rig.faulttest;
 
 import app.dunhollow.db.rig.checker.Call;
 import app.dunhollow.db.rig.checker.Event.ReadKind;
-import app.dunhollow.db.rig.cluster.Choices;
 import app.dunhollow.db.rig.cluster.EmulatedDevice;
+import app.dunhollow.db.rig.cluster.Sampling;
 import app.dunhollow.db.rig.cluster.Tasks;
 import app.dunhollow.db.rig.faulttest.TestGroup.IssuedInvitation;
 import java.time.Duration;
@@ -77,7 +77,7 @@ final class Workload {
     startGenerator(writesPerSecond, this::writeToRandomGroup);
     startGenerator(
         JOINS_PER_DEVICE_SECOND * devices.size(),
-        () -> joinRandomGroup(Choices.drawOne(devices, random)));
+        () -> joinRandomGroup(Sampling.drawOne(devices, random)));
     startGenerator(INVITATIONS_PER_SECOND, this::renewRandomInvitation);
   }
 
@@ -96,7 +96,7 @@ final class Workload {
   /** The removed device keeps writing, as a device does that has not heard of its removal. */
   void removeRandomMember() {
     TestGroup group = getOldestActiveGroup();
-    for (EmulatedDevice member : Choices.shuffleItems(group.getMembers(), random)) {
+    for (EmulatedDevice member : Sampling.shuffleItems(group.getMembers(), random)) {
       String memberId = recorder.readStatus(member, group).path("member_id").textValue();
       if (memberId != null && !member.equals(group.founder)) {
         if (!recorder.removeMember(group, member, memberId).wasRefused()) {
@@ -130,7 +130,7 @@ final class Workload {
             : devices.subList(hostedDeviceCount, devices.size());
     TestGroup group =
         recorder.foundGroup(
-            Choices.drawOne(candidates, random),
+            Sampling.drawOne(candidates, random),
             (hosted ? "hosted-" : "hostless-") + groups.size());
     for (int index = 0; index < INITIAL_COMMIT_COUNT; index++) {
       recorder.runTransaction(group.founder, group, transactions.generateLargeInsert());
@@ -138,7 +138,7 @@ final class Workload {
     group.invitation = recorder.createInvitation(group).orElseThrow();
     groups.add(0, group);
     for (EmulatedDevice device :
-        Choices.shuffleItems(devices, random).subList(0, devices.size() / 4)) {
+        Sampling.shuffleItems(devices, random).subList(0, devices.size() / 4)) {
       generators.add(Tasks.runAsync(() -> tryJoin(device, group)));
     }
   }
@@ -164,8 +164,8 @@ final class Workload {
   }
 
   private void writeToRandomGroup() {
-    TestGroup group = Choices.drawSkewed(getActiveGroups(), random);
-    EmulatedDevice device = Choices.drawSkewed(List.copyOf(group.devices), random);
+    TestGroup group = Sampling.drawSkewed(getActiveGroups(), random);
+    EmulatedDevice device = Sampling.drawSkewed(List.copyOf(group.devices), random);
     if (device.process().isAlive()) {
       writeOnce(device, group);
     }
@@ -177,14 +177,14 @@ final class Workload {
   }
 
   private void renewRandomInvitation() {
-    TestGroup group = Choices.drawOne(getActiveGroups(), random);
+    TestGroup group = Sampling.drawOne(getActiveGroups(), random);
     if (group.invitation != null) {
       recorder.createInvitation(group).ifPresent(invitation -> group.invitation = invitation);
     }
   }
 
   private void joinRandomGroup(EmulatedDevice device) {
-    for (TestGroup group : Choices.shuffleItems(getActiveGroups(), random)) {
+    for (TestGroup group : Sampling.shuffleItems(getActiveGroups(), random)) {
       if (tryJoin(device, group)) {
         return;
       }

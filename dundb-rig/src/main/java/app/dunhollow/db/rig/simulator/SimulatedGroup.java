@@ -5,7 +5,7 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.LogItem;
-import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -104,7 +104,7 @@ final class SimulatedGroup {
     for (SimulatedReplica replica : replicas) {
       for (LogItem item : replica.readRecords(RecordType.CONTROL, LogItem.parser())) {
         if (addedHashes.add(item.getHash())) {
-          GroupState.addControlItem(membership, item);
+          ReplicaState.addControlItem(membership, item);
         }
       }
     }

@@ -19,7 +19,7 @@ import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.EntryValidator;
-import app.dunhollow.db.replication.state.GroupState;
+import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
@@ -81,7 +81,7 @@ final class GroupCopies {
   static SortedMap<ByteString, ByteString> buildRecords(
       Machine machine, HostPolicy policy, MachineId source, GroupId groupId, GroupCopy copy) {
     CapturingStore store = new CapturingStore();
-    GroupState state = new GroupState(machine, groupId, store, null);
+    ReplicaState state = new ReplicaState(machine, groupId, store, null);
     Founding founding = state.verifyFounding(copy.getFounding());
     checkInput(policy.acceptsGroup(founding), "The fleet has not authorized the group");
     state.storeFounding(founding);
@@ -100,7 +100,7 @@ final class GroupCopies {
     return store.records;
   }
 
-  private static void appendEntries(GroupState state, MachineId source, GroupCopy copy) {
+  private static void appendEntries(ReplicaState state, MachineId source, GroupCopy copy) {
     EntryValidator validator = new EntryValidator(state, source);
     for (Entry entry : validator.authenticateEntries(copy.getEntriesList())) {
       checkInput(
@@ -116,7 +116,7 @@ final class GroupCopies {
     }
   }
 
-  private static void storeSnapshot(GroupState state, MachineId source, GroupCopy copy) {
+  private static void storeSnapshot(ReplicaState state, MachineId source, GroupCopy copy) {
     Manifest manifest =
         new Manifest(
             state.getGroupId(),
@@ -135,7 +135,7 @@ final class GroupCopies {
   }
 
   private static void checkAuthor(
-      GroupState state, MachineId author, boolean needsAdmin, MachineId source) {
+      ReplicaState state, MachineId author, boolean needsAdmin, MachineId source) {
     EntryValidator.checkAccepted(
         state.getMembership().acceptsCommit(author, needsAdmin, source), author);
   }

@@ -24,7 +24,7 @@ public final class RelayServer implements AutoCloseable {
         new SocketServer(
             builder.listenAddress,
             threads.getEventLoops(),
-            socket -> socket.setListener(new RequestHandler(socket, state)));
+            socket -> socket.setListener(new RelayRequestHandler(socket, state)));
     Gauge.builder("dundb.relay.sockets", server::getSocketCount)
         .description("Open sockets of any kind")
         .register(builder.meterRegistry);

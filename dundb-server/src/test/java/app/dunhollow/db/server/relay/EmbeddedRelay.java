@@ -93,7 +93,7 @@ final class EmbeddedRelay implements AutoCloseable {
       channel.freezeTime();
       channels.add(channel);
       PacketSocket socket = SocketServer.createAcceptedSocket(channel, unauthenticatedBudget);
-      socket.setListener(new RequestHandler(socket, state));
+      socket.setListener(new RelayRequestHandler(socket, state));
     }
 
     boolean isOpen() {

@@ -60,7 +60,7 @@ final class TextReader {
   }
 
   private void appendToken(byte[] source, int offset, int byteCount, int maxBytes) {
-    boolean word = Tokenizer.isWordCharacter(source[offset] & 0xff);
+    boolean word = TextTokenizer.isWordCharacter(source[offset] & 0xff);
     int start = word && endsWithWord ? length + 1 : length;
     int end = checkRange("Text size", (long) start + byteCount, maxBytes);
     if (end > buffer.length) {

@@ -23,7 +23,7 @@ final class TextWriter {
   }
 
   void writeText(String text) {
-    Tokenizer.forEachToken(text, this::writeToken);
+    TextTokenizer.forEachToken(text, this::writeToken);
     codes.write(Vocabulary.END_CODE);
   }
 

@@ -15,7 +15,7 @@ public final class VocabularyBuilder {
   /** Counts the tokens of {@code value} if a column would encode it as text. */
   public void addValue(@Nullable Object value) {
     if (value instanceof String text && ValueKind.classifyValue(text) == ValueKind.TEXT) {
-      Tokenizer.forEachToken(text, this::addToken);
+      TextTokenizer.forEachToken(text, this::addToken);
     }
   }
 

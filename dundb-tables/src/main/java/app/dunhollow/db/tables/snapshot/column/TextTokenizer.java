@@ -6,8 +6,8 @@ import java.util.function.Consumer;
  * Splits text into maximal runs of word characters and of other characters. A single space between
  * two words is no token, because two adjacent word tokens imply it.
  */
-final class Tokenizer {
-  private Tokenizer() {}
+final class TextTokenizer {
+  private TextTokenizer() {}
 
   /** Classifies a UTF-16 code unit or an unsigned UTF-8 byte; both give the same runs. */
   static boolean isWordCharacter(int character) {

@@ -2,7 +2,7 @@ package app.dunhollow.db.rig.faulttest;
 
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.rig.checker.Event;
-import app.dunhollow.db.rig.cluster.Choices;
+import app.dunhollow.db.rig.cluster.Sampling;
 import app.dunhollow.db.rig.network.EmulatedMachine;
 import app.dunhollow.db.rig.network.NetworkEmulator;
 import java.time.Duration;
@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** Cuts, stalls and resets links. A fault ends after its duration or at the heal. Thread-safe. */
-final class NetworkFaults {
+final class LinkFaults {
   private static final int MAX_STALL_OFFSET_BYTES = 100_000;
 
   private final NetworkEmulator network;
@@ -24,7 +24,7 @@ final class NetworkFaults {
   private final Random random;
   private final Set<Runnable> pendingRepairs = new LinkedHashSet<>();
 
-  NetworkFaults(
+  LinkFaults(
       NetworkEmulator network, List<EmulatedMachine> machines, Recorder recorder, long seed) {
     this.network = network;
     this.machines = machines;
@@ -33,7 +33,7 @@ final class NetworkFaults {
   }
 
   void partitionRandomHalf(Duration duration) {
-    List<EmulatedMachine> side = Choices.drawHalf(machines, random);
+    List<EmulatedMachine> side = Sampling.drawHalf(machines, random);
     trackFault("PARTITION", side, network.partitionMachines(Set.copyOf(side)), duration);
   }
 
@@ -45,11 +45,11 @@ final class NetworkFaults {
   }
 
   void isolateRandomMachine(Duration duration) {
-    isolateMachines(List.of(Choices.drawOne(machines, random)), duration);
+    isolateMachines(List.of(Sampling.drawOne(machines, random)), duration);
   }
 
   void cutOneWay(Duration duration) {
-    Set<EmulatedMachine> senders = Set.copyOf(Choices.drawHalf(machines, random));
+    Set<EmulatedMachine> senders = Set.copyOf(Sampling.drawHalf(machines, random));
     Cancellable cut =
         network.cutLinks(
             (sender, receiver) -> senders.contains(sender) && !senders.contains(receiver));
@@ -58,7 +58,7 @@ final class NetworkFaults {
 
   /** Separates two thirds of the machines from each other; the last third reaches both. */
   void cutNonTransitively(Duration duration) {
-    List<EmulatedMachine> shuffled = Choices.shuffleItems(machines, random);
+    List<EmulatedMachine> shuffled = Sampling.shuffleItems(machines, random);
     int sideSize = shuffled.size() / 3;
     Set<EmulatedMachine> side = Set.copyOf(shuffled.subList(0, sideSize));
     Set<EmulatedMachine> bothSides = new LinkedHashSet<>(shuffled.subList(0, 2 * sideSize));
@@ -73,7 +73,7 @@ final class NetworkFaults {
 
   void resetRandomLinks() {
     List<EmulatedMachine> targets =
-        Choices.shuffleItems(machines, random).subList(0, 1 + machines.size() / 10);
+        Sampling.shuffleItems(machines, random).subList(0, 1 + machines.size() / 10);
     network.resetLinks(targets::contains);
     trackFault("RESET", targets, () -> {}, Duration.ZERO);
   }

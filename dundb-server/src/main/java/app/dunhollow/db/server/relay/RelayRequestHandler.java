@@ -17,7 +17,7 @@ import java.net.ProtocolException;
 import org.jspecify.annotations.Nullable;
 
 /** Reads requests on a new socket until it becomes a registration or a {@link Circuit}. */
-final class RequestHandler implements PacketChannel.Listener {
+final class RelayRequestHandler implements PacketChannel.Listener {
   private static final int MAX_REQUEST_COUNT = 4;
   private static final int MAX_PROOF_BYTES = 2_048;
 
@@ -29,7 +29,7 @@ final class RequestHandler implements PacketChannel.Listener {
 
   private int requestCount;
 
-  RequestHandler(PacketSocket socket, RelayState state) {
+  RelayRequestHandler(PacketSocket socket, RelayState state) {
     this.socket = socket;
     this.state = state;
   }

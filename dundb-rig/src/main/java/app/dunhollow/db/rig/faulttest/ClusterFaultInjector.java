@@ -3,8 +3,8 @@ package app.dunhollow.db.rig.faulttest;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.rig.checker.Event;
 import app.dunhollow.db.rig.cluster.ChildProcess;
-import app.dunhollow.db.rig.cluster.Choices;
 import app.dunhollow.db.rig.cluster.EmulatedDevice;
+import app.dunhollow.db.rig.cluster.Sampling;
 import app.dunhollow.db.rig.cluster.Tasks;
 import app.dunhollow.db.rig.cluster.Testbed;
 import app.dunhollow.db.rig.faulttest.DiskFaults.Disk;
@@ -28,7 +28,7 @@ import java.util.stream.Collectors;
  * Draws each round's overlapping faults, and kills and pauses the processes. A round loses one disk
  * at most, and no device's disk if it removes a member: a hostless group promises only two copies.
  */
-final class FaultInjector {
+final class ClusterFaultInjector {
   private static final int FAULTS_PER_ROUND = 10;
   private static final Duration UNTIL_HEAL = Duration.ofHours(1);
 
@@ -41,10 +41,10 @@ final class FaultInjector {
   private final Workload workload;
   private final Recorder recorder;
   private final Random random;
-  private final NetworkFaults networkFaults;
+  private final LinkFaults networkFaults;
   private final DiskFaults diskFaults;
 
-  FaultInjector(
+  ClusterFaultInjector(
       Testbed testbed,
       List<EmulatedDevice> devices,
       Workload workload,
@@ -61,7 +61,7 @@ final class FaultInjector {
     testbed.getRelays().forEach(relay -> targets.add(createServerTarget("RELAY", relay)));
     List<EmulatedMachine> machines =
         targets.stream().flatMap(target -> target.machines().stream()).toList();
-    networkFaults = new NetworkFaults(testbed.getNetwork(), machines, recorder, random.nextLong());
+    networkFaults = new LinkFaults(testbed.getNetwork(), machines, recorder, random.nextLong());
     diskFaults = new DiskFaults(workload, recorder);
   }
 
@@ -102,7 +102,7 @@ final class FaultInjector {
   }
 
   private void startRandomFault(Duration duration) {
-    String role = Choices.drawOne(List.of("DEVICE", "DEVICE", "HOST", "RELAY"), random);
+    String role = Sampling.drawOne(List.of("DEVICE", "DEVICE", "HOST", "RELAY"), random);
     switch (random.nextInt(10)) {
       case 0, 1, 2 -> startKill(role, duration);
       case 3, 4 ->
@@ -120,7 +120,7 @@ final class FaultInjector {
     drawIdleTarget("DEVICE")
         .ifPresent(
             target -> {
-              EmulatedDevice device = Choices.drawOne(getDevices(target), random);
+              EmulatedDevice device = Sampling.drawOne(getDevices(target), random);
               networkFaults.stallAtRandomByte(device.machine(), duration);
               workload.startJoin(device);
             });
@@ -142,7 +142,7 @@ final class FaultInjector {
     boolean prefersRestore = random.nextInt(3) > 0;
     for (Target target : shuffleIdleTargets(role)) {
       List<Disk> disks =
-          prefersRestore ? target.disks() : Choices.shuffleItems(target.disks(), random);
+          prefersRestore ? target.disks() : Sampling.shuffleItems(target.disks(), random);
       Optional<Disk> candidate = disks.stream().filter(diskFaults::canLose).findFirst();
       if (candidate.isPresent()) {
         Disk disk = candidate.get();
@@ -215,7 +215,7 @@ final class FaultInjector {
   }
 
   private List<Target> shuffleIdleTargets(String role) {
-    return Choices.shuffleItems(targets, random).stream()
+    return Sampling.shuffleItems(targets, random).stream()
         .filter(target -> target.role().equals(role))
         .filter(target -> !processFaults.containsKey(target) || processFaults.get(target).isDone())
         .toList();

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Random;
 
 /** Seeded choices among machines and groups. */
-public final class Choices {
-  private Choices() {}
+public final class Sampling {
+  private Sampling() {}
 
   public static <T> T drawOne(List<T> items, Random random) {
     return items.get(random.nextInt(items.size()));

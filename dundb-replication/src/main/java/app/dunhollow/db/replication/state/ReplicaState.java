@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * Everything that one machine stores about one group, and the operations that change it. Changes
  * are buffered until {@link EntryLog#commit}. If that fails, this object must be discarded.
  */
-public final class GroupState {
+public final class ReplicaState {
   private final Machine machine;
   private final GroupId groupId;
   private final RecordStore store;
@@ -62,7 +62,7 @@ public final class GroupState {
   private long membershipVersion;
 
   /** Loads the group from {@code groupStore}. A host has no {@code tables}. */
-  public GroupState(
+  public ReplicaState(
       Machine machine, GroupId groupId, GroupStore groupStore, @Nullable ReplicatedState tables) {
     this.machine = machine;
     this.groupId = groupId;
