@@ -1,0 +1,291 @@
+package app.dunhollow.db.replication;
+
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.core.runtime.SerialExecutor;
+import app.dunhollow.db.core.state.ReplicatedState;
+import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.replication.link.PeerStream;
+import app.dunhollow.db.replication.link.StreamListener;
+import app.dunhollow.db.replication.state.ReplicaState;
+import app.dunhollow.db.replication.store.CorruptRecordException;
+import app.dunhollow.db.replication.sync.Channel;
+import app.dunhollow.db.replication.sync.OpeningMessage;
+import app.dunhollow.db.replication.sync.SyncEngine;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the events of a {@link Replica}, and commits each batch of them to the store. It loads the
+ * {@link SyncEngine} on demand, and replaces it after a storage failure. The methods that {@link
+ * Replica} forwards are documented there.
+ */
+final class CommitLoop {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+  private static final long RELOAD_DELAY_MILLIS = 1_000;
+
+  private final Machine machine;
+  private final GroupId groupId;
+  private final GroupStore store;
+  private final @Nullable ReplicatedState tables;
+  private final @Nullable HostPolicy hostPolicy;
+  private final ReplicaListener listener;
+  private final SerialExecutor executor;
+
+  /** Accepted streams that are queued for the executor; negative once the replica is closed. */
+  private final AtomicInteger queuedStreamCount = new AtomicInteger();
+
+  private volatile ReplicaStatus status = ReplicaStatus.INITIAL;
+  private @Nullable SyncEngine engine;
+  private @Nullable CompletableFuture<Void> nextFlush;
+  private @Nullable CompletableFuture<Void> revocationsSent;
+  private @Nullable ReplicaError storageError;
+  private Cancellable reloadTimer = () -> {};
+  private boolean flushQueued;
+  private long publishedMembershipVersion;
+
+  CommitLoop(
+      Machine machine,
+      GroupId groupId,
+      GroupStore store,
+      @Nullable ReplicatedState tables,
+      @Nullable HostPolicy hostPolicy,
+      ReplicaListener listener) {
+    this.machine = machine;
+    this.groupId = groupId;
+    this.store = store;
+    this.tables = tables;
+    this.hostPolicy = hostPolicy;
+    this.listener = listener;
+    this.executor = new SerialExecutor(machine.environment().scheduler());
+  }
+
+  SerialExecutor getExecutor() {
+    return executor;
+  }
+
+  ReplicaStatus getStatus() {
+    return status;
+  }
+
+  void open() {
+    getEngine().requestHostSync();
+    flush();
+  }
+
+  CompletableFuture<Void> whenFlushed() {
+    if (nextFlush == null) {
+      nextFlush = new CompletableFuture<>();
+    }
+    queueFlush();
+    return nextFlush;
+  }
+
+  void flush() {
+    SyncEngine currentEngine = getEngine();
+    try {
+      currentEngine.prepareCommit();
+      if (currentEngine.getState().getStore().hasChanges() || store.hasUncommittedRows()) {
+        currentEngine.getState().getLog().commit();
+      }
+    } catch (RuntimeException e) {
+      throw discardUnflushed(e);
+    }
+    CompletableFuture<Void> flushed = nextFlush;
+    nextFlush = null;
+    // The changes are durable, so a failure from here on must not reach the writers.
+    try {
+      publishChanges(currentEngine);
+    } catch (StorageException | CorruptRecordException e) {
+      discardUnflushed(e);
+    } finally {
+      if (flushed != null) {
+        flushed.complete(null);
+      }
+    }
+  }
+
+  RuntimeException discardUnflushed(RuntimeException cause) {
+    RuntimeException failure =
+        cause instanceof CorruptRecordException
+            ? StorageException.forFailure(cause.getMessage() + ", groupId=" + groupId, cause)
+            : cause;
+    LOG.warn(
+        "Reloading the group after a failure: groupId={}, cause={}", groupId, failure.toString());
+    stopEngine(failure);
+    if (failure instanceof StorageException storageFailure) {
+      storageError = new ReplicaError(storageFailure.getCode().name(), storageFailure.getMessage());
+      publishStatus(status.withFailure(storageError));
+    }
+    reloadTimer.cancel();
+    reloadTimer = executor.schedule(RELOAD_DELAY_MILLIS, this::queueFlush);
+    store.rollback();
+    return failure;
+  }
+
+  CompletableFuture<Void> whenRevocationsSent() {
+    CompletableFuture<Void> sent =
+        revocationsSent == null ? new CompletableFuture<>() : revocationsSent;
+    revocationsSent = sent;
+    flush();
+    return sent;
+  }
+
+  boolean closeIfIdle() {
+    if ((engine != null && !engine.isIdle())
+        || !queuedStreamCount.compareAndSet(0, Integer.MIN_VALUE)) {
+      return isClosed();
+    }
+    close();
+    return true;
+  }
+
+  void close() {
+    if (engine != null && !isClosed()) {
+      engine.saveProgress();
+      runGuarded(this::flush);
+    }
+    queuedStreamCount.set(Integer.MIN_VALUE / 2);
+    stopEngine(createClosedException());
+  }
+
+  /** Returns the listener of {@code stream}, or null if the replica is closed. Any thread. */
+  @Nullable StreamListener acceptStream(PeerStream stream, OpeningMessage opening) {
+    if (queuedStreamCount.getAndUpdate(count -> count < 0 ? count : count + 1) < 0) {
+      return null;
+    }
+    Channel channel = Channel.createUnattached(this::queueEvent);
+    executor.execute(
+        () -> {
+          queuedStreamCount.decrementAndGet();
+          runEvent(() -> getEngine().acceptStream(channel, stream, opening));
+          if (engine == null) {
+            stream.close();
+          }
+        });
+    return channel;
+  }
+
+  boolean isLoaded() {
+    return engine != null;
+  }
+
+  SyncEngine getEngine() {
+    if (isClosed()) {
+      throw createClosedException();
+    }
+    if (engine == null) {
+      try {
+        engine =
+            new SyncEngine(
+                machine,
+                new ReplicaState(machine, groupId, store, tables),
+                hostPolicy,
+                this::queueEvent);
+      } catch (CorruptRecordException e) {
+        throw StorageException.forFailure(e.getMessage() + ", groupId=" + groupId, e);
+      }
+      publishedMembershipVersion = 0;
+      if (storageError != null) {
+        engine.reportError(storageError);
+      }
+    }
+    return engine;
+  }
+
+  private void publishChanges(SyncEngine currentEngine) {
+    if (currentEngine.getState().getEraser().isErasureDue()) {
+      currentEngine.close();
+      currentEngine.getState().getEraser().eraseCommits();
+      engine = null;
+      open();
+      return;
+    }
+    long membershipVersion = currentEngine.getState().getMembershipVersion();
+    publishStatus(currentEngine.finishCommit());
+    if (membershipVersion != publishedMembershipVersion && currentEngine.getState().hasFounding()) {
+      publishedMembershipVersion = membershipVersion;
+      listener.onMembershipChanged();
+    }
+    if (revocationsSent != null && !currentEngine.hasUnsentRevocation()) {
+      revocationsSent.complete(null);
+      revocationsSent = null;
+    }
+    if (currentEngine.needsAnotherPass()) {
+      queueFlush();
+    } else if (hostPolicy != null && currentEngine.isIdle()) {
+      listener.onIdle();
+    }
+  }
+
+  private void publishStatus(ReplicaStatus newStatus) {
+    if (!newStatus.equals(status)) {
+      status = newStatus;
+      listener.onStatusChanged(newStatus);
+    }
+  }
+
+  private void queueEvent(Runnable event) {
+    executor.execute(() -> runEvent(event));
+  }
+
+  /** Runs {@code event}, and queues the flush of its changes. */
+  void runEvent(Runnable event) {
+    runGuarded(event);
+    if (engine != null) {
+      queueFlush();
+    }
+  }
+
+  /** The flush runs after the events that are already queued, so they share one fsync. */
+  private void queueFlush() {
+    if (!flushQueued) {
+      flushQueued = true;
+      executor.execute(
+          () -> {
+            flushQueued = false;
+            runGuarded(this::flush);
+          });
+    }
+  }
+
+  private void runGuarded(Runnable action) {
+    if (isClosed()) {
+      return;
+    }
+    boolean wasLoaded = engine != null;
+    try {
+      action.run();
+    } catch (RuntimeException e) {
+      boolean alreadyDiscarded = wasLoaded && engine == null;
+      RuntimeException failure = alreadyDiscarded ? e : discardUnflushed(e);
+      if (!(failure instanceof StorageException)) {
+        throw failure;
+      }
+    }
+  }
+
+  private void stopEngine(RuntimeException failure) {
+    if (engine != null) {
+      engine.close();
+      engine = null;
+    }
+    CompletableFuture<Void> flushed = nextFlush;
+    nextFlush = null;
+    if (flushed != null) {
+      flushed.completeExceptionally(failure);
+    }
+  }
+
+  private boolean isClosed() {
+    return queuedStreamCount.get() < 0;
+  }
+
+  private IllegalStateException createClosedException() {
+    return new IllegalStateException("The group is closed: groupId=" + groupId);
+  }
+}
