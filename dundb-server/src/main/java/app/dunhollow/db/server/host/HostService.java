@@ -8,12 +8,10 @@ import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.link.PeerStream;
 import app.dunhollow.db.replication.link.StreamListener;
 import com.google.protobuf.ByteString;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * Everything that a host does, on an injected network, storage and scheduler: it serves its groups,
@@ -21,7 +19,6 @@ import java.util.function.Supplier;
  */
 public final class HostService implements MeterBinder {
   private final FleetPolicy policy;
-  private final HostStorage storage;
 
   private final HostedGroups groups;
   private final LoadShedder shedder;
@@ -37,7 +34,6 @@ public final class HostService implements MeterBinder {
   public HostService(
       Machine machine, HostList hostList, HostStorage storage, Consumer<HostList> saveHostList) {
     MachineId self = machine.identity().getId();
-    this.storage = storage;
 
     policy = new FleetPolicy(hostList);
     SerialExecutor executor = new SerialExecutor(machine.environment().scheduler());
@@ -81,34 +77,8 @@ public final class HostService implements MeterBinder {
 
   @Override
   public void bindTo(MeterRegistry registry) {
-    addGauge(registry, "stored.groups", "Groups on disk", storage::getGroupCount);
-    addGauge(registry, "loaded.groups", "Groups in memory", groups::getLoadedGroupCount);
-    addGauge(
-        registry,
-        "groups.pending.repair",
-        "Groups to fetch, hand over or rebuild",
-        this::getPendingRepairCount);
-    addGauge(
-        registry,
-        "groups.under.replicated",
-        "Stored groups with an unreachable owner",
-        maintenance.publisher::countUnderReplicatedGroups);
-    addGauge(
-        registry,
-        "groups.corrupt",
-        "Groups with a corrupt record",
-        maintenance.scrubber::getCorruptGroupCount);
-    addGauge(
-        registry,
-        "host.list.version",
-        "Version of the host list in use",
-        () -> policy.getHostList().getVersion());
+    new MaintenanceMeters(maintenance).bindTo(registry);
     shedder.bindTo(registry);
-  }
-
-  private static void addGauge(
-      MeterRegistry registry, String name, String description, Supplier<Number> value) {
-    Gauge.builder("dundb." + name, value).description(description).register(registry);
   }
 
   private StreamListener acceptStream(PeerStream stream, ByteString openingMessage) {

@@ -1,0 +1,85 @@
+package app.dunhollow.db.tables.sql;
+
+import app.dunhollow.db.error.InvalidSqlException;
+import java.util.List;
+import java.util.Set;
+
+/** Refuses the tokens with which a statement could reach outside the application's own schema. */
+final class TokenGuard {
+  private static final char NO_BREAK_SPACE = 0xA0;
+  private static final List<String> RESERVED_PREFIXES =
+      List.of(Names.INTERNAL_PREFIX, "sqlite_", "pragma_");
+  private static final Set<String> RESERVED_NAMES =
+      Set.of("dbstat", "load_extension", "fts3_tokenizer", "rtreecheck");
+  private static final Set<String> ROWID_NAMES = Set.of("rowid", "_rowid_");
+  private static final Set<String> CONNECTION_FUNCTIONS =
+      Set.of("changes", "total_changes", "last_insert_rowid");
+  private static final Set<String> ALLOWED_NAMES =
+      Set.of("sqlite_master", "sqlite_schema", "sqlite_version");
+
+  private final String sql;
+  private final List<Token> tokens;
+  private boolean hasFromClause;
+
+  /** The caller appends each token that has passed {@link #checkToken} to {@code tokens}. */
+  TokenGuard(String sql, List<Token> tokens) {
+    this.sql = sql;
+    this.tokens = tokens;
+  }
+
+  void checkToken(Token token) {
+    if (token.type() == Token.Type.UNTERMINATED) {
+      throw new InvalidSqlException(
+          "Syntax error at character " + (token.start() + 1) + ": unterminated quote");
+    }
+    // SQLite would read the parentheses, with any quotes in them, as part of the parameter's name.
+    if (token.type() == Token.Type.PARAMETER
+        && (sql.startsWith("(", token.end()) || sql.startsWith("::", token.end()))) {
+      throw new InvalidSqlException("Tcl-style parameter names are not supported; use ?");
+    }
+    if (token.matches(")")
+        && tokens.size() > 1
+        && tokens.get(tokens.size() - 1).matches("(")
+        && CONNECTION_FUNCTIONS.contains(Names.normalize(tokens.get(tokens.size() - 2).value()))) {
+      throw new InvalidSqlException(
+          tokens.get(tokens.size() - 2).value()
+              + "() would describe internal statements; use RETURNING or the statement's row count");
+    }
+    if (token.type() == Token.Type.WORD && token.value().indexOf(NO_BREAK_SPACE) >= 0) {
+      throw new InvalidSqlException(
+          "The word at character "
+              + (token.start() + 1)
+              + " contains a no-break space (U+00A0); use a plain space, or quote the name");
+    }
+    if (token.isIdentifier()
+        && ROWID_NAMES.contains(Names.normalize(token.value()))
+        && (tokens.isEmpty() || !tokens.get(tokens.size() - 1).matches("WITHOUT"))) {
+      throw new InvalidSqlException(
+          "A rowid differs between devices; use the primary key, such as id TEXT PRIMARY KEY DEFAULT (uuid())");
+    }
+    hasFromClause |= token.matches("FROM");
+    // SQLite accepts a string where it expects a name.
+    if (token.isIdentifier() || (token.type() == Token.Type.STRING && canStartTableName())) {
+      String name = Names.normalize(token.value());
+      if (RESERVED_NAMES.contains(name)
+          || (RESERVED_PREFIXES.stream().anyMatch(name::startsWith)
+              && !ALLOWED_NAMES.contains(name)
+              && name.indexOf(' ') < 0)) {
+        throw new InvalidSqlException(
+            "The name "
+                + name
+                + " is reserved for internal use; to use it as text, pass it as a parameter");
+      }
+    }
+  }
+
+  /** The target of a write needs no check here, because only the catalog can resolve it. */
+  private boolean canStartTableName() {
+    if (tokens.isEmpty()) {
+      return false;
+    }
+    Token previous = tokens.get(tokens.size() - 1);
+    return previous.matchesAny("FROM", "JOIN", "IN", ".", "TABLE", "VIEW", "INDEX", "EXISTS", "ON")
+        || (hasFromClause && previous.matchesAny(",", "("));
+  }
+}
