@@ -6,7 +6,9 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Transport;
 import app.dunhollow.db.core.net.VirtualNetwork;
+import app.dunhollow.db.core.runtime.DaemonThreads;
 import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.core.runtime.ResourceStack;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.internal.engine.CommitReceipt;
 import app.dunhollow.db.internal.engine.EngineListener;
@@ -20,13 +22,10 @@ import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.tables.storage.SqlErrors;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteConfig;
 
 /**
@@ -36,7 +35,6 @@ import org.sqlite.SQLiteConfig;
  * measurements.
  */
 final class JoinWarmUp {
-  private static final Logger LOG = LoggerFactory.getLogger(JoinWarmUp.class);
   private static final AtomicBoolean STARTED = new AtomicBoolean();
   private static final long VIRTUAL_STEP_MILLIS = 2_000;
   private static final List<String> SCHEMA =
@@ -57,8 +55,8 @@ final class JoinWarmUp {
   private static final int ROW_COUNT = 5_000;
 
   private final Path directory;
-  private final Thread thread = new Thread(this::runAndCleanUp, "dundb-warm-up");
-  private final Deque<Runnable> cleanupActions = new ArrayDeque<>();
+  private final ResourceStack resources = new ResourceStack();
+  private volatile @Nullable Thread thread;
   private volatile boolean cancelled;
 
   JoinWarmUp(Path directory) {
@@ -67,9 +65,7 @@ final class JoinWarmUp {
 
   void startOnce() {
     if (!STARTED.getAndSet(true)) {
-      thread.setDaemon(true);
-      thread.setUncaughtExceptionHandler((failed, cause) -> LOG.warn("Join warm-up failed", cause));
-      thread.start();
+      thread = DaemonThreads.startThread("dundb-warm-up", this::runAndCleanUp);
     }
   }
 
@@ -82,7 +78,9 @@ final class JoinWarmUp {
   void close() {
     cancel();
     try {
-      thread.join();
+      if (thread != null) {
+        thread.join();
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -90,11 +88,8 @@ final class JoinWarmUp {
 
   /** Returns whether the temporary joiner reached its first write. */
   boolean runAndCleanUp() {
-    try {
+    try (resources) {
       return runJoin();
-    } finally {
-      cleanupActions.forEach(Runnable::run);
-      cleanupActions.clear();
     }
   }
 
@@ -145,11 +140,11 @@ final class JoinWarmUp {
   private GroupEngine openEngine(String name, Machine machine, GroupId groupId) {
     GroupFiles files = new GroupFiles(directory.resolve(name));
     files.recoverGroups().forEach(files::deleteGroup);
-    cleanupActions.push(() -> files.deleteGroup(groupId));
+    resources.addResource(() -> files.deleteGroup(groupId));
     GroupEngine engine =
         new GroupEngine(
             machine, groupId, files.getDatabaseFile(groupId), store -> store, EngineListener.NONE);
-    cleanupActions.push(engine::close);
+    resources.addResource(engine::close);
     machine.network().acceptStreams(new ReplicaRouter(id -> engine.getReplica()));
     return engine;
   }

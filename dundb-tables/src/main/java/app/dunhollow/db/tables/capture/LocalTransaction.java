@@ -13,7 +13,6 @@ import app.dunhollow.db.tables.merge.RowUpdate;
 import app.dunhollow.db.tables.query.StatementResult;
 import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.KeyedRow;
-import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
@@ -225,9 +224,7 @@ public final class LocalTransaction {
             new RowState(
                 new Base(Base.Kind.SEED, Version.ZERO, version, Version.ZERO, values), Map.of());
         rows.writeRows(
-            writer ->
-                writer.writeRow(
-                    new KeyedRow(RowKeys.decodeKey(key), key, state), StoredRow.ABSENT));
+            writer -> writer.writeRow(KeyedRow.fromEncodedKey(key, state), StoredRow.ABSENT));
         updates.add(new RowUpdate(table.getId(), key, state, Set.of()));
       }
     }

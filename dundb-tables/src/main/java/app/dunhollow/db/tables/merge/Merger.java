@@ -5,7 +5,6 @@ import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.MalformedDataException;
-import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.storage.StoredRow;
@@ -109,9 +108,7 @@ public final class Merger {
     }
     List<RowUpdate> updates = new ArrayList<>(rowsByKey.values());
     List<KeyedRow> rows = new ArrayList<>(updates.size());
-    updates.forEach(
-        update ->
-            rows.add(new KeyedRow(RowKeys.decodeKey(update.key()), update.key(), update.change())));
+    updates.forEach(update -> rows.add(KeyedRow.fromEncodedKey(update.key(), update.change())));
     mergeRows(tableId, rows, updates::get);
   }
 

@@ -157,9 +157,7 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
     Base base = new Base(kind, version, version, version, values);
     if (base.hasOwnAnchor()) {
       base = new Base(kind, readVersion(), version, readVersion(), values);
-      checkData(
-          version.isAfter(base.floor()) && !base.anchor().isAfter(base.floor()),
-          "versions are out of order");
+      checkData(base.hasOrderedVersions(), "versions are out of order");
     }
     for (int remaining = base.hasRow() ? readValueCount() : 0; remaining > 0; remaining--) {
       values.put(readReference(columns, this::readColumnName), reader.readValue());

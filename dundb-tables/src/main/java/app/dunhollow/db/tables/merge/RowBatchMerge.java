@@ -49,7 +49,7 @@ final class RowBatchMerge {
   /** {@code getCausality} takes the index of a row. */
   void mergeRows(List<KeyedRow> rows, IntFunction<Causality> getCausality) {
     if (rows.size() >= MIN_APPENDED_ROWS
-        && rows.stream().allMatch(RowBatchMerge::isPlainInsert)
+        && rows.stream().allMatch(row -> row.state().isPlainInsert())
         && table.tryAppendRows(rows)) {
       changed = true;
       return;
@@ -69,10 +69,6 @@ final class RowBatchMerge {
             }
           }
         });
-  }
-
-  private static boolean isPlainInsert(KeyedRow row) {
-    return row.state().base().kind() == Base.Kind.INSERT && row.state().cells().isEmpty();
   }
 
   private void insertRow(RowWriter writer, KeyedRow row) {

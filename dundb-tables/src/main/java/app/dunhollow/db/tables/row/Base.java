@@ -62,6 +62,11 @@ public record Base(
     return kind == Kind.SEED || kind == Kind.INSERT_IF_ABSENT;
   }
 
+  /** Returns whether the versions are in the order that a base with its own anchor requires. */
+  public boolean hasOrderedVersions() {
+    return version.isAfter(floor) && !anchor.isAfter(floor);
+  }
+
   /** Returns whether this base replaces {@code other}. */
   public boolean winsOver(Base other) {
     int order = anchor.compareTo(other.anchor);

@@ -28,6 +28,11 @@ public record RowState(Base base, Map<String, Cell> cells) {
     return base.hasRow();
   }
 
+  /** Returns whether the state is an insert without any later update. */
+  public boolean isPlainInsert() {
+    return base.kind() == Base.Kind.INSERT && cells.isEmpty();
+  }
+
   /** Returns the value of {@code column} and its version, or null if the default applies. */
   public @Nullable Cell findVisibleCell(String column) {
     Cell cell = cells.get(column);

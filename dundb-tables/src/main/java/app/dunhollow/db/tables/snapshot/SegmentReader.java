@@ -123,9 +123,9 @@ final class SegmentReader {
       case DELETE -> Base.forDelete(version);
       case INSERT -> Base.forInsert(version, new HashMap<>());
       case SEED, INSERT_IF_ABSENT -> {
-        checkData(
-            version.isAfter(floor) && !anchor.isAfter(floor), "Base versions are out of order");
-        yield new Base(kind, anchor, version, floor, new HashMap<>());
+        Base base = new Base(kind, anchor, version, floor, new HashMap<>());
+        checkData(base.hasOrderedVersions(), "Base versions are out of order");
+        yield base;
       }
     };
   }

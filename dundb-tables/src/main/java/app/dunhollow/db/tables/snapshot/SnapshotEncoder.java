@@ -6,7 +6,6 @@ import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.tables.merge.LostWrites;
 import app.dunhollow.db.tables.query.ReaderPool;
 import app.dunhollow.db.tables.row.KeyedRow;
-import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.snapshot.column.Vocabulary;
 import app.dunhollow.db.tables.snapshot.column.VocabularyBuilder;
@@ -120,7 +119,6 @@ public final class SnapshotEncoder implements SnapshotSource {
   private static void scanRows(TableStore store, ByteString tableId, Consumer<KeyedRow> visitor) {
     store
         .getRows(tableId)
-        .scanStates(
-            (key, state) -> visitor.accept(new KeyedRow(RowKeys.decodeKey(key), key, state)));
+        .scanStates((key, state) -> visitor.accept(KeyedRow.fromEncodedKey(key, state)));
   }
 }

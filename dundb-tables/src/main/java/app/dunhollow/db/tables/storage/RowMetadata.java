@@ -54,11 +54,7 @@ final class RowMetadata {
   /** Returns whether the metadata of {@code state} depends on its version alone. */
   private static boolean isPlainInsert(RowState state, List<Column> columns) {
     Map<String, @Nullable Object> values = state.base().values();
-    boolean plain =
-        state.base().kind() == Base.Kind.INSERT
-            && state.cells().isEmpty()
-            && !columns.isEmpty()
-            && values.size() == columns.size();
+    boolean plain = state.isPlainInsert() && !columns.isEmpty() && values.size() == columns.size();
     for (int index = 0; plain && index < columns.size(); index++) {
       Column column = columns.get(index);
       Object value = values.get(column.id());

@@ -88,7 +88,7 @@ public final class TableRows {
   public RowState readState(ByteString key) {
     AtomicReference<RowState> state = new AtomicReference<>(RowState.EMPTY);
     findRows(
-        List.of(new KeyedRow(RowKeys.decodeKey(key), key, RowState.EMPTY)),
+        List.of(KeyedRow.fromEncodedKey(key, RowState.EMPTY)),
         (stored, index) -> state.set(stored.state()));
     return requireNonNull(state.get());
   }
@@ -222,7 +222,7 @@ public final class TableRows {
           // SQLite allows the deletion of the record on which a cursor stands.
           source.scanStates(
               (key, state) -> {
-                KeyedRow row = new KeyedRow(RowKeys.decodeKey(key), key, state);
+                KeyedRow row = KeyedRow.fromEncodedKey(key, state);
                 if (target.isShown(row)) {
                   target.writeRow(row, new StoredRow(state, null));
                 }
