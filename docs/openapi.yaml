@@ -385,6 +385,23 @@ paths:
         '204':
           description: No content
         default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/peers:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: listPeers
+      summary: List the connected hosts and devices.
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [peers]
+                properties:
+                  peers: {type: array, items: {$ref: '#/components/schemas/Peer'}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/groups/{group_id}/members:
     parameters:
       - {name: group_id, in: path, required: true, schema: {type: string}}
@@ -688,6 +705,14 @@ components:
         use_count: {type: integer}
         link_device: {type: boolean}
         revoked: {type: boolean}
+    Peer:
+      type: object
+      required: [machine_id, member_id, host, active]
+      properties:
+        machine_id: {type: string}
+        member_id: {type: [string, 'null'], description: "Null until the device is admitted."}
+        host: {type: boolean}
+        active: {type: boolean, description: 'False for a standby connection, which carries no commits.'}
     Member:
       type: object
       required: [member_id, role, device_ids, unconfirmed_device_ids]

@@ -35,6 +35,9 @@ public interface Group {
   /** Returns the present join and sync status. */
   GroupStatus getStatus();
 
+  /** Returns the connected hosts and devices. Waits for an open transaction. */
+  List<Peer> getPeers();
+
   /** Passes the present status, and then each new one, to {@code listener}. */
   Subscription watchStatus(Consumer<GroupStatus> listener);
 

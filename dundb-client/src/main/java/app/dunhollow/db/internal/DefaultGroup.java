@@ -11,6 +11,7 @@ import app.dunhollow.db.InvitationInfo;
 import app.dunhollow.db.InvitationOptions;
 import app.dunhollow.db.IssuedInvitation;
 import app.dunhollow.db.Member;
+import app.dunhollow.db.Peer;
 import app.dunhollow.db.QueryResult;
 import app.dunhollow.db.Role;
 import app.dunhollow.db.RowChange;
@@ -89,6 +90,11 @@ final class DefaultGroup implements Group {
   @Override
   public GroupStatus getStatus() {
     return engine.getStatus();
+  }
+
+  @Override
+  public List<Peer> getPeers() {
+    return engine.getPeers();
   }
 
   @Override

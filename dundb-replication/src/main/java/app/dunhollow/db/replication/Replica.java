@@ -176,6 +176,10 @@ public final class Replica {
     return loop.getEngine().getState().getMembership();
   }
 
+  public List<ConnectedPeer> listPeers() {
+    return loop.isLoaded() ? loop.getEngine().listPeers() : List.of();
+  }
+
   public KeyRing getKeyRing() {
     return loop.getEngine().getState().getKeyRing();
   }

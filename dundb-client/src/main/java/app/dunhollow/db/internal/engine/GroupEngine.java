@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.ChangeEvent;
 import app.dunhollow.db.GroupState;
 import app.dunhollow.db.GroupStatus;
+import app.dunhollow.db.Peer;
 import app.dunhollow.db.SqlStatement;
 import app.dunhollow.db.SyncError;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.replication.ConnectedPeer;
 import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.Replica;
@@ -25,6 +27,7 @@ import app.dunhollow.db.tables.merge.TableChanges;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -241,6 +244,14 @@ public final class GroupEngine {
         status.unreplicatedCommitCount(),
         status.replicated(),
         error == null ? null : new SyncError(error.code(), error.message()));
+  }
+
+  public List<Peer> getPeers() {
+    List<Peer> peers = new ArrayList<>();
+    for (ConnectedPeer peer : lock.readExclusively(replica::listPeers)) {
+      peers.add(new Peer(peer.id().toString(), peer.memberId(), peer.host(), peer.active()));
+    }
+    return List.copyOf(peers);
   }
 
   public GroupId getGroupId() {

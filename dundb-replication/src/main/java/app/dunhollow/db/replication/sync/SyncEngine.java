@@ -1,6 +1,7 @@
 package app.dunhollow.db.replication.sync;
 
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.ConnectedPeer;
 import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.HostSyncResult;
 import app.dunhollow.db.replication.Machine;
@@ -64,6 +65,10 @@ public final class SyncEngine {
 
   public ReplicaState getState() {
     return state;
+  }
+
+  public List<ConnectedPeer> listPeers() {
+    return PeerListing.listPeers(context);
   }
 
   public void acceptStream(Channel channel, PeerStream stream, OpeningMessage opening) {

@@ -33,6 +33,7 @@ final class GroupRoutes {
 
   static void addRoutes(Router router) {
     router.addAsyncRoute("GET", GROUP_PATH + "/status", STATUS, GroupRoutes::awaitStatus);
+    router.addRoute("GET", GROUP_PATH + "/peers", WRITE, GroupRoutes::listPeers);
     router.addRoute("POST", "/v1/joins", WRITE, GroupRoutes::joinGroup);
     router.addRoute("POST", "/v1/groups", WRITE, GroupRoutes::createGroup);
     router.addRoute("GET", "/v1/groups", STATUS, GroupRoutes::listGroups);
@@ -101,6 +102,10 @@ final class GroupRoutes {
                         ? NamedStatus.of(group)
                         : new NamedStatus(group.getName(), status)),
             request.executor());
+  }
+
+  private static Response listPeers(ApiRequest request) {
+    return Responses.createOk(Map.of("peers", request.getGroup().getPeers()));
   }
 
   private static Response forgetGroup(ApiRequest request) {

@@ -115,6 +115,10 @@ class InspectorTest extends ApiFixture {
     waitForText("#state", "WRITABLE");
     waitForText("#members", "writer (you)");
     waitForText("#tables", "notes");
+    waitForText("#peers", founder.getId().substring(0, 10));
+    waitForText("#peers", "device");
+    founder.close();
+    waitForText("#peers", "None.");
   }
 
   private String scanQrCode(WebElement canvas) throws Exception {

@@ -132,6 +132,14 @@ class OpenApiTest extends ApiFixture {
     callOperation("POST", SECOND + "/v1/joins", Map.of("invitation", issued.path("invitation")));
     JsonNode status = callOperation("GET", SECOND + groupPath + "/status?wait=writable", null);
     assertThat(status.path("state").asText()).isEqualTo("READ_ONLY");
+    JsonNode peers = callOperation("GET", SECOND + groupPath + "/peers", null).path("peers");
+    assertThat(peers)
+        .containsExactly(
+            JSON.createObjectNode()
+                .put("machine_id", founder.getId())
+                .put("member_id", getList("members").at("/0/member_id").asText())
+                .put("host", false)
+                .put("active", true));
     sendRequest("POST", SECOND + groupPath + "/execute", toTransaction("DELETE FROM notes"))
         .assertError(403, "PERMISSION_DENIED", "");
     callOperation(

@@ -5,6 +5,7 @@ import app.dunhollow.db.GroupStatus;
 import app.dunhollow.db.InvitationInfo;
 import app.dunhollow.db.IssuedInvitation;
 import app.dunhollow.db.Member;
+import app.dunhollow.db.Peer;
 import app.dunhollow.db.QueryResult;
 import app.dunhollow.db.Role;
 import app.dunhollow.db.Row;
@@ -68,6 +69,7 @@ public final class JsonOutput {
         .addMixIn(GroupStatus.class, StatusMixIn.class)
         .addMixIn(QueryResult.class, ResultMixIn.class)
         .addMixIn(Member.class, MemberMixIn.class)
+        .addMixIn(Peer.class, PeerMixIn.class)
         .addMixIn(Conflict.class, ConflictMixIn.class)
         .addMixIn(InvitationInfo.class, InvitationMixIn.class)
         .addMixIn(IssuedInvitation.class, InvitationMixIn.class);
@@ -124,6 +126,11 @@ public final class JsonOutput {
 
   interface MemberMixIn {
     @JsonProperty("member_id")
+    String id();
+  }
+
+  interface PeerMixIn {
+    @JsonProperty("machine_id")
     String id();
   }
 

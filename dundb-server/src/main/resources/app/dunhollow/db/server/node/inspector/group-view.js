@@ -23,14 +23,15 @@ export async function showGroup(status) {
     clearResult();
   }
   renderStatus(status);
-  const [tables, members, conflicts] = await Promise.all(
-    ["tables", "members", "conflicts"].map(fetchList),
+  const [tables, members, peers, conflicts] = await Promise.all(
+    ["tables", "members", "peers", "conflicts"].map(fetchList),
   );
   if (groupId === status.group_id) {
     renderIfChanged("tables", tables, () => tables.map(createTableButton));
     renderIfChanged("members", [members, status.member_id], () => [
       createMemberTable(members, status.member_id),
     ]);
+    renderIfChanged("peers", peers, () => [createPeerTable(peers)]);
     renderIfChanged("conflicts", conflicts, () => [createConflictTable(conflicts)]);
   }
 }
@@ -98,6 +99,21 @@ function createMemberTable(members, ownMemberId) {
       createShortId(member.member_id),
       member.member_id === ownMemberId ? `${member.role} (you)` : member.role,
       createElement("div", {}, ...member.device_ids.map(createShortId)),
+    ]),
+  );
+}
+
+function createPeerTable(peers) {
+  if (peers.length === 0) {
+    return createNote("None.");
+  }
+  return createTable(
+    ["Machine", "Kind", "Member", "Connection"],
+    peers.map((peer) => [
+      createShortId(peer.machine_id),
+      peer.host ? "host" : peer.member_id ? "device" : createNote("not yet known"),
+      peer.member_id ? createShortId(peer.member_id) : "",
+      peer.active ? "active" : "standby",
     ]),
   );
 }
