@@ -51,6 +51,12 @@
       <id>release</id>
       <build>
         <plugins>
+          <plugin>
+            <artifactId>maven-javadoc-plugin</artifactId>
+            <configuration>
+              <excludePackageNames>*.internal:*.internal.*</excludePackageNames>
+            </configuration>
+          </plugin>
           <!-- Compiles all that an app embeds, third-party libraries included, for Android 8. -->
           <plugin>
             <artifactId>maven-antrun-plugin</artifactId>

@@ -2,6 +2,7 @@ package app.dunhollow.db.internal.engine;
 
 import app.dunhollow.db.QueryResult;
 import app.dunhollow.db.core.runtime.Futures;
+import app.dunhollow.db.replication.ReplicaStatus;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,8 @@
 package app.dunhollow.db.core.state;
 
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.error.StorageException;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.List;

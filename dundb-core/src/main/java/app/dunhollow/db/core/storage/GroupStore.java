@@ -1,6 +1,7 @@
 package app.dunhollow.db.core.storage;
 
 import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.error.StorageException;
 import com.google.protobuf.ByteString;
 import java.util.SortedMap;
 import java.util.function.BiPredicate;

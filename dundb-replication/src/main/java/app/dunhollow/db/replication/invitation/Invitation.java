@@ -7,6 +7,7 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.error.InvalidInvitationException;
 import app.dunhollow.db.replication.membership.JoinProofs;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.MembershipEditor;

@@ -2,6 +2,7 @@ package app.dunhollow.db.replication.link;
 
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.core.net.Transport;
 import app.dunhollow.db.core.runtime.Cancellable;
 import com.google.protobuf.ByteString;
 import java.util.List;

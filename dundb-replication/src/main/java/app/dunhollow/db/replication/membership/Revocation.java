@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.membership;
 
+import app.dunhollow.db.replication.membership.wire.RevocationRecord;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.List;

@@ -5,6 +5,7 @@ import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.membership.Deletions;
 import app.dunhollow.db.replication.proto.DeletionState;
+import app.dunhollow.db.replication.state.DeletionProgress;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;

@@ -2,6 +2,7 @@ package app.dunhollow.db.rig.storage;
 
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.server.host.RocksDbEngine;
 import app.dunhollow.db.server.host.StorageEngine;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -2,6 +2,7 @@ package app.dunhollow.db.server.host;
 
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.error.StorageException;
 
 /** The stores of all groups on one host. Thread-safe; failures are {@link StorageException}s. */
 public interface StorageEngine extends AutoCloseable {

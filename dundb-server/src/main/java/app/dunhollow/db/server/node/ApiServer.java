@@ -1,6 +1,7 @@
 package app.dunhollow.db.server.node;
 
 import app.dunhollow.db.Device;
+import app.dunhollow.db.Group;
 import app.dunhollow.db.server.node.http.HttpServer;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;

@@ -2,6 +2,7 @@ package app.dunhollow.db.tables.merge;
 
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.error.LimitExceededException;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.BinaryWriter;

@@ -1,5 +1,6 @@
 package app.dunhollow.db.tables.merge;
 
+import app.dunhollow.db.tables.row.Values;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

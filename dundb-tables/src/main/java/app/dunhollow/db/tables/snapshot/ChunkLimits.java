@@ -1,5 +1,6 @@
 package app.dunhollow.db.tables.snapshot;
 
+import app.dunhollow.db.tables.snapshot.column.ColumnReader;
 import java.util.Collection;
 
 /** The format's limits for one chunk, which bound the memory that decoding it takes. */

@@ -1,5 +1,6 @@
 package app.dunhollow.db.tables.snapshot;
 
+import app.dunhollow.db.error.LimitExceededException;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.snapshot.column.ColumnReader;

@@ -8,6 +8,7 @@ import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.KeyedRow;
+import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;

@@ -3,6 +3,7 @@ package app.dunhollow.db.tables.storage;
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.tables.row.BinaryReader;
 import app.dunhollow.db.tables.row.BinaryWriter;
