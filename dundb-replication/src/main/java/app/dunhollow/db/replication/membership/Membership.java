@@ -261,6 +261,11 @@ public final class Membership {
     return invitation == null ? null : invitation.findUseLimit();
   }
 
+  public boolean isInvitationRevoked(ByteString invitationId) {
+    InvitationGrant invitation = graph.invitationsById.get(invitationId);
+    return invitation != null && getResolution().isRevoked(invitation);
+  }
+
   public boolean hasInvitation(ByteString invitationId) {
     return graph.invitationsById.containsKey(invitationId);
   }

@@ -95,6 +95,13 @@ final class Joiner {
       return;
     }
     missingTips.removeIf(state.getAncestry()::containsEntry);
+    if (missingTips.isEmpty()
+        && state.getMembership().isRemoved(context.self)
+        && transfer != null
+        && transfer.isCaughtUp()) {
+      handleVoidAdmission(transfer);
+      return;
+    }
     StoredSnapshot snapshot = state.getSnapshots().findById(snapshotId);
     Membership membership = state.getMembership();
     ChainId founderCommits = new ChainId(membership.getFounding().getFounder(), false);
@@ -201,6 +208,21 @@ final class Joiner {
     return state.getSnapshots().getPartial() == null
         || attempts.values().stream().noneMatch(JoinAttempt::isConnectingWithRequest)
         || context.isDue(standby.getConnectedMillis() + HEDGE_DELAY_MILLIS);
+  }
+
+  /** The donor lacks a revocation that voids its admission, and a joiner cannot send it one. */
+  private void handleVoidAdmission(Session donor) {
+    if (state.getMembership().isInvitationRevoked(invitation.getId())) {
+      state
+          .getGate()
+          .markRejected(
+              new ReplicaError(
+                  "INVITATION_REVOKED",
+                  "A removal or departure that this device has not delivered revokes the invitation"));
+    } else if (state.getMembership().isRemoved(donor.getPeer())) {
+      candidates.removeIf(candidate -> candidate.id().equals(donor.getPeer()));
+      donor.getChannel().close();
+    }
   }
 
   private boolean isTransferProgressing() {

@@ -29,6 +29,7 @@ final class MemberDuties {
   private boolean started;
   private Set<ByteString> unsettledIds = Set.of();
   private long unsettledSinceMillis;
+  private long unsettledPosition;
   private long grantMillis = Long.MAX_VALUE;
 
   MemberDuties(SyncContext context) {
@@ -68,6 +69,7 @@ final class MemberDuties {
     Set<ByteString> ids = new KeyAccess(state.getMembership()).listUnsettledIds();
     if (!unsettledIds.containsAll(ids)) {
       unsettledSinceMillis = context.getNowMillis();
+      unsettledPosition = state.getLog().getEnd();
     }
     unsettledIds = ids;
     if (grantMillis == Long.MAX_VALUE && state.getKeyRing().isGrantNeeded()) {
@@ -101,11 +103,17 @@ final class MemberDuties {
     started = false;
   }
 
+  /** A sole host attests in the commit that stores a revocation, so its confirmation suffices. */
   private boolean hasDeliveredAttestations(Session session) {
+    boolean confirmedBySoleHost =
+        context.state.getMembership().getHosts().size() == 1
+            && session.getConfirmations().getPeerStoredPosition() >= unsettledPosition;
     return session.isPeerHost()
         && session.isCaughtUp()
-        && context.isDue(
-            Math.max(session.getStartMillis(), unsettledSinceMillis) + ATTESTATION_TIMEOUT_MILLIS);
+        && (confirmedBySoleHost
+            || context.isDue(
+                Math.max(session.getStartMillis(), unsettledSinceMillis)
+                    + ATTESTATION_TIMEOUT_MILLIS));
   }
 
   private void appendIfPresent(@Nullable ByteString record) {

@@ -172,8 +172,24 @@ class MembershipProtocolTest {
   }
 
   @Test
-  void removalThatReachedTheHostsOutlastsItsAuthorsConcurrentRemoval() {
+  void joinIsRejectedIfTheJoinersUndeliveredRemovalVoidsTheInvitation() {
     group = new TestGroup(3, 50);
+    addMember(group.founder, Role.ADMIN);
+    TestMachine inviter = addMember(group.founder, Role.ADMIN);
+    group.network.isolateMachine(group.founder.transport);
+    removeDevice(group.founder, inviter);
+    applyEdit(group.founder, MembershipEditor::createLeave);
+
+    group.founder.replica.join(inviter.createInvitation());
+    healAfterQuietPeriod();
+
+    assertThat(group.founder.getStatus().lastError().code()).isEqualTo("INVITATION_REVOKED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void removalThatReachedTheHostsOutlastsItsAuthorsConcurrentRemoval(int hostCount) {
+    group = new TestGroup(hostCount, 50);
     TestMachine admin = addMember(group.founder, Role.ADMIN);
     TestMachine writer = group.addMember();
     group.network.isolateMachine(group.founder.transport);
