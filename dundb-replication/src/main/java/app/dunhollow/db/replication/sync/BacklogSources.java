@@ -148,20 +148,41 @@ final class BacklogSources {
   private void selectSources() {
     Map<ChainId, Long> expectedSequences = new HashMap<>();
     expectedBytes = 0;
-    for (Backlog backlog : backlogs.values()) {
-      if (backlog.selected && !hasStalled(backlog)) {
-        expectedBytes += expectEntries(backlog, expectedSequences);
-      }
-    }
+    backlogs.forEach(
+        (session, backlog) -> {
+          if (backlog.selected && !hasStalled(backlog)) {
+            expectedBytes += expectEntries(backlog, expectedSequences);
+          } else if (!backlog.selected
+              && soleAuthorCount >= MIN_SOLE_AUTHOR_COUNT
+              && session.getStartMillis()
+                  < context.reconnectMillis + RedundancyWindow.DURATION_MILLIS
+              && !hasStalled(backlog)) {
+            expectOwnEntries(session.getPeer(), backlog, expectedSequences);
+          }
+        });
     for (Map.Entry<Session, Backlog> entry : backlogs.entrySet()) {
       Backlog backlog = entry.getValue();
       if (!backlog.selected
           && canBeSource(entry.getKey())
           && isWorthReceiving(entry.getKey(), backlog, expectedSequences)) {
         backlog.selected = true;
-        soleAuthorCount += backlog.soleAuthor && !context.isHost() ? 1 : 0;
+        soleAuthorCount +=
+            backlog.soleAuthor && context.state.getMembership().getHosts().isEmpty() ? 1 : 0;
         backlog.progressMillis = context.getNowMillis();
         expectedBytes += hasStalled(backlog) ? 0 : expectEntries(backlog, expectedSequences);
+      }
+    }
+  }
+
+  /**
+   * Counts the entries that {@code author} wrote offline, which it sends without being a source.
+   */
+  private void expectOwnEntries(
+      MachineId author, Backlog backlog, Map<ChainId, Long> expectedSequences) {
+    for (EntryId tip : backlog.tips) {
+      if (tip.chain().author().equals(author) && backlog.tips.size() > MIN_SOLE_AUTHOR_COUNT) {
+        expectedBytes += backlog.entryBytes * countMissingEntries(tip, expectedSequences);
+        expectedSequences.merge(tip.chain(), tip.sequence(), Math::max);
       }
     }
   }
