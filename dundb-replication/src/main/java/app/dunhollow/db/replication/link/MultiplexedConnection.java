@@ -236,9 +236,7 @@ final class MultiplexedConnection implements ConnectionListener {
     boolean silenceStarted =
         canSend()
             && liveness.setReportingSilence(
-                state == State.CONFIRMED
-                    ? liveness.isSuspect()
-                    : getStateDurationMillis() > CONFIRMATION_SUSPICION_MILLIS);
+                state == State.CONFIRMED ? liveness.isSuspect() : isSuspect());
     updateSuspicion();
     if (canSend() && (silenceStarted || liveness.isHeartbeatDue()) && getWriter().isWritable()) {
       getWriter().sendFrame(LinkFrame.newBuilder());
@@ -363,14 +361,18 @@ final class MultiplexedConnection implements ConnectionListener {
     getWriter().sendFrame(LinkFrame.newBuilder().addSegments(refusal));
   }
 
+  private boolean isSuspect() {
+    if (state != State.CONFIRMED) {
+      return state == State.UNCONFIRMED && getStateDurationMillis() > CONFIRMATION_SUSPICION_MILLIS;
+    }
+    long peerSilentForMillis = timer.getTickTimeMillis() - peerSilenceMillis;
+    return roundTripMillis >= SLOW_ROUND_TRIP_MILLIS
+        ? liveness.isSuspect() || peerSilentForMillis >= 0
+        : liveness.isOverdue() || peerSilentForMillis > LivenessMonitor.SUSPICION_MILLIS;
+  }
+
   private void updateSuspicion() {
-    boolean suspect =
-        state == State.CONFIRMED
-            && (roundTripMillis >= SLOW_ROUND_TRIP_MILLIS
-                ? liveness.isSuspect() || peerSilenceMillis != Long.MAX_VALUE
-                : liveness.isOverdue()
-                    || timer.getTickTimeMillis() - peerSilenceMillis
-                        > LivenessMonitor.SUSPICION_MILLIS);
+    boolean suspect = isSuspect();
     if (suspect != suspected) {
       suspected = suspect;
       streams
