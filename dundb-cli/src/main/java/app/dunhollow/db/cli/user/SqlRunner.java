@@ -1,6 +1,5 @@
 package app.dunhollow.db.cli.user;
 
-
 import app.dunhollow.db.SqlStatement;
 import app.dunhollow.db.error.ErrorCode;
 import app.dunhollow.db.error.InvalidSqlException;
