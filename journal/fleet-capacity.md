@@ -1,15 +1,70 @@
 # What a host spends its CPU on
 
-[docs/capacity.md](../docs/capacity.md) has the method and the results.
+[docs/capacity.md](../docs/capacity.md) has the method and the results. Unless stated, a figure here is from one
+run on 8 virtual cores of a shared machine.
 
-## Roofline
+## The p99 that was missed
 
-Every connection needs one Noise handshake, about 0.5 ms, so 8 cores cannot exceed 16,000 a second.
+At 9696c71 the p99 was 97-131 ms at 1,000 joins/s and 255-532 ms at 3,000 reconnects/s, with 3 of 8 cores idle.
+An earlier profile blamed Netty and the sockets. That was wrong. Profiles in windows of 10 s showed three causes:
 
-| On one host with 8 cores | CPU each | Implied limit | Share of the roofline |
+1. **The load generator.** It spent 56% of its time verifying the same signatures once per member, and it was
+   saturated while the host was half idle. Its queues counted as latency.
+2. **The compiler.** A new host spent at least 50 CPU seconds in it, which was longer than the whole benchmark.
+3. **Collector pauses** of 38-97 ms, every 4 s.
+
+| Change | Gain by itself |
+| --- | --- |
+| The generator verifies each distinct signature once | Signatures fell from 56% of its CPU to 4-7%. With the next three rows, it reached 1,100 reconnects/s on 2.8 cores instead of 697 on 4.5. |
+| X25519 from Conscrypt | 34% of a reconnect fell to 19% |
+| `-XX:FreqInlineSize=75 -XX:InlineSmallCode=700` | Compiler time fell from about 50 s to 15 s. Three new hosts needed 4.4-4.9 cores instead of 6.6-6.8 for the same load (two or three runs). Warm, a reconnect costs 4-9% more. |
+| Cursors are stored without an fsync | One fsync less per reconnect; not timed separately |
+| A host may redial the other hosts at once after a complete sync | A write within a second of the previous one waited up to 1 s |
+| A host caches 4,096 valid signatures | Two checks instead of four per founding record; not timed separately |
+
+| Library, µs on an idle core | Ed25519 verification | X25519 |
+| --- | --- | --- |
+| BouncyCastle | 75 | 90 |
+| **Conscrypt 2.9.0** | 75 | **39** |
+| libsodium through JNA | 65 | 55 |
+| Corretto Crypto Provider 2.5.0 | 55 | none |
+
+Signatures stay with BouncyCastle. The gain is small, and hosts and devices must accept exactly the same ones.
+
+| Collector; 8-core host, p99 ms | 1,000 joins/s | 3,000 reconnects/s | 7,000 reconnects/s | Memory, GiB |
+| --- | --- | --- | --- | --- |
+| G1 and compiler defaults | 50; 4,591 on a contended machine | 43, 47 | 97, 309 | 2.4-2.6 |
+| **G1, 20 ms goal, tenuring at 2** | 40 | 30 | 36 | 2.6 |
+| ZGC | 43, 105 | 39, 82 | 135, 592 | 4.2 |
+
+The second run of the chosen row ended with an error in the generator, probably for lack of descriptors, so the
+choice rests on one run. The defaults also meet the target once the generator is out of the way.
+
+## Roofline and profile
+
+The floor is the cryptography that the protocol requires, at the times above.
+
+| On the device's host | Required | Floor | Limit on 8 cores | Measured CPU | Share |
+| --- | --- | --- | --- | --- | --- |
+| Reconnect | 4 agreements, 1 key | 0.19 ms | 42,000/s | 1.4 ms at 3,000/s, 0.92 ms at 7,000/s | 14-21% |
+| Join and first write | The same, 2 verifications, 1 signature, 35 KiB of AES | 0.40 ms | 20,000/s | 4.4 ms, and 1.8 ms on each other host | 9% |
+| Commit, on all three hosts | 3 verifications | 0.23 ms | 35,000/s | about 1.5 ms | 15% |
+
+| Share of a warm host's samples, % | Reconnects | Joins | Mostly commits |
 | --- | --- | --- | --- |
-| Reconnect | 1.6-1.7 ms | 4,800/s; 3,972-4,929/s were served under overload | 30% |
-| Join with its first write | 3.9-4.7 ms | 1,900/s | 12%, before counting its signatures |
+| X25519 and Ed25519 | 19 | 14 | 18 |
+| Sync logic, protobuf, loading a group | 18 | 21 | 23 |
+| Waking and parking threads, `epoll_wait` | 21 | 13 | 8 |
+| Socket calls | 10 | 8 | 8 |
+| Noise, AES, Netty and the link layer | 20 | 18 | 12 |
+| RocksDB reads | 7 | 12 | 3 |
+| RocksDB writes and fsync | 2 | 8 | 11 |
+| Compiler, collector and the rest | 3 | 6 | 17 |
+
+The profile is flat. Loading a dormant group verifies no signature and takes 4-5% of a join. Under load these
+virtual cores run the cryptography up to twice as slowly as the idle core of the floor. A host is still five to ten
+times above the floor. The next design to try is a thread per core that owns its sockets, groups and storage. It
+was not built: the 30 hosts that store the groups have 14 times the CPU that the peak needs.
 
 ## Sessions between hosts
 
@@ -31,23 +86,50 @@ The guess that this was the main cost was wrong. It saves 8 to 19% of a pure rec
 mixed one, in which 2,000 of the 5,000 groups keep their sessions anyway, and it adds about 25 ms to the commits'
 p99. It stays because a connected reader now keeps its group in memory on one host instead of three.
 
-## Profile
+Since 70780ab, equal summaries settle a group without any session, and an outage unsettles only the groups of
+that host. So the reconnects after a restart stay on one host. A join still requires a real catch-up.
 
-Only a poor one exists: async-profiler on an overloaded 8-core machine, in a run that did not finish. 62% of the
-hosts' samples were in the JIT compiler. Of the rest, 51% were in Netty and socket calls, 24% in replication and
-the link layer, 6% in X25519 and signature checks, and 3% in RocksDB. That points at the cost per frame and per
-socket, not at cryptography or storage. It also means that the short phases overstate a warm host's cost.
+## Commits stopped while a host was down
+
+At the stress load with one of three hosts killed, joins went on, but almost no commit was confirmed until the
+load ended. A quarter of the load on a quarter of the cores did not reproduce it.
+
+Each link passes its events through a serial executor, which runs 64 of them and then returns to the end of the
+workers' queue. With thousands of device links in that queue, the one link between the two hosts got the share of
+one device. Link events now run on the network thread that read them, which also saves a hand-off. In the same
+commit, RocksDB's group commit stopped waiting for each writer to insert its own batch; the two were not separated.
+
+| 5,000 commits/s, one host killed | Confirmed per second | Median, ms |
+| --- | --- | --- |
+| d7c17ee, 2,000 writers, three runs | 1,089-1,752 | 4,214-5,079 |
+| dac9044, 1,000 writers, two runs | 4,936-4,971 | 129-205 |
+
+The writers were halved because each keeps up to ten attempts open to a paused host, which exhausted the
+generator's 20,000 descriptors. That also shortens the workers' queue, so the comparison flatters the fix.
+
+## Overload
+
+Requests were refused only after their handshake, which is the largest part of their cost. And the handshake queue
+held a second of work in arrival order, so its answers arrived after the next attempt had started.
+
+| One-core host; reconnects served per second within 2 s | 1,400 offered | 1,800 | 2,800 |
+| --- | --- | --- | --- |
+| Arrival order (d7c17ee) | 1,093 | 1,171 | 730 |
+| Newest first after 250 ms (bd4b0ad) | 1,221 | 1,534 | 547 |
+| The same, and closing at accept (dac9044) | 1,258 within 0.7 s | 1,252 within 0.7 s | 1,346 |
+
+Newest-first alone left the old attempts open until the generator ran short of ports: 37-67% of its time went to
+`connect`. Every refused device dials again within a second, so a refusal has to cost almost nothing.
 
 ## Open
 
-- Profile a host that has run for minutes. The reconnect p99 of 255-532 ms at 5 of 8 cores, with a median of
-  6-17 ms, is unexplained; a pause of the load generator would also produce it.
-- A refill took 7.5 s and about 60 CPU seconds for 1,500 groups, including the start of a JVM. By its design the
-  empty host fetches each group from both other hosts, and those two sync with each other as well.
-- Not measured: 12 hosts, a refill of large groups, and add and drain at the stress load. One light run on a busy
-  8-core machine added a fourth host (140 to 157 of 201 groups on each), drained one to 0, and lost no write.
-- In that run a burst of 300 joins to one group took 14.6 s and raised other groups' p99 to 13 s. The 300 devices
-  verify each other's entries on the same generator threads that time the other groups, so this does not show
-  whether the hosts were slow. The burst needs a generator process of its own.
-- A restart with 18,000 connected devices gave no result. The load generator timed out or could not start the
-  host, probably because the redials exhausted its 20,000 descriptors.
+- All hosts shared one kernel, one disk and the loopback interface. Only separate machines can show the refill on
+  a real network, and 12 hosts with 8 cores each. One-core hosts answer the scaling ratio, and six-core hosts
+  bound the failure cases from below.
+- Twice the capacity of an 8-core host needs more cores and ports than one generator has.
+- A restart under 7,000 connected devices, on 3 cores, delayed commits by up to 12 s. With 18,800 devices the
+  generator lacks descriptors for the redials.
+- Heartbeats are the cost of an idle connection: 0.5 cores for 7,000, of which 43% is `write`.
+- Groups with connected devices follow a new host list at once, and that transfer does not yield. Draining one of
+  four one-core hosts raised p99 to 3.5-10 s. Starting with one batch, and keeping a core free of batches, gave
+  3.4-6.8 s, which is within the noise. Spreading the switch of loaded groups over a minute is untried.

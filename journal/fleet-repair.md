@@ -18,12 +18,53 @@ The digest is the value of the group's index key and is written in the commit's 
 fsync and no loaded group. The *receiver* queues the differences and asks for each group. That lets the erased
 host report its own backlog and set the pace while it serves joins.
 
-Groups move through the ordinary sync session, not as copied RocksDB ranges. A copy would be faster, but a log
-holds positions, cursors and votes of one machine, and a copy would spread corruption unverified.
+A group that differs moves through an ordinary sync session with the one host that announced it.
 
 Two hosts can hold the same entries with different tips, if one has some of them only inside a snapshot. Such a
 group is synced again, with nothing to send, every five minutes. For that reason a repair ends on the peer's
 *confirmation*, never on equal digests.
+
+## Refill speed
+
+The target is half of the disk's or the network's rate. Rates count the bytes of entries, from the moment the
+erased host's new JVM is ready. Machine A has 8 slow virtual cores for all three hosts, and a shared disk on
+which `dd` wrote 181-244 MB/s. Machine B gives each host its own cores, and `dd` wrote 1.8-2.4 GB/s.
+
+| Design, for groups of 35 KiB | Machine A, MB/s | Machine B, MB/s |
+| --- | --- | --- |
+| Sessions between all three hosts (9696c71), 1,500 groups, JVM start included | | 7 |
+| One session with one source (70780ab), 10,000-15,000 groups | 34 | 22-39 (five runs) |
+| The same with 128 groups at a time, two fsyncs instead of three, and four memtables | 35-40 (three runs) | |
+| **Validated batches** (d7c17ee), 12,000-20,000 groups | 115, 131 | 105-115 (three runs) |
+| The same, 100,000 groups | | 210 |
+| The same, 1,500 groups with 500 one-row commits each | 40, 44 | |
+
+The guess that sessions were limited by round trips was wrong: doubling their number gained nothing. A wall-clock
+profile on A had nearly all busy workers waiting for RocksDB's write group, and the disk wrote 120-150 MB/s for
+40 MB/s of entries. Each byte went to the write-ahead log and a blob file, and blob garbage collection rewrites
+it again. With a write-ahead log, half of a disk's rate is out of reach.
+
+A batch holds up to 256 whole groups. The receiver replays each through the production validator into memory,
+writes the records without the write-ahead log, and flushes the memtable. The groups cannot load before that
+flush ends, because a later logged write must not outlive its base. Blob garbage collection pauses meanwhile.
+A source spends a third of a core, and loads no group.
+
+Not built:
+
+- **Copying RocksDB ranges or files.** It is the only design that could reach half of B's disk. It would store
+  what another host says without checking a signature, so one faulty host could spoil a second copy.
+- **Ingesting SST files.** Batches from several sources and live writes overlap in key range, so the files would
+  land in level 0 and be compacted again.
+
+**Roofline.** A group needs four signature checks after caching (0.30 ms) and about 0.05 ms for SHA-256 and
+AES-GCM. Eight cores therefore validate at most 23,000 groups, or 830 MB, a second: less than half of B's disk.
+The refill reaches a quarter of that. The receiver's profile on A has 33-44% in signatures, 7-18% in the compiler,
+7-16% in flushes and compactions, and 4-8% in the collector. With one-row commits, signatures fall to 2%, and
+half goes to parsing, hashing and encoding the two records of each entry: 45 µs per entry in all, in a new JVM.
+
+**Yielding.** Repair used to drop to two groups whenever a device had joined within a second, which at 14 joins a
+second is always. It now reacts to harm: an answer slower than 20 ms on either host halves the batches. Under 60
+joins, 400 reconnects and 1,000 commits a second the new JVM is itself slow, and the refill falls to 25-29 MB/s.
 
 ## Dropping a group
 

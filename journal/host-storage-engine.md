@@ -44,8 +44,8 @@ drop its page cache and memory map.
 
 What the choice costs:
 
-- Bulk writes reach 77-98 MB/s against SQLite's 220-235 MB/s. That bounds the refill of an erased
-  host. RocksDB's memtable size and background job count are still at their defaults.
+- Bulk writes reach 77-98 MB/s against SQLite's 220-235 MB/s. A refill therefore
+  bypasses the write-ahead log; see [fleet-repair.md](fleet-repair.md).
 - A 92 MB jar of native libraries in the server distribution. Apps do not embed it.
 
 Not measured: data larger than memory, and compaction over hours.

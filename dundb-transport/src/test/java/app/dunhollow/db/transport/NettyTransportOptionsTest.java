@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.core.runtime.Scheduler;
+import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.error.InvalidRequestException;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,6 +42,26 @@ class NettyTransportOptionsTest {
           assertThat(next.getLocalAddresses()).containsExactly(address);
         }
       }
+    }
+  }
+
+  @Test
+  void linkTasksNeedNoWorkerAndStayOnTheirNetworkThread() throws Exception {
+    VirtualScheduler stalledWorkers = new VirtualScheduler();
+    try (NettyTransport transport = builder.open()) {
+      Scheduler scheduler =
+          transport
+              .createLinkEnvironment(new Environment(stalledWorkers, new Random(1), stalledWorkers))
+              .scheduler();
+      CompletableFuture<Boolean> sameThread = new CompletableFuture<>();
+
+      scheduler.execute(
+          () -> {
+            Thread first = Thread.currentThread();
+            scheduler.execute(() -> sameThread.complete(first.equals(Thread.currentThread())));
+          });
+
+      assertThat(sameThread.get(30, TimeUnit.SECONDS)).isTrue();
     }
   }
 

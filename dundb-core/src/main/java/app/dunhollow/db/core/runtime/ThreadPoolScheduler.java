@@ -18,8 +18,13 @@ public final class ThreadPoolScheduler implements Scheduler, AutoCloseable {
 
   /** Creates a scheduler that starts at most {@code workerCount} worker threads on demand. */
   public ThreadPoolScheduler(int workerCount) {
+    this(workerCount, Math.max(1, workerCount / 4));
+  }
+
+  /** Also limits the threads of {@link #executeInBackground} to {@code backgroundCount}. */
+  public ThreadPoolScheduler(int workerCount, int backgroundCount) {
     workers = createPool("dundb-worker", workerCount);
-    backgroundWorkers = createPool("dundb-background", Math.max(1, workerCount / 4));
+    backgroundWorkers = createPool("dundb-background", backgroundCount);
     timer =
         new ScheduledThreadPoolExecutor(
             1, DaemonThreads.createFactory("dundb-timer"), new ThreadPoolExecutor.DiscardPolicy());

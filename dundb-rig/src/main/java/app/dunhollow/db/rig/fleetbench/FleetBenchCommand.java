@@ -106,7 +106,7 @@ public final class FleetBenchCommand implements Callable<Integer> {
         List<FleetReport.PhaseResult> results = new ArrayList<>();
         PhaseRunner runner = new PhaseRunner(hosts, population, sample.join());
         for (Phase phase : phases) {
-          recordFailures(population.connectDevices(phase.onlineCount()), "devices did not connect");
+          recordFailures(population.setOnlineCount(phase.onlineCount()), "devices did not connect");
           FleetReport.PhaseResult result = runner.runPhase(phase);
           results.add(result);
           for (FleetReport.OperationResult operation : result.operations()) {

@@ -8,7 +8,7 @@ import java.util.Objects;
 /**
  * A period of constant load. Rates are per second and for the whole fleet.
  *
- * @param onlineCount the devices that stay connected from this phase on, and make its commits
+ * @param onlineCount the devices that stay connected during this phase, and make its commits
  * @param deadlineMillis if not 0, a device gives up a join or reconnect this long after its
  *     scheduled start, which is then no failure
  * @param event what happens after a fifth of the phase

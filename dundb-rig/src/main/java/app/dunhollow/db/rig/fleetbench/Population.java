@@ -86,8 +86,14 @@ final class Population implements AutoCloseable {
     return runConcurrently(options.groupCount, index -> foundGroup());
   }
 
-  /** Brings devices online for good, the busiest groups first. Returns the number of failures. */
-  int connectDevices(int totalCount) {
+  /**
+   * Keeps {@code totalCount} devices online, the busiest groups first. Returns the number of
+   * failures.
+   */
+  int setOnlineCount(int totalCount) {
+    while (onlineDevices.size() > totalCount) {
+      onlineDevices.remove(onlineDevices.size() - 1).run().stopRun().join();
+    }
     int firstIndex = onlineDevices.size();
     return runConcurrently(
         totalCount - firstIndex,
@@ -178,7 +184,7 @@ final class Population implements AutoCloseable {
         });
   }
 
-  /** Commits one write on a device of {@link #connectDevices}. */
+  /** Commits one write on a device of {@link #setOnlineCount}. */
   CompletableFuture<Void> commitWrite(OpenLoop.Sample sample) {
     OnlineDevice writer = onlineDevices.get(drawZipfIndex(onlineDevices.size()));
     return writer
@@ -190,7 +196,7 @@ final class Population implements AutoCloseable {
 
   @Override
   public void close() {
-    runConcurrently(onlineDevices.size(), index -> onlineDevices.get(index).run().stopRun());
+    setOnlineCount(0);
     schedulers.forEach(ThreadPoolScheduler::close);
     transportThreads.release();
   }

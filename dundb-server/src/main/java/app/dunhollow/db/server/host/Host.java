@@ -26,6 +26,10 @@ public final class Host implements MeterBinder, AutoCloseable {
   /** A commit blocks its worker until the fsync, so this is also the largest fsync batch. */
   private static final int WORKER_COUNT = 64;
 
+  /** A refill keeps these threads busy, and must leave a core to the network threads. */
+  private static final int BACKGROUND_THREAD_COUNT =
+      Math.max(1, Runtime.getRuntime().availableProcessors() - 1);
+
   private final ResourceStack resources = new ResourceStack();
 
   private final NettyTransport transport;
@@ -52,7 +56,7 @@ public final class Host implements MeterBinder, AutoCloseable {
       long createdAtMillis = CreationTimeFile.readOrCreate(storageDirectory);
       HostStorage storage = new RocksDbEngine(storageDirectory);
       resources.addResource(storage);
-      scheduler = new ThreadPoolScheduler(WORKER_COUNT);
+      scheduler = new ThreadPoolScheduler(WORKER_COUNT, BACKGROUND_THREAD_COUNT);
       resources.addResource(scheduler);
       transport = transportBuilder.open();
       resources.addResource(transport);

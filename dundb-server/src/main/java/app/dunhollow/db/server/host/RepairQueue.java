@@ -60,7 +60,7 @@ final class RepairQueue {
   private int sessionCount;
   private double sessionLimit = MIN_SESSION_LIMIT;
   private int batchCount;
-  private int batchLimit = MAX_BATCH_COUNT;
+  private int batchLimit = 1;
   private int batchSize = MIN_BATCH_SIZE;
 
   RepairQueue(MaintenanceContext context, GroupCopier copier) {
