@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * deadlock, and one after the close are errors.
  */
 public final class GroupLock {
+  private static final int MAX_CALLS_PER_TASK = 64;
+
   private final GroupId groupId;
   private final SerialExecutor executor;
   private volatile @Nullable Thread owner;
@@ -122,8 +124,15 @@ public final class GroupLock {
     queuedCalls.add(started);
     // After the close, the executor's threads may be gone.
     checkOpen();
-    executor.execute(() -> queuedCalls.remove().complete(true));
+    executor.execute(this::runQueuedCalls);
     return outcome;
+  }
+
+  /** Also runs the calls that arrive meanwhile, ahead of the flush that the first has queued. */
+  private void runQueuedCalls() {
+    for (int count = 0; count < MAX_CALLS_PER_TASK && !queuedCalls.isEmpty(); count++) {
+      queuedCalls.remove().complete(true);
+    }
   }
 
   /** Like {@link #callExclusively}, and also allowed within the caller's own transaction. */
