@@ -38,6 +38,6 @@ public final class ReplicaRouter implements PeerNetwork.StreamAcceptor {
       }
     }
     stream.close();
-    return Channel.createUnattached(Runnable::run);
+    return Channel.createIgnoringListener();
   }
 }

@@ -93,7 +93,7 @@ final class BacklogSources {
         Backlog backlog = new Backlog(tips, holdings);
         backlog.progressMillis = context.getNowMillis();
         backlog.selected =
-            session.isReceivingUnasked()
+            session.getExchange().isReceivingUnasked()
                 && backlogs.values().stream().noneMatch(other -> other.selected);
         backlogs.put(session, backlog);
       }
@@ -125,7 +125,7 @@ final class BacklogSources {
             && !context.isHost()
             && context.sessions.size() <= MAX_SUSPENDED_SESSION_COUNT;
     for (Session session : context.sessions) {
-      session.setReceiveLimit(computeLimit(session));
+      session.getExchange().setReceiveLimit(computeLimit(session));
     }
   }
 
@@ -236,18 +236,18 @@ final class BacklogSources {
     Backlog backlog = backlogs.get(session);
     if ((backlog == null && !suspending)
         || context.state.getMembership().isHost(session.getPeer())) {
-      return Session.NO_LIMIT;
+      return SendPolicy.NO_LIMIT;
     }
     if (backlog == null || !backlog.selected) {
       // A passive peer with a backlog could activate the session and send at once.
-      return session.isActive() || (backlog != null && expectedBytes > 0) ? 0 : Session.NO_LIMIT;
+      return session.isActive() || (backlog != null && expectedBytes > 0) ? 0 : SendPolicy.NO_LIMIT;
     }
     // One author's entries are followed by those of all other members that were offline.
     if (backlog.soleAuthor && (suspending || !session.isActive())) {
       return backlog.endPosition + AUTHOR_MARGIN_BYTES / backlog.entryBytes;
     }
     return session.isActive()
-        ? Session.NO_LIMIT
+        ? SendPolicy.NO_LIMIT
         : backlog.endPosition + MARGIN_BYTES / backlog.entryBytes;
   }
 

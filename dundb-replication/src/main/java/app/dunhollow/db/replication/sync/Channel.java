@@ -53,6 +53,13 @@ public final class Channel implements StreamListener {
     return new Channel(groupExecutor);
   }
 
+  /**
+   * Creates a listener that ignores every event, for a stream that has been answered and closed.
+   */
+  public static StreamListener createIgnoringListener() {
+    return new Channel(Runnable::run);
+  }
+
   /** Opens the stream. {@code openingMessage} is called on any thread. */
   void dial(SyncContext newContext, Endpoint peer, Supplier<SyncMessage> openingMessage) {
     dial(newContext, new Candidate(peer, DialPriority.NORMAL), openingMessage);

@@ -71,11 +71,11 @@ final class Confirmations {
     return peerStoredPosition;
   }
 
-  /** Returns whether the peer waits for a confirmation. */
   long getLastBatchMillis() {
     return lastBatchMillis;
   }
 
+  /** Returns whether the peer waits for a confirmation. */
   boolean isReplyOwed() {
     return replyOwed;
   }

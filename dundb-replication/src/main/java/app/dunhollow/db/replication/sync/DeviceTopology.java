@@ -93,25 +93,27 @@ final class DeviceTopology extends Topology {
           || (session.getChannel().isSuspected() && session.getRoute().getActive())
           || isNeededToVouch(session)
           || uninformedHosts.stream().anyMatch(host -> host.id().equals(session.getPeer()))) {
-        session.setRoute(context.createRoute(true, true));
+        session.getExchange().setRoute(context.createRoute(true, true));
       } else if (session == sessionsByPeer.get(session.getPeerInstance())
           && !isInSameTree(session)
           && !isWithFormerHost(session)) {
         long deadlineMillis =
             bridgeDeadlines.computeIfAbsent(
                 session, unused -> context.getNowMillis() + BRIDGE_DELAY_MILLIS);
-        session.setRoute(
-            context.createRoute(
-                true,
-                session.getRoute().getActive()
-                    || (opensBridge(session) && context.isDue(deadlineMillis))));
+        session
+            .getExchange()
+            .setRoute(
+                context.createRoute(
+                    true,
+                    session.getRoute().getActive()
+                        || (opensBridge(session) && context.isDue(deadlineMillis))));
       } else {
         bridgeDeadlines.remove(session);
         Route route =
             context.createRoute(
                 candidateIds.contains(session.getPeer()) || context.sources.needsSession(session),
                 false);
-        session.setRoute(tree.addAnnouncement(route, session));
+        session.getExchange().setRoute(tree.addAnnouncement(route, session));
       }
     }
   }
@@ -229,10 +231,11 @@ final class DeviceTopology extends Topology {
   private List<Candidate> listCandidates() {
     List<Candidate> candidates = Candidate.listOf(hosts, DialPriority.NORMAL);
     if (!hadUpstream && !hosts.isEmpty()) {
-      if (!hasDialFailed(hosts.get(0)) && !context.isDue(startMillis + OTHER_HOSTS_DELAY_MILLIS)) {
+      if (!context.hasDialFailed(hosts.get(0).id())
+          && !context.isDue(startMillis + OTHER_HOSTS_DELAY_MILLIS)) {
         return candidates.subList(0, 1);
       }
-      if (!hosts.stream().allMatch(this::hasDialFailed)
+      if (!hosts.stream().map(Endpoint::id).allMatch(context::hasDialFailed)
           && !context.isDue(startMillis + MEMBERS_DELAY_MILLIS)) {
         return candidates;
       }
@@ -245,18 +248,15 @@ final class DeviceTopology extends Topology {
   private boolean isExpectedHost(Endpoint peer) {
     return hosts.contains(peer)
         && (peer.id().equals(memberSelector.getPreviousUpstream())
-            || hosts.subList(0, hosts.indexOf(peer)).stream().allMatch(this::hasDialFailed));
+            || hosts.subList(0, hosts.indexOf(peer)).stream()
+                .map(Endpoint::id)
+                .allMatch(context::hasDialFailed));
   }
 
   /** A former host passes its entries to the present hosts itself, so it needs no bridge. */
   private boolean isWithFormerHost(Session session) {
     return !session.isPeerHost()
         && context.state.getMembership().getRole(session.getPeer()) == null;
-  }
-
-  private boolean hasDialFailed(Endpoint peer) {
-    OutgoingHandshake dial = context.dials.get(peer.id());
-    return dial != null && dial.getChannel().hasDialFailed();
   }
 
   private boolean outranks(PeerInstance first, PeerInstance second) {

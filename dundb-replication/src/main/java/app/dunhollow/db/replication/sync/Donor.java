@@ -110,7 +110,7 @@ final class Donor {
     session.markJoinTarget();
     pacer.recordJoin();
     context.lastJoinMillis = context.getNowMillis();
-    session.applyHoldings(request.getHoldings());
+    session.getExchange().applyHoldings(request.getHoldings());
     StoredSnapshot snapshot = selectSnapshot(request);
     Set<EntryId> target = new LinkedHashSet<>(state.getAncestry().getTipsAfter(0));
     JoinAccepted.Builder accepted =

@@ -22,7 +22,7 @@ final class ForwardingDelay {
 
   boolean isWaiting(Session session) {
     if (context.peerCount < MemberTree.MAX_MESH_DEVICE_COUNT
-        || session.hasRecentHoldings()
+        || session.getSendPolicy().hasRecentHoldings()
         || session.isServingJoin()
         || !context.state.getMembership().getHosts().isEmpty()
         || session.getSender().estimateBacklogBytes() * context.peerCount < MIN_TOTAL_BYTES) {

@@ -1,6 +1,7 @@
 package app.dunhollow.db.replication.sync;
 
 import app.dunhollow.db.core.crypto.Hashes;
+import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.replication.log.EntryId;
@@ -153,7 +154,7 @@ final class HoldingsDescriber {
               "dundb/frontier/1",
               state.getAncestry().getTipsAfter(0).stream()
                   .map(EntryId::hash)
-                  .sorted(ByteString.unsignedLexicographicalComparator())
+                  .sorted(Bytes.ORDER)
                   .toArray(ByteString[]::new));
     }
     return frontierHash;

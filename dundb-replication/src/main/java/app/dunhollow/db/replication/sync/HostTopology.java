@@ -217,7 +217,7 @@ final class HostTopology extends Topology {
             || (session.isPeerHost()
                 && !isRedundant(session)
                 && (isNeeded(session.getPeer()) || !session.isCaughtUp()));
-    session.setRoute(context.createRoute(false, active));
+    session.getExchange().setRoute(context.createRoute(false, active));
   }
 
   /**
@@ -239,12 +239,12 @@ final class HostTopology extends Topology {
   }
 
   private boolean isUnreachable(MachineId host) {
-    OutgoingHandshake dial = context.dials.get(host);
+
     long deadlineMillis =
         unreachableMillis.computeIfAbsent(
             host, unused -> context.getNowMillis() + UNREACHABLE_TIMEOUT_MILLIS);
     return policy.isUnreachable(host)
-        || (dial != null && dial.getChannel().hasDialFailed())
+        || context.hasDialFailed(host)
         || context.isDue(deadlineMillis);
   }
 }

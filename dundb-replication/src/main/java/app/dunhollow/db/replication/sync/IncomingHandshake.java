@@ -151,13 +151,12 @@ final class IncomingHandshake implements ChannelHandler {
     // A device keeps the session open until its topology has decided whether it needs it.
     Route route = context.createRoute(!context.isHost(), !context.isTrusted(channel.getPeer()));
     Session session = new Session(context, channel, route, opening.getRoute());
-    session.answerOpeningState(opening);
+    session.getExchange().answerOpeningState(opening);
     return session;
   }
 
   private boolean includesPeer(Membership membership) {
-    return membership.getRole(channel.getPeer()) != null
-        || membership.hasBeenHost(channel.getPeer());
+    return SyncContext.isTrusted(channel.getPeer(), membership);
   }
 
   private Membership createMembership(ByteString foundingBytes) {

@@ -170,8 +170,10 @@ final class Joiner {
       transfer.getChannel().close();
     }
     transfer = new Session(context, channel, Session.ACTIVE_ROUTE, Route.getDefaultInstance());
-    transfer.applyHoldings(
-        Holdings.newBuilder().setComplete(true).addAllTips(accepted.getTargetList()).build());
+    transfer
+        .getExchange()
+        .applyHoldings(
+            Holdings.newBuilder().setComplete(true).addAllTips(accepted.getTargetList()).build());
     progressBytes = 0;
     if (invitation.getDonors().stream().noneMatch(donor -> donor.id().equals(channel.getPeer()))) {
       context.relief.start(transfer);

@@ -78,7 +78,7 @@ final class OutgoingHandshake implements ChannelHandler {
       context.dials.remove(peer.id());
       context.unansweredStreamCounts.remove(peer.id());
       Session session = new Session(context, channel, route, message.getState().getRoute());
-      session.recordOpeningState(openingMessage.getState());
+      session.getExchange().recordOpeningState(openingMessage.getState());
       session.handleMessage(message);
     } else if (message.hasProofRequest()) {
       handleProofRequest(message.getProofRequest());

@@ -2,10 +2,7 @@ package app.dunhollow.db.replication.sync;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.proto.Batch;
-import app.dunhollow.db.replication.proto.FrontierRequest;
-import app.dunhollow.db.replication.proto.Holdings;
 import app.dunhollow.db.replication.proto.Route;
-import app.dunhollow.db.replication.proto.SessionState;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import org.jspecify.annotations.Nullable;
@@ -15,20 +12,9 @@ import org.jspecify.annotations.Nullable;
  * A passive session exchanges only routes, and is ready to take over.
  */
 final class Session implements ChannelHandler {
-  /** Older holdings would cause large resends, so an activated session waits for new ones. */
-  private static final long MAX_HOLDINGS_AGE_MILLIS = 2_000;
-
-  /** A backlog up to this size is cheaper to resend than to wait a round trip for new holdings. */
-  private static final long MAX_BLIND_RESEND_BYTES = 128 * 1024;
 
   /** The route of a joiner, which announces none until it has synced. */
   static final Route ACTIVE_ROUTE = Route.newBuilder().setNeeded(true).setActive(true).build();
-
-  /** The limit of a session that sends as the routes say. */
-  static final long NO_LIMIT = -1;
-
-  /** A backlog up to this size, such as a new write, ignores the limit of an active session. */
-  private static final long MAX_UNLIMITED_BYTES = 8 * 1024;
 
   private final SyncContext context;
   private final Channel channel;
@@ -39,17 +25,11 @@ final class Session implements ChannelHandler {
   private final LogSender sender;
   private final LogReceiver receiver;
   private final CommitFilter filter;
-  private final RedundancyWindow redundancy;
-  private final ForwardingDelay forwardingDelay;
+  private final SendPolicy sendPolicy;
+  private final StateExchange exchange;
 
   private final long startMillis;
 
-  private Route route;
-  private Route peerRoute;
-  private long holdingsExpiryMillis = Long.MIN_VALUE;
-  private boolean sending;
-  private boolean hashMismatch;
-  private boolean tipsRequested;
   private boolean trusted;
   private long trustVersion;
   private boolean peerIsHost;
@@ -62,32 +42,22 @@ final class Session implements ChannelHandler {
   /** The prefix that the peer may receive before its admission has arrived in order. */
   private long provedPosition;
 
-  /** See {@code SessionState.receive_limit}. */
-  private long receiveLimit = NO_LIMIT;
-
-  private long announcedReceiveLimit = NO_LIMIT;
-  private long sendLimit = NO_LIMIT;
-
-  /** The end of the prefix that this session has begun to send. */
-  private long targetPosition;
-
   /** Takes over {@code channel}, on which this side has announced {@code route}. */
   Session(SyncContext context, Channel channel, Route route, Route peerRoute) {
     this.context = context;
     this.channel = channel;
     this.peer = channel.getPeer();
-    this.route = route;
-    this.peerRoute = peerRoute;
+
     startMillis = context.getNowMillis();
 
-    redundancy = new RedundancyWindow(context);
-    forwardingDelay = new ForwardingDelay(context);
     confirmations = new Confirmations(context, peer);
     snapshotSender = new SnapshotSender(channel);
     sender = new LogSender(context, channel, confirmations, snapshotSender);
     filter = new CommitFilter(context, channel);
     snapshotReceiver = new SnapshotReceiver(context, channel, sender, filter);
     receiver = new LogReceiver(context, peer, sender, snapshotReceiver, filter);
+    sendPolicy = new SendPolicy(context, sender, snapshotSender);
+    exchange = new StateExchange(context, this, receiver, route, peerRoute);
     channel.setHandler(this);
     channel.getStream().markAuthorized();
     if (context.sessions.isEmpty()) {
@@ -104,13 +74,14 @@ final class Session implements ChannelHandler {
   }
 
   PeerInstance getPeerInstance() {
-    return new PeerInstance(peer, peerRoute.getInstance());
+    return new PeerInstance(peer, getPeerRoute().getInstance());
   }
 
   /** Returns the peer's upstream, or the peer if it is the root of a tree. */
   PeerInstance getPeerHub() {
-    return peerRoute.getUpstream().size() == MachineId.LENGTH
-        ? new PeerInstance(new MachineId(peerRoute.getUpstream()), peerRoute.getUpstreamInstance())
+    return getPeerRoute().getUpstream().size() == MachineId.LENGTH
+        ? new PeerInstance(
+            new MachineId(getPeerRoute().getUpstream()), getPeerRoute().getUpstreamInstance())
         : getPeerInstance();
   }
 
@@ -126,12 +97,20 @@ final class Session implements ChannelHandler {
     return confirmations;
   }
 
+  StateExchange getExchange() {
+    return exchange;
+  }
+
+  SendPolicy getSendPolicy() {
+    return sendPolicy;
+  }
+
   Route getRoute() {
-    return route;
+    return exchange.getRoute();
   }
 
   Route getPeerRoute() {
-    return peerRoute;
+    return exchange.getPeerRoute();
   }
 
   long getStartMillis() {
@@ -148,7 +127,7 @@ final class Session implements ChannelHandler {
   }
 
   boolean isActive() {
-    return route.getActive() || peerRoute.getActive();
+    return getRoute().getActive() || getPeerRoute().getActive();
   }
 
   boolean isCaughtUp() {
@@ -197,90 +176,13 @@ final class Session implements ChannelHandler {
     }
   }
 
-  /** Announces {@code newRoute}, or ends the session if neither side needs it. */
-  void setRoute(Route newRoute) {
-    if (!newRoute.getNeeded() && !peerRoute.getNeeded()) {
-      channel.close();
-    } else if (!newRoute.equals(route)) {
-      boolean activated = newRoute.getActive() && !route.getActive();
-      boolean reopened = hasOtherPaths(route, newRoute) && redundancy.reopen() && !sending;
-      // A host does not use the upstream of a device.
-      boolean relevant =
-          !peerIsHost
-              || context.isHost()
-              || route.getNeeded() != newRoute.getNeeded()
-              || route.getActive() != newRoute.getActive();
-      route = newRoute;
-      updateSending();
-      if (activated) {
-        context.sources.update();
-      }
-      if (relevant || reopened) {
-        sendState(activated || reopened ? describeUpdate() : null);
-      }
-    }
-  }
-
-  /** Returns whether this machine dialed with an active route, and the first answer is arriving. */
-  boolean isReceivingUnasked() {
-    return channel.isConnected() && route.getActive() && !hasPeerHoldings();
-  }
-
-  /** Continues from the {@code opening} with which this machine dialed. */
-  void recordOpeningState(SessionState opening) {
-    announcedReceiveLimit = readLimit(opening);
-  }
-
-  /** Sets the limit that the next state announces. */
-  void setReceiveLimit(long position) {
-    receiveLimit = position;
-  }
-
-  /** Applies the peer's first state on a stream that the peer opened, and answers it. */
-  void answerOpeningState(SessionState openingState) {
-    sendLimit = readLimit(openingState);
-    receiver.inspectHoldings(openingState.getHoldings());
-    Holdings holdings = openingState.getHoldings();
-    context.sources.recordHoldings(this, holdings);
-    context.sources.update();
-    if (!holdings.hasFrontierHash()) {
-      // A peer without a valid cursor has a new or restored disk, so this side's cursor is void
-      // too.
-      sendState(
-          describeHoldings(
-              !holdings.hasCursor()
-                  || !context.state.getLog().hasPrefix(holdings.getCursor())
-                  || (holdings.getTipsCount() > 0 && context.holdings.isFrontierSmall())));
-    } else if (context.holdings.matchesFrontier(holdings)) {
-      context.progress.recordEqualLog(peer, holdings.getLogEnd(), false);
-      sendState(describeHoldings(false));
-    } else {
-      hashMismatch = true;
-      sendState(isWorthComparing() ? describeHoldings(context.holdings.isFrontierSmall()) : null);
-      return;
-    }
-    applyHoldings(holdings);
-  }
-
-  void applyHoldings(Holdings received) {
-    Holdings holdings = context.holdings.expandHash(received);
-    context.sources.recordHoldings(this, holdings);
-    peerSnapshotWeight = Math.max(peerSnapshotWeight, holdings.getSnapshotWeight());
-    if (sender.applyHoldings(holdings)) {
-      holdingsExpiryMillis = context.getNowMillis() + MAX_HOLDINGS_AGE_MILLIS;
-
-      updateSending();
-    } else if (holdings.hasFrontierHash()) {
-      hashMismatch = true;
-      sendState(null);
-    } else {
-      requestFrontier();
-    }
+  void recordPeerSnapshot(long weight) {
+    peerSnapshotWeight = Math.max(peerSnapshotWeight, weight);
   }
 
   /** Offers {@code snapshot} to a host that lacks it, once the host holds its entries. */
   void offerSnapshot(@Nullable StoredSnapshot snapshot) {
-    if (!sending || !sender.hasSentAll()) {
+    if (!sendPolicy.isSending() || !sender.hasSentAll()) {
       return;
     }
     snapshotRequested = false;
@@ -292,14 +194,7 @@ final class Session implements ChannelHandler {
 
   /** Sends whatever is due. The log must be durable. */
   void sendPending(long awaitedPosition, boolean holdFanOut) {
-    // Tips from before the upstream's transfer has ended would make this peer repeat it.
-    if (tipsRequested && (isActive() || !isUpstreamSending())) {
-      sendState(describeHoldings(false));
-    }
-    // The end of a passive session's transfer needs no message.
-    if (receiveLimit != announcedReceiveLimit && (isActive() || receiveLimit != NO_LIMIT)) {
-      sendState(null);
-    }
+    exchange.sendPendingState();
     if (holdFanOut
         && !peerIsHost
         && !isServingJoin()
@@ -308,28 +203,10 @@ final class Session implements ChannelHandler {
       return;
     }
     if (trusted) {
-      if (sending
-          && (sendLimit == NO_LIMIT
-              ? !forwardingDelay.isWaiting(this)
-              : sender.estimateBacklogBytes() <= MAX_UNLIMITED_BYTES)) {
-        sender.sendItems(Long.MAX_VALUE, Math.max(awaitedPosition, joinTargetPosition));
-        targetPosition = context.state.getLog().getEnd();
-        snapshotSender.sendOptionalChunks();
-      } else if (hasPeerHoldings()) {
-        long endPosition =
-            sender.isInsideSnapshot()
-                ? Long.MAX_VALUE
-                : Math.max(
-                    Math.min(sendLimit, context.state.getLog().getEnd()),
-                    redundancy.reservePrefix(sender));
-        if (endPosition > 0 && !isSentBySibling(endPosition)) {
-          targetPosition = endPosition;
-          sender.sendItems(endPosition, 0);
-        }
-      }
+      sendPolicy.sendItems(this, Math.max(awaitedPosition, joinTargetPosition));
       sender.sendPositions();
       filter.reviewRefusals(isCaughtUp(), receiver.getPeerPosition());
-    } else if (provedPosition > 0 && hasPeerHoldings()) {
+    } else if (provedPosition > 0 && sendPolicy.hasPeerHoldings()) {
       sender.sendItems(provedPosition, 0);
     }
   }
@@ -337,9 +214,9 @@ final class Session implements ChannelHandler {
   @Override
   public void handleMessage(SyncMessage message) {
     switch (message.getKindCase()) {
-      case STATE -> handleState(message.getState());
+      case STATE -> exchange.handleState(message.getState());
       case BATCH -> handleBatch(message.getBatch());
-      case FRONTIER_REQUEST -> sendState(describeHoldings(true));
+      case FRONTIER_REQUEST -> exchange.sendFrontier(/* restart= */ false);
       case SNAPSHOT_OFFER -> {
         if (!receiver.isAwaitingRestart()) {
           snapshotReceiver.handleOffer(message.getSnapshotOffer());
@@ -366,24 +243,6 @@ final class Session implements ChannelHandler {
     snapshotReceiver.cancelDownloads();
   }
 
-  private void handleState(SessionState state) {
-    boolean wasActive = isActive();
-    boolean reopened = hasOtherPaths(peerRoute, state.getRoute()) && redundancy.reopen();
-    peerRoute = state.getRoute();
-    tipsRequested |= state.getHashMismatch() && isWorthComparing();
-    sendLimit = readLimit(state);
-    context.topologyChanged = true;
-    if (state.hasHoldings()) {
-      receiver.inspectHoldings(state.getHoldings());
-      applyHoldings(state.getHoldings());
-    }
-    updateSending();
-    if ((isActive() || reopened) && !wasActive) {
-      context.sources.update();
-      sendState(describeUpdate());
-    }
-  }
-
   private void handleBatch(Batch batch) {
     confirmations.recordPeerPositions(batch.getStoredPosition(), batch.getReplicatedPosition());
     boolean restartRequested = receiver.isAwaitingRestart() && !batch.getRestarted();
@@ -400,109 +259,22 @@ final class Session implements ChannelHandler {
     if (!receiver.isAwaitingRestart()) {
       if (!filter.hasRefused()) {
         confirmations.recordStoredBatch(batch, isActive());
-        if (!wasCaughtUp
-            && isCaughtUp()
-            && !context.isHost()
-            && context.isTrusted(peer)
-            && sender.isHeldByPeerAfter(
-                Math.max(
-                    confirmations.getPeerStoredPosition(),
-                    context.progress.getCursor(peer).getConfirmedPosition()))) {
+        if (!wasCaughtUp && isCaughtUp() && hasEqualLog()) {
           context.progress.recordEqualLog(peer, batch.getPosition(), isActive());
         }
       }
     } else if (!restartRequested) {
-      sendState(describeHoldings(true).setRestart(true));
+      exchange.sendFrontier(/* restart= */ true);
     }
   }
 
-  private void updateSending() {
-    sending =
-        isActive()
-            && (sending
-                || hasRecentHoldings()
-                || (hasPeerHoldings() && sender.estimateBacklogBytes() <= MAX_BLIND_RESEND_BYTES));
-  }
-
-  /**
-   * Two machines that dialed each other have two sessions, of which one may carry a large backlog.
-   */
-  private boolean isSentBySibling(long endPosition) {
-    return !sender.hasSent(endPosition)
-        && !sender.isInsideSnapshot()
-        && context.sessions.stream()
-            .anyMatch(
-                other ->
-                    other.getPeerInstance().equals(getPeerInstance())
-                        && other.sender.getPosition() > sender.getPosition()
-                        && other.targetPosition >= endPosition)
-        && sender.estimateBacklogBytes(endPosition) > MAX_UNLIMITED_BYTES;
-  }
-
-  private boolean isUpstreamSending() {
-    return context.sessions.stream()
-            .anyMatch(other -> other.route.getActive() && !other.isCaughtUp())
-        || (context.dials.values().stream().anyMatch(OutgoingHandshake::isActive)
-            && !context.isDue(startMillis + DeviceTopology.SHORT_SWITCH_DELAY_MILLIS));
-  }
-
-  boolean hasRecentHoldings() {
-    return context.getNowMillis() < holdingsExpiryMillis;
-  }
-
-  private boolean hasPeerHoldings() {
-    return holdingsExpiryMillis != Long.MIN_VALUE;
-  }
-
-  private static long readLimit(SessionState state) {
-    return state.hasReceiveLimit() ? state.getReceiveLimit() : NO_LIMIT;
-  }
-
-  private static boolean hasOtherPaths(Route previous, Route next) {
-    return !previous.getUpstream().equals(next.getUpstream())
-        || previous.getUpstreamInstance() != next.getUpstreamInstance()
-        || !previous.getUnreachableHostsList().equals(next.getUnreachableHostsList());
-  }
-
-  private Holdings.Builder describeHoldings(boolean complete) {
-    return receiver.addUnprovedTips(
-        complete
-            ? context.holdings.describeFrontier(peer)
-            : context.holdings.describeChanges(peer));
-  }
-
-  private Holdings.Builder describeUpdate() {
-    return isActive()
-        ? describeHoldings(false)
-        : receiver.addUnprovedTips(context.holdings.describeBriefly(peer));
-  }
-
-  /**
-   * A passive session does not exchange a huge frontier, because it could send only a few entries.
-   */
-  private boolean isWorthComparing() {
-    return isActive() || !context.holdings.isFrontierHuge();
-  }
-
-  private void sendState(Holdings.@Nullable Builder holdings) {
-    SessionState.Builder state =
-        SessionState.newBuilder().setRoute(route).setHashMismatch(hashMismatch);
-    hashMismatch = false;
-    if (holdings != null) {
-      state.setHoldings(holdings);
-    } else if (receiveLimit != announcedReceiveLimit && receiveLimit != 0) {
-      state.setHoldings(describeHoldings(false));
-    }
-    if (receiveLimit != NO_LIMIT) {
-      state.setReceiveLimit(receiveLimit);
-    }
-    announcedReceiveLimit = receiveLimit;
-    tipsRequested &= !state.hasHoldings() || state.getHoldings().hasFrontierHash();
-    channel.sendMessage(SyncMessage.newBuilder().setState(state));
-  }
-
-  private void requestFrontier() {
-    channel.sendMessage(
-        SyncMessage.newBuilder().setFrontierRequest(FrontierRequest.getDefaultInstance()));
+  /** On a device that has caught up: returns whether the peer holds all of its log too. */
+  private boolean hasEqualLog() {
+    return !context.isHost()
+        && context.isTrusted(peer)
+        && sender.isHeldByPeerAfter(
+            Math.max(
+                confirmations.getPeerStoredPosition(),
+                context.progress.getCursor(peer).getConfirmedPosition()));
   }
 }

@@ -5,6 +5,7 @@ import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -112,8 +113,16 @@ final class SyncContext {
    * Returns whether {@code peer} is a member or a present or former host, and so may read the log.
    */
   boolean isTrusted(MachineId peer) {
-    return state.hasFounding()
-        && (state.getMembership().getRole(peer) != null || state.getMembership().hasBeenHost(peer));
+    return state.hasFounding() && isTrusted(peer, state.getMembership());
+  }
+
+  static boolean isTrusted(MachineId peer, Membership membership) {
+    return membership.getRole(peer) != null || membership.hasBeenHost(peer);
+  }
+
+  boolean hasDialFailed(MachineId peer) {
+    OutgoingHandshake dial = dials.get(peer);
+    return dial != null && dial.getChannel().hasDialFailed();
   }
 
   boolean isWriter(MachineId device) {

@@ -65,7 +65,7 @@ final class LinkFrameTarget implements FuzzTarget {
                 stream.markAuthorized();
               }
               stream.sendMessage(openingMessage);
-              return Channel.createUnattached(Runnable::run);
+              return Channel.createIgnoringListener();
             });
     SilentListener listener = new SilentListener();
     Connection connection =

@@ -41,7 +41,7 @@ final class FleetCallServer implements PeerNetwork.StreamAcceptor {
     } else {
       context.executor().execute(() -> serveCall(stream, request));
     }
-    return Channel.createUnattached(Runnable::run);
+    return Channel.createIgnoringListener();
   }
 
   private void serveCall(PeerStream stream, FleetRequest request) {

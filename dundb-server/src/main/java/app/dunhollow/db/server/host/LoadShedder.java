@@ -99,7 +99,7 @@ final class LoadShedder implements PeerNetwork.StreamAcceptor, MeterBinder {
                 MIN_RETRY_AFTER_MILLIS + environment.random().nextInt(2 * MIN_RETRY_AFTER_MILLIS));
     stream.sendMessage(SyncMessage.newBuilder().setRefusal(refusal).build().toByteString());
     stream.close();
-    return Channel.createUnattached(Runnable::run);
+    return Channel.createIgnoringListener();
   }
 
   private long getNowMillis() {
