@@ -6,6 +6,7 @@ import app.dunhollow.db.core.files.Directories;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.rig.cluster.DeviceClient;
 import app.dunhollow.db.rig.cluster.EmulatedDevice;
+import app.dunhollow.db.rig.cluster.Sampling;
 import app.dunhollow.db.rig.cluster.Tasks;
 import app.dunhollow.db.rig.cluster.Testbed;
 import app.dunhollow.db.rig.network.EmulatedMachine;
@@ -14,8 +15,6 @@ import app.dunhollow.db.server.node.ApiClient;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,9 +96,7 @@ final class UseLimitRace {
     this.founder = founder;
     this.joiners = joiners;
     this.fault = fault;
-    List<Testbed.Server> hosts = new ArrayList<>(testbed.getHosts());
-    Collections.shuffle(hosts, random);
-    failingHosts = hosts.subList(0, fault.hostCount);
+    failingHosts = Sampling.shuffleItems(testbed.getHosts(), random).subList(0, fault.hostCount);
   }
 
   /** Runs the race, with the fault after {@code faultAdmissionCount} admissions. */

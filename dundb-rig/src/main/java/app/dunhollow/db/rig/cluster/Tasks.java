@@ -4,18 +4,21 @@ import app.dunhollow.db.core.runtime.DaemonThreads;
 import app.dunhollow.db.core.runtime.Futures;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** Runs the rig's blocking calls concurrently, one thread for each. */
+/** Runs the rig's blocking calls concurrently. */
 public final class Tasks {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Executor EXECUTOR =
@@ -39,6 +42,20 @@ public final class Tasks {
 
   public static <T> void runInParallel(Collection<T> items, Consumer<T> task) {
     awaitAll(items.stream().map(item -> runAsync(() -> task.accept(item))).toList());
+  }
+
+  /** Calls {@code task} for each index below {@code count}, on {@code threadCount} threads. */
+  public static void runOnThreads(int threadCount, long count, LongConsumer task) {
+    AtomicLong nextIndex = new AtomicLong();
+    Runnable worker =
+        () -> {
+          for (long index = nextIndex.getAndIncrement();
+              index < count;
+              index = nextIndex.getAndIncrement()) {
+            task.accept(index);
+          }
+        };
+    runInParallel(Collections.nCopies(threadCount, worker), Runnable::run);
   }
 
   /** Waits until all {@code futures} have ended, and then rethrows the first failure, if any. */

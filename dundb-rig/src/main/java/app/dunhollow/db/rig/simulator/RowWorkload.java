@@ -1,8 +1,7 @@
 package app.dunhollow.db.rig.simulator;
 
-import static java.util.Objects.requireNonNull;
-
 import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.runtime.Futures;
 import app.dunhollow.db.error.NotYetSyncedException;
 import app.dunhollow.db.error.PermissionDeniedException;
 import app.dunhollow.db.error.StorageException;
@@ -13,7 +12,6 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 
@@ -74,13 +72,7 @@ final class RowWorkload {
             world.scheduler.execute(
                 failure == null
                     ? () -> checkAcknowledgement(device, write, receipt.hash(), addsColumn)
-                    : () ->
-                        checkRefusal(
-                            device,
-                            state,
-                            failure instanceof CompletionException
-                                ? requireNonNull(failure.getCause())
-                                : failure));
+                    : () -> checkRefusal(device, state, Futures.unwrapFailure(failure)));
           }
         };
     device

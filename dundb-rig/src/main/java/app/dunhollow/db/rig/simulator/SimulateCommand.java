@@ -3,20 +3,15 @@ package app.dunhollow.db.rig.simulator;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.files.Directories;
+import app.dunhollow.db.rig.cluster.Tasks;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -61,7 +56,7 @@ public final class SimulateCommand implements Callable<Integer> {
   @Spec @Nullable CommandSpec spec;
 
   @Override
-  public Integer call() throws IOException, InterruptedException, ExecutionException {
+  public Integer call() throws IOException {
     if (seedCount < 1 || threadCount < 1 || replayInterval < 1) {
       throw new IllegalArgumentException(
           "--seeds=%d, --threads=%d and --replay-every=%d must each be at least 1"
@@ -78,7 +73,10 @@ public final class SimulateCommand implements Callable<Integer> {
             : Files.createTempDirectory("dundb-simulator");
     try {
       if (tracedSeed == null) {
-        runRange(directory, report);
+        Tasks.runOnThreads(
+            threadCount,
+            seedCount,
+            index -> report.addResult(runSeed(firstSeed + index, directory, null)));
       } else {
         report.addResult(runSeed(tracedSeed, directory, output::println));
       }
@@ -87,28 +85,6 @@ public final class SimulateCommand implements Callable<Integer> {
     }
     report.printSummary(Duration.ofNanos(System.nanoTime() - startNanos));
     return report.hasFailures() ? 1 : 0;
-  }
-
-  private void runRange(Path directory, SimulationReport report)
-      throws InterruptedException, ExecutionException {
-    AtomicLong nextIndex = new AtomicLong();
-    Runnable worker =
-        () -> {
-          for (long index = nextIndex.getAndIncrement();
-              index < seedCount;
-              index = nextIndex.getAndIncrement()) {
-            report.addResult(runSeed(firstSeed + index, directory, null));
-          }
-        };
-    ExecutorService pool = Executors.newFixedThreadPool(threadCount);
-    try {
-      for (Future<?> result :
-          pool.invokeAll(Collections.nCopies(threadCount, Executors.callable(worker)))) {
-        result.get();
-      }
-    } finally {
-      pool.shutdownNow();
-    }
   }
 
   private Set<Feature> getFeatures() {

@@ -2,26 +2,20 @@ package app.dunhollow.db.rig.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.rig.cluster.Tasks;
 import app.dunhollow.db.rig.dataset.ValueGenerator;
+import app.dunhollow.db.rig.report.Distribution;
 import app.dunhollow.db.server.host.RocksDbEngine;
 import app.dunhollow.db.server.host.StorageEngine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.HdrHistogram.ConcurrentHistogram;
-import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -69,7 +63,7 @@ public final class StorageBenchmarkCommand implements Callable<Integer> {
   private long seed = 1;
 
   @Override
-  public Integer call() throws IOException, InterruptedException, ExecutionException {
+  public Integer call() throws IOException {
     Path directory = requireNonNull(dataDirectory);
     if (Files.exists(directory)
         || shardCount < 1
@@ -100,8 +94,7 @@ public final class StorageBenchmarkCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void runOperations(StorageEngine engine, List<StorageWorkload> groups)
-      throws InterruptedException, ExecutionException {
+  private void runOperations(StorageEngine engine, List<StorageWorkload> groups) {
     SplittableRandom random = new SplittableRandom(seed);
     // A replica batches the commits of its group, so one tenth of the accesses is Zipf-distributed.
     List<StorageWorkload> targets =
@@ -134,39 +127,29 @@ public final class StorageBenchmarkCommand implements Callable<Integer> {
         : new SqliteShardEngine(directory, shardCount);
   }
 
-  private void runPhase(String name, int count, IntConsumer operation)
-      throws InterruptedException, ExecutionException {
-    Histogram latencyNanos = new ConcurrentHistogram(2);
-    AtomicInteger nextIndex = new AtomicInteger();
-    Runnable worker =
-        () -> {
-          for (int index = nextIndex.getAndIncrement();
-              index < count;
-              index = nextIndex.getAndIncrement()) {
-            long startNanos = System.nanoTime();
-            operation.accept(index);
-            latencyNanos.recordValue(System.nanoTime() - startNanos);
-          }
-        };
+  private void runPhase(String name, int count, IntConsumer operation) {
+    Double[] latencyMillis = new Double[count];
     long startCpuNanos = getProcessCpuNanos();
     long startNanos = System.nanoTime();
-    ExecutorService threads = Executors.newFixedThreadPool(threadCount);
-    try {
-      for (Future<?> result :
-          threads.invokeAll(Collections.nCopies(threadCount, Executors.callable(worker)))) {
-        result.get();
-      }
-    } finally {
-      threads.shutdown();
-    }
+    Tasks.runOnThreads(
+        threadCount,
+        count,
+        index -> {
+          long operationStartNanos = System.nanoTime();
+          operation.accept((int) index);
+          latencyMillis[(int) index] = (System.nanoTime() - operationStartNanos) / 1e6;
+        });
+    double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
+    long cpuNanos = getProcessCpuNanos() - startCpuNanos;
+    Distribution latency = Distribution.of(List.of(latencyMillis), Double::doubleValue);
     printLine(
         "%s: %.0f operations/s, p50 %.2f ms, p99 %.2f ms, %.0f us of CPU per operation"
             .formatted(
                 name,
-                count * 1e9 / (double) (System.nanoTime() - startNanos),
-                latencyNanos.getValueAtPercentile(50) / 1e6,
-                latencyNanos.getValueAtPercentile(99) / 1e6,
-                (getProcessCpuNanos() - startCpuNanos) / 1e3 / count));
+                count / elapsedSeconds,
+                latency.p50(),
+                latency.p99(),
+                cpuNanos / 1e3 / count));
   }
 
   private static long getProcessCpuNanos() {
