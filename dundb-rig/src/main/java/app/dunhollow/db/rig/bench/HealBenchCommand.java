@@ -1,6 +1,6 @@
 package app.dunhollow.db.rig.bench;
 
-import static app.dunhollow.db.rig.cluster.TestbedOptions.requireAtLeast;
+import static app.dunhollow.db.rig.cluster.OptionChecks.requireAtLeast;
 
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.rig.cluster.EmulatedDevice;
@@ -168,8 +168,7 @@ final class HealBenchCommand implements Callable<Integer> {
   }
 
   private void configureLink(EmulatedDevice device) {
-    device.machine().setDelay(Duration.ofMillis(delayRange.drawMillis(random)));
-    device.machine().setBandwidth(bandwidthMegabits, bandwidthMegabits);
+    device.machine().configureLink(delayRange, bandwidthMegabits, random);
   }
 
   private Heal measureHeal(

@@ -1,6 +1,6 @@
 package app.dunhollow.db.rig.bench;
 
-import static app.dunhollow.db.rig.cluster.TestbedOptions.requireAtLeast;
+import static app.dunhollow.db.rig.cluster.OptionChecks.requireAtLeast;
 
 import app.dunhollow.db.rig.cluster.Testbed;
 import app.dunhollow.db.rig.cluster.TestbedOptions;

@@ -1,6 +1,6 @@
 package app.dunhollow.db.rig.bench;
 
-import static app.dunhollow.db.rig.cluster.TestbedOptions.requireAtLeast;
+import static app.dunhollow.db.rig.cluster.OptionChecks.requireAtLeast;
 
 import app.dunhollow.db.core.files.Directories;
 import app.dunhollow.db.core.runtime.Cancellable;
@@ -119,8 +119,7 @@ final class ReconnectBenchCommand implements Callable<Integer> {
       Setup setup = prepareGroup(testbed);
       runRounds(setup, warmupRoundCount);
       for (EmulatedDevice member : setup.members()) {
-        member.machine().setDelay(Duration.ofMillis(delayRange.drawMillis(random)));
-        member.machine().setBandwidth(bandwidthMegabits, bandwidthMegabits);
+        member.machine().configureLink(delayRange, bandwidthMegabits, random);
       }
       runRounds(setup, roundCount);
       return createReport(setup).publishTo(options.getOutputDirectory());

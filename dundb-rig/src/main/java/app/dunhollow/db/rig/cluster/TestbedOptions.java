@@ -38,12 +38,4 @@ public final class TestbedOptions {
   public @Nullable Path getOutputDirectory() {
     return outputDirectory;
   }
-
-  /** Refuses the {@code value} of {@code optionName} if it is below {@code minimum}. */
-  public static void requireAtLeast(String optionName, Number value, int minimum) {
-    if (!(value.doubleValue() >= minimum)) {
-      throw new IllegalArgumentException(
-          optionName + " is " + value + ", expected at least " + minimum);
-    }
-  }
 }

@@ -1,6 +1,6 @@
 package app.dunhollow.db.rig.faulttest;
 
-import static app.dunhollow.db.rig.cluster.TestbedOptions.requireAtLeast;
+import static app.dunhollow.db.rig.cluster.OptionChecks.requireAtLeast;
 
 import app.dunhollow.db.rig.checker.HistoryChecker;
 import app.dunhollow.db.rig.checker.HistoryFile;
@@ -137,8 +137,7 @@ public final class FaultTestCommand implements Callable<Integer> {
     devices.addAll(
         testbed.startDeviceProcesses("b", deviceCount - hostedCount, devicesPerProcess, List.of()));
     for (EmulatedDevice device : devices) {
-      device.machine().setDelay(Duration.ofMillis(delayRange.drawMillis(random)));
-      device.machine().setBandwidth(bandwidthMegabits, bandwidthMegabits);
+      device.machine().configureLink(delayRange, bandwidthMegabits, random);
     }
     return devices;
   }

@@ -1,7 +1,8 @@
 package app.dunhollow.db.rig.fleetbench;
 
+import static app.dunhollow.db.rig.cluster.OptionChecks.requireAtLeast;
+
 import app.dunhollow.db.core.crypto.SignatureCache;
-import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.rig.cluster.LocalCluster;
 import app.dunhollow.db.rig.cluster.Tasks;
 import app.dunhollow.db.server.command.NativeX25519;
@@ -77,9 +78,7 @@ public final class FleetBenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (hostCount < 1) {
-      throw new InvalidRequestException("--hosts must be at least 1");
-    }
+    requireAtLeast("--hosts", hostCount, 1);
     populationOptions.checkRanges();
     NativeX25519.installInBackground();
     SignatureCache.setSlotCount(SIGNATURE_CACHE_SLOT_COUNT);

@@ -1,6 +1,7 @@
 package app.dunhollow.db.rig.fleetbench;
 
-import app.dunhollow.db.error.InvalidRequestException;
+import static app.dunhollow.db.rig.cluster.OptionChecks.requireAtLeast;
+
 import picocli.CommandLine.Option;
 
 /** The groups and links of a {@link Population}. */
@@ -26,9 +27,9 @@ final class PopulationOptions {
   long seed = 1;
 
   void checkRanges() {
-    if (groupCount < 1 || groupBytes < 1 || commitCount < 0 || delayMillis < 0) {
-      throw new InvalidRequestException(
-          "--groups and --group-bytes must be at least 1, --group-commits and --delay-ms at least 0");
-    }
+    requireAtLeast("--groups", groupCount, 1);
+    requireAtLeast("--group-bytes", groupBytes, 1);
+    requireAtLeast("--group-commits", commitCount, 0);
+    requireAtLeast("--delay-ms", delayMillis, 0);
   }
 }

@@ -3,6 +3,7 @@ package app.dunhollow.db.rig.network;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,12 @@ public final class EmulatedMachine {
 
   public Duration getDelay() {
     return delay;
+  }
+
+  /** Sets a delay drawn from {@code delayRange}, and one bandwidth cap for both directions. */
+  public void configureLink(DelayRange delayRange, double bandwidthMegabits, Random random) {
+    setDelay(Duration.ofMillis(delayRange.drawMillis(random)));
+    setBandwidth(bandwidthMegabits, bandwidthMegabits);
   }
 
   /** Sets the bandwidth caps in Mbit/s; zero means unlimited. */

@@ -1,9 +1,8 @@
 package app.dunhollow.db.rig.network;
 
-import static app.dunhollow.db.rig.cluster.TestbedOptions.requireAtLeast;
+import static app.dunhollow.db.rig.cluster.OptionChecks.requireAtLeast;
 
 import app.dunhollow.db.server.command.ServerCommand;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -57,7 +56,6 @@ public final class RigProxyCommand extends ServerCommand {
   }
 
   private void configureLink(EmulatedMachine client, Random random) {
-    client.setDelay(Duration.ofMillis(delayRange.drawMillis(random)));
-    client.setBandwidth(bandwidthMegabits, bandwidthMegabits);
+    client.configureLink(delayRange, bandwidthMegabits, random);
   }
 }

@@ -1,13 +1,12 @@
 package app.dunhollow.db.rig.network;
 
-import static app.dunhollow.db.rig.cluster.TestbedOptions.requireAtLeast;
+import static app.dunhollow.db.rig.cluster.OptionChecks.requireAtLeast;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.server.command.ServerCommand;
 import app.dunhollow.db.server.relay.RelayServer;
-import java.time.Duration;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
@@ -87,8 +86,7 @@ public final class RigRelayCommand extends ServerCommand {
   }
 
   private void configureLink(NetworkEmulator network, EmulatedMachine machine, Random random) {
-    machine.setDelay(Duration.ofMillis(delayRange.drawMillis(random)));
-    machine.setBandwidth(bandwidthMegabits, bandwidthMegabits);
+    machine.configureLink(delayRange, bandwidthMegabits, random);
     if (dropAfterSeconds > 0) {
       network.scheduleTask(
           random.nextExponential() * dropAfterSeconds, () -> network.resetLinks(machine::equals));

@@ -1,5 +1,6 @@
 package app.dunhollow.db.rig.simulator;
 
+import static app.dunhollow.db.rig.cluster.OptionChecks.requireAtLeast;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.files.Directories;
@@ -57,11 +58,9 @@ public final class SimulateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (seedCount < 1 || threadCount < 1 || replayInterval < 1) {
-      throw new IllegalArgumentException(
-          "--seeds=%d, --threads=%d and --replay-every=%d must each be at least 1"
-              .formatted(seedCount, threadCount, replayInterval));
-    }
+    requireAtLeast("--seeds", seedCount, 1);
+    requireAtLeast("--threads", threadCount, 1);
+    requireAtLeast("--replay-every", replayInterval, 1);
     // Injected faults would otherwise fill the terminal with the warnings of replicas and hosts.
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.app.dunhollow.db", "error");
     PrintWriter output = requireNonNull(spec).commandLine().getOut();

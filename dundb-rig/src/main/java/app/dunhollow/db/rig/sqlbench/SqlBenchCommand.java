@@ -1,7 +1,8 @@
 package app.dunhollow.db.rig.sqlbench;
 
+import static app.dunhollow.db.rig.cluster.OptionChecks.requireAtLeast;
+
 import app.dunhollow.db.core.files.Directories;
-import app.dunhollow.db.error.InvalidRequestException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,9 +50,8 @@ public final class SqlBenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, SQLException {
-    if (rowCount < 1 || roundCount < 1) {
-      throw new InvalidRequestException("Options --rows and --rounds must be at least 1");
-    }
+    requireAtLeast("--rows", rowCount, 1);
+    requireAtLeast("--rounds", roundCount, 1);
     Path directory = Files.createTempDirectory(parentDirectory, "dundb-sql-bench");
     try (SqlBenchmark benchmark = new SqlBenchmark(directory, seed, roundCount, operationFilter)) {
       return benchmark.runBenchmark(rowCount).publishTo(null);

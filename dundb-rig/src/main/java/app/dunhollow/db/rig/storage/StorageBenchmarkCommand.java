@@ -1,5 +1,6 @@
 package app.dunhollow.db.rig.storage;
 
+import static app.dunhollow.db.rig.cluster.OptionChecks.requireAtLeast;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.rig.cluster.Tasks;
@@ -20,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** Runs {@link StorageWorkload} in a closed loop on one storage engine. */
@@ -65,14 +65,13 @@ public final class StorageBenchmarkCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Path directory = requireNonNull(dataDirectory);
-    if (Files.exists(directory)
-        || shardCount < 1
-        || groupCount < 1
-        || operationCount < 1
-        || threadCount < 1) {
-      throw new ParameterException(
-          requireNonNull(spec).commandLine(),
-          "--data-dir must not exist, and --shards, --groups, --operations and --threads must be positive");
+    requireAtLeast("--shards", shardCount, 1);
+    requireAtLeast("--groups", groupCount, 1);
+    requireAtLeast("--operations", operationCount, 1);
+    requireAtLeast("--threads", threadCount, 1);
+    if (Files.exists(directory)) {
+      throw new IllegalArgumentException(
+          "--data-dir " + directory + " exists, expected a new directory");
     }
     Files.createDirectories(directory);
     List<StorageWorkload> groups =
