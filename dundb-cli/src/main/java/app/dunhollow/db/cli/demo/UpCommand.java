@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import app.dunhollow.db.core.files.DataDirectory;
 import app.dunhollow.db.core.files.PrivateFiles;
 import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.rig.cluster.ChildProcess;
 import app.dunhollow.db.rig.cluster.LocalCluster;
 import app.dunhollow.db.rig.cluster.Tasks;
@@ -29,7 +30,6 @@ import picocli.CommandLine.Option;
     description = "Run a relay with delay, hosts and devices on this machine until Ctrl-C.")
 public final class UpCommand extends ServerCommand {
   private static final int MAX_PROCESS_COUNT = 100;
-  private static final long GROUP_QUOTA_BYTES = 4L << 30;
 
   @Option(
       names = "--hosts",
@@ -136,7 +136,7 @@ public final class UpCommand extends ServerCommand {
           .createFleet(
               hostAddresses.stream().map(Address::parse).toList(),
               List.of(Address.parse(relayAddress)),
-              GROUP_QUOTA_BYTES,
+              FleetCredential.DEFAULT_QUOTA_BYTES,
               new SecureRandom());
     }
     cluster.startHosts(fleet, index -> List.of());

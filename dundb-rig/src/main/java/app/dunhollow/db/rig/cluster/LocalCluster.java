@@ -1,6 +1,8 @@
 package app.dunhollow.db.rig.cluster;
 
 import app.dunhollow.db.core.files.Directories;
+import app.dunhollow.db.server.fleet.FleetDirectory;
+import app.dunhollow.db.server.node.ApiToken;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -42,7 +44,7 @@ public final class LocalCluster implements AutoCloseable {
   public record Fleet(Path directory, List<String> hostAddresses) {
     /** Returns the value of a device's {@code --fleet} option. */
     public String getClientFile() {
-      return directory.resolve("client.json").toString();
+      return new FleetDirectory(directory).getCredentialFile().toString();
     }
   }
 
@@ -56,7 +58,8 @@ public final class LocalCluster implements AutoCloseable {
   private final Path directory;
   private final boolean temporary;
   private final String apiToken =
-      Objects.requireNonNullElse(System.getenv("DUNDB_API_TOKEN"), UUID.randomUUID().toString());
+      Objects.requireNonNullElse(
+          System.getenv(ApiToken.ENVIRONMENT_VARIABLE), UUID.randomUUID().toString());
   private final List<ChildProcess> processes = new ArrayList<>();
   private final Set<Integer> allocatedPorts = new HashSet<>();
   private final List<String> jvmOptions = new ArrayList<>();
@@ -180,17 +183,23 @@ public final class LocalCluster implements AutoCloseable {
         fleet.hostAddresses().size(),
         index -> {
           String name = "host-" + index;
-          Path dataDirectory = directory.resolve(name);
           ChildProcess process =
-              startServer(
-                  name,
-                  optionsByIndex.apply(index),
-                  "host",
-                  "--fleet=" + fleet.directory().resolve("fleet.json"),
-                  "--key=" + fleet.directory().resolve(name + ".key"),
-                  "--data-dir=" + dataDirectory);
-          return new Host(process, fleet.hostAddresses().get(index), dataDirectory);
+              startHost(new FleetDirectory(fleet.directory()), name, optionsByIndex.apply(index));
+          return new Host(process, fleet.hostAddresses().get(index), directory.resolve(name));
         });
+  }
+
+  /**
+   * Starts the host {@code name} of {@code fleet}, with its data in the subdirectory {@code name}.
+   */
+  public ChildProcess startHost(FleetDirectory fleet, String name, List<String> options) {
+    return startServer(
+        name,
+        options,
+        "host",
+        "--fleet=" + fleet.getHostListFile(),
+        "--key=" + fleet.getHostKeyFile(name),
+        "--data-dir=" + directory.resolve(name));
   }
 
   /** Starts {@code dundb node} with the network {@code options}. */
@@ -256,7 +265,7 @@ public final class LocalCluster implements AutoCloseable {
         commandPrefixes.getOrDefault(name, List.of()),
         jvmOptions,
         arguments,
-        Map.of("DUNDB_API_TOKEN", apiToken),
+        Map.of(ApiToken.ENVIRONMENT_VARIABLE, apiToken),
         logDirectory.resolve(name + ".log"));
   }
 

@@ -139,14 +139,10 @@ final class HostProcesses {
       cluster.setCommandPrefix(
           name, List.of("taskset", "-c", cpuLists.get(index % cpuLists.size())));
     }
-    List<String> options =
-        List.of(
-            "--fleet=" + fleet.getHostListFile(),
-            "--key=" + fleet.getHostKeyFile(name),
-            "--data-dir=" + dataDirectory,
-            "--metrics=" + metricsAddress);
     return new HostProcess(
-        cluster.startServer(name, options, "host"), dataDirectory, metricsAddress);
+        cluster.startHost(fleet, name, List.of("--metrics=" + metricsAddress)),
+        dataDirectory,
+        metricsAddress);
   }
 
   private static String fetchMetrics(HostProcess host) {
