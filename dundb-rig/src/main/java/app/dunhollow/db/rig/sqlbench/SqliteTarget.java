@@ -1,12 +1,10 @@
 package app.dunhollow.db.rig.sqlbench;
 
+import app.dunhollow.db.rig.storage.CachingConnection;
 import java.nio.file.Path;
-import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.sqlite.SQLiteConfig;
 
 /**
@@ -14,16 +12,12 @@ import org.sqlite.SQLiteConfig;
  * connection behind a lock, so that none of them sleeps in SQLite's busy handler.
  */
 class SqliteTarget implements SqlTarget {
-  private final Connection connection;
-  private final Map<String, PreparedStatement> statements = new HashMap<>();
+  private final CachingConnection connection;
 
   SqliteTarget(Path file) throws SQLException {
     SQLiteConfig config = new SQLiteConfig();
-    config.setJournalMode(SQLiteConfig.JournalMode.WAL);
-    config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
     config.enableFullSync(true);
-    config.setGetGeneratedKeys(false);
-    connection = config.createConnection("jdbc:sqlite:" + file.toUri());
+    connection = new CachingConnection(file, config);
     for (String sql : SqlWorkload.SCHEMA) {
       getStatement(sql).execute();
     }
@@ -63,11 +57,6 @@ class SqliteTarget implements SqlTarget {
   void prepareCommit(List<Object[]> parameterRows) throws SQLException {}
 
   final PreparedStatement getStatement(String sql) throws SQLException {
-    PreparedStatement statement = statements.get(sql);
-    if (statement == null) {
-      statement = connection.prepareStatement(sql);
-      statements.put(sql, statement);
-    }
-    return statement;
+    return connection.getStatement(sql);
   }
 }

@@ -6,13 +6,11 @@ import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.error.StorageException;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
-import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -46,7 +44,7 @@ final class SqliteShard implements AutoCloseable {
   SqliteShard(Path file) {
     this.file = file;
     try {
-      writer = new CachingConnection(file);
+      writer = openConnection(file);
       writer.prepareStatement("PRAGMA cache_size = " + -WRITER_CACHE_KIB).execute();
       writer
           .prepareStatement("CREATE TABLE IF NOT EXISTS groups (id BLOB PRIMARY KEY) WITHOUT ROWID")
@@ -76,9 +74,9 @@ final class SqliteShard implements AutoCloseable {
     writerThread.shutdown();
     try {
       for (CachingConnection reader : idleReaders) {
-        reader.connection.close();
+        reader.close();
       }
-      writer.connection.close();
+      writer.close();
     } catch (SQLException e) {
       throw translateException(e);
     }
@@ -149,7 +147,7 @@ final class SqliteShard implements AutoCloseable {
         ByteString startKey, ByteString endKey, BiPredicate<ByteString, ByteString> visitor) {
       try {
         CachingConnection idleReader = idleReaders.poll();
-        CachingConnection reader = idleReader != null ? idleReader : new CachingConnection(file);
+        CachingConnection reader = idleReader != null ? idleReader : openConnection(file);
         PreparedStatement query =
             reader.prepareStatement(
                 "SELECT key, value FROM data WHERE key >= ? AND key < ? ORDER BY key",
@@ -183,30 +181,9 @@ final class SqliteShard implements AutoCloseable {
     }
   }
 
-  /** A connection that keeps its prepared statements. */
-  private static final class CachingConnection {
-    private final Connection connection;
-    private final Map<String, PreparedStatement> statements = new HashMap<>();
-
-    CachingConnection(Path file) throws SQLException {
-      SQLiteConfig config = new SQLiteConfig();
-      config.setJournalMode(SQLiteConfig.JournalMode.WAL);
-      config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
-      config.setGetGeneratedKeys(false);
-      config.setPragma(SQLiteConfig.Pragma.MMAP_SIZE, Long.toString(MEMORY_MAP_BYTES));
-      connection = config.createConnection("jdbc:sqlite:" + file);
-    }
-
-    PreparedStatement prepareStatement(String sql, ByteString... params) throws SQLException {
-      PreparedStatement statement = statements.get(sql);
-      if (statement == null) {
-        statement = connection.prepareStatement(sql);
-        statements.put(sql, statement);
-      }
-      for (int index = 0; index < params.length; index++) {
-        statement.setBytes(index + 1, params[index].toByteArray());
-      }
-      return statement;
-    }
+  private static CachingConnection openConnection(Path file) throws SQLException {
+    SQLiteConfig config = new SQLiteConfig();
+    config.setPragma(SQLiteConfig.Pragma.MMAP_SIZE, Long.toString(MEMORY_MAP_BYTES));
+    return new CachingConnection(file, config);
   }
 }
