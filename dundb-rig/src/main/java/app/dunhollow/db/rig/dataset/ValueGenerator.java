@@ -2,6 +2,7 @@ package app.dunhollow.db.rig.dataset;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.id.Uuids;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -10,7 +11,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.random.RandomGenerator;
 
 /** Draws the keys and values of an organizer app. */
@@ -53,9 +53,7 @@ public final class ValueGenerator {
 
   /** Returns a version 4 UUID. */
   static String generateUuid(RandomGenerator random) {
-    long high = (random.nextLong() & ~0xf000L) | 0x4000L;
-    long low = (random.nextLong() >>> 2) | Long.MIN_VALUE;
-    return new UUID(high, low).toString();
+    return Uuids.formatVersion4(random.nextLong(), random.nextLong());
   }
 
   static Object generateValue(DatasetTable.Column column, RandomGenerator random) {

@@ -1,10 +1,10 @@
 package app.dunhollow.db.tables.storage;
 
 import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.Uuids;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.Random;
-import java.util.UUID;
 
 /** The SQL function {@code uuid()}, which returns a random UUID of version 4. */
 final class UuidFunction extends org.sqlite.Function {
@@ -23,8 +23,6 @@ final class UuidFunction extends org.sqlite.Function {
   protected void xFunc() throws SQLException {
     callCount++;
     ByteBuffer bits = Bytes.generateRandom(random, 2 * Long.BYTES).asReadOnlyByteBuffer();
-    result(
-        new UUID((bits.getLong() & ~0xF000L) | 0x4000L, (bits.getLong() >>> 2) | Long.MIN_VALUE)
-            .toString());
+    result(Uuids.formatVersion4(bits.getLong(), bits.getLong()));
   }
 }
