@@ -19,6 +19,7 @@ import app.dunhollow.db.replication.membership.AdmissionDecision;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.MembershipEditor;
+import app.dunhollow.db.rig.report.Distribution;
 import com.google.protobuf.ByteString;
 import java.io.PrintWriter;
 import java.lang.management.ManagementFactory;
@@ -26,7 +27,6 @@ import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
@@ -139,14 +139,14 @@ final class MembershipBenchCommand implements Runnable {
     int entryCount = entries.size();
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     long startCpuNanos = threads.getCurrentThreadCpuTime();
-    double[] millis = new double[repeatCount];
+    List<Double> millis = new ArrayList<>();
     for (int index = 0; index < repeatCount; index++) {
       long startNanos = System.nanoTime();
       operation.run();
-      millis[index] = (System.nanoTime() - startNanos) / 1e6;
+      millis.add((System.nanoTime() - startNanos) / 1e6);
     }
     double cpuMillis = (threads.getCurrentThreadCpuTime() - startCpuNanos) / 1e6 / repeatCount;
-    Arrays.sort(millis);
+    Distribution latency = Distribution.of(millis, Double::doubleValue);
     long byteCount =
         entries.stream().skip(entryCount).mapToLong(entry -> entry.payload().size()).sum();
     getOutput()
@@ -154,8 +154,8 @@ final class MembershipBenchCommand implements Runnable {
             Locale.ROOT,
             "%-26s p50 %9.3f ms   max %9.3f ms   mean CPU %9.3f ms   %7d bytes each%n",
             name,
-            millis[repeatCount / 2],
-            millis[repeatCount - 1],
+            latency.p50(),
+            latency.max(),
             cpuMillis,
             byteCount / repeatCount)
         .flush();
