@@ -1,50 +1,73 @@
 # Design review
 
 A model that wrote none of the code looked for logic written twice, files with several jobs, internal types in
-the public API, code that a chosen library provides, and dead code. It searched all Java sources for repeated
-runs of six lines, equal method bodies and unreferenced methods, and read about 100 of 585 main files,
-most of the largest among them. Tests were only searched, and the simulator, fault test and fleet benchmark
-were barely read. Nearly all repeated runs were option declarations and `.proto` fields.
+the public API, code that a chosen library provides, and dead code. It read all 668 main Java files of commit
+`6732ad9`. Tests and `.proto` files were only searched. The same model wrote the fixes below, and neither they
+nor later commits have had a second review.
+
+A clone detector reported 314 pairs, 311 of them equal only in shape. The 60 largest were option declarations,
+`.proto` fields and JDBC accessors. An earlier review relied on such a search and read about 100 files; most
+duplicates below are too short or too differently written for a search to find.
 
 ## Fixed
 
 | Kind | Finding | Now |
 | --- | --- | --- |
-| Several jobs | `GroupDatabase` also held a statement cache, the key-value SQL and erasure. | `StatementCache`, `KeyValueTable`, `DataEraser` |
-| Several jobs | `Replica` also decided who may write. | `WritePermissions` |
+| Public API | The constructor of `jdbc.GroupDataSource` exposed the internal `GroupEngine`. | `internal.jdbc` |
+| Public API | The server and the CLI imported file helpers from the client's `internal` package. | `core.files` |
+| Wrong module | The user commands took their HTTP client from the test rig. | `server.node.ApiClient` |
 | Wrong module | `node`, `host` and `relay` had their base class and options in the test rig. | `server.command` |
-| Duplicate | Three daemon thread factories; two pool constructions | `DaemonThreads` |
-| Duplicate | Bounded Zstandard decompression of commits and of snapshots | `tables.row.Compression` |
-| Duplicate | The frame size check of the real and the virtual transport | `Connection.checkFrameSize` |
-| Duplicate | `--metrics` of host and relay; the AES-GCM provider lookup | `MetricsOption`; `SymmetricKey.createCipher` |
+| Several jobs | `GroupDatabase` also held a statement cache, the key-value SQL and erasure. | `StatementCache`, `KeyValueTable`, `DataEraser` |
+| Several jobs | `Replica` also decided who may write, and ran the commit loop. | `WritePermissions`, `CommitLoop` |
+| Several jobs | `HostService` also defined meters. | `MaintenanceMeters` |
+| Several jobs | `TokenStream` also validated tokens. | `TokenGuard` |
+| Several jobs | `SqlRunner` also printed results; `TerminalText` also drew QR codes. | `ResultPrinter`; `TerminalQrCode` |
+| Duplicate | Unwrapping a `CompletionException`, six times | `Futures` |
+| Duplicate | Daemon threads, their factories and pools | `DaemonThreads` |
+| Duplicate | Closing resources in reverse order, four times | `ResourceStack` |
+| Duplicate | The production environment, three times; a cancellation, a clock read and a key bound, twice each | `Environment.forProduction`; `Cancellable.forAction`, `EventLoops.getNowMillis`, `GroupStore.END_KEY` |
+| Duplicate | `--proxy`, three times; `--metrics`, twice | `ProxyOption`; `MetricsOption` |
+| Duplicate | The shell skipped SQL comments with its own regular expression. | Removed |
+| Duplicate | Decoding a row key, and two predicates on row states | `KeyedRow.fromEncodedKey`, `Base.hasOrderedVersions`, `RowState.isPlainInsert` |
+| Duplicate | Bounded Zstandard decompression; the frame size check; the AES-GCM provider lookup | `tables.row.Compression`; `Connection.checkFrameSize`; `SymmetricKey.createCipher` |
+| Duplicate | The version bits of a UUID | `Uuids` |
+| Duplicate, rig | Link setup and hand-written option checks, five times each | `EmulatedMachine.configureLink`, `OptionChecks` |
+| Duplicate, rig | A worker loop, a statement cache and a host's command line, twice each | `Tasks.runOnThreads`, `CachingConnection`, `LocalCluster.startHost` |
+| Duplicate, rig | Three ways to compute percentiles | `Distribution`; no direct dependency on HdrHistogram |
 | Library | Zigzag encoding | Protocol Buffers' functions |
-| Dead code | `TableRows.hasNoStates`, `ChildProcess.getLogFile` | Removed |
-| Wrong help | `--lan-discovery` claimed to need `--listen`. | Corrected |
+| Names | Unrelated classes shared a name, such as `GroupState`, which once broke a build. | `ReplicaState`, `TextTokenizer`, `RelayRequestHandler`, `Sampling`, `ClusterFaultInjector`, `LinkFaults` |
+| Javadoc | Links to missing or renamed members | Corrected; the compiler and the release build now check references. |
+| Wrong help | `--lan-discovery` claimed to need `--listen`; `--proxy` of `host` and `fleet` named only SOCKS. | Corrected |
 
-The public API exposes no internal type; `ArchitectureTest` checks every signature.
+`ArchitectureTest` checks every public signature, that the server and the CLI use no internal class of the client,
+and that user and server commands do not use the rig.
 
 ## Open
 
+`replication.sync` was left unchanged, because a long fault test was running on it. None of these is a known defect.
+
 | Finding | Remedy |
 | --- | --- |
-| The user commands get their HTTP client, `DeviceClient`, from `rig.cluster`. | Move it beside `server.node`. |
-| The server and CLI import `PrivateFiles` and `DataDirectory` from the client's `internal` package. | Move both to `core`. |
-| `GroupState` names both a public enum and a replica's stored state, which has already broken a build. `Tokenizer`, `Choices` and `FaultInjector` also exist twice. | Rename the internal ones. |
-| `HostService` assembles the host, and also serves fleet requests and defines gauges. | Extract a request handler. |
-| Classes in `replication.sync` assign `SyncContext`'s fields directly, above all `topologyChanged`. | Give each change a method. |
-| `SyncEngine` also holds the policy that delays control records. | Extract it. |
-| `Replica` is the largest file, at over 400 lines, and has methods for hosts only and for devices only. | Two facades over one flush loop. |
-| `SimulatedDevice` and `SimulatedHost` share eight identical lines; `FaultyStore` and `HostedGroup` both forward a `GroupStore`. | A shared base for each pair. |
-| The shell's `StatementType` skips SQL comments with a regular expression, as `Tokenizer` does in code. | Needs a public method, because user commands may use only the Java API. |
-| The storage benchmark uses HdrHistogram; other reports use the exact `Distribution`. | Choose one. |
-| Unwrapping a `CompletionException` is written in `CommitReceipt` and `Tasks`, and `assertWithin` in two test fixtures. | Share each. |
+| Other classes assign `SyncContext`'s fields, above all `topologyChanged`. `isDue` both queries and starts a timer. | Give each change a method. |
+| `Session`, at about 500 lines, has several jobs. | Split it. |
+| `SyncContext.isTrusted` equals `IncomingHandshake.includesPeer`; `SyncContext.isWriter` repeats part of `Membership.canVouch`. | Keep one of each. |
+| `DeviceTopology` and `HostTopology` both define `hasDialFailed`; `MemberSelector` and `ReinstatementProbe` filter members alike. | Share each. |
+| `HoldingsDescriber` has its own byte comparator. | Use `Bytes.ORDER`. |
+| An unattached `Channel` serves three times as a listener that does nothing. | Add a constant. |
 
 ## Kept on purpose
 
-- `WorkerPools` builds its own pool, because the HTTP layer may not depend on `core`.
+- The public `GroupState`, `Role`, `InvitationOptions` and `IssuedInvitation` repeat internal types, so that none of
+  those is exposed.
+- The history checker and the simulator compute expected results with their own code. An oracle that shared the
+  product's code would share its defects.
 - `SessionLiveness` and `LivenessMonitor` have the same intervals, but one counts a relay socket's bytes and
   the other adapts to a peer's frames, in modules that do not depend on each other.
-- The public `GroupState` and `Role` repeat internal enums, so that no internal type is exposed.
 - `BinaryWriter` and `BinaryReader` have their own varint loops: they also need fixed integers of any width, a
   reusable buffer and unchecked errors, which Protocol Buffers' streams would need a wrapper for.
+- `IntegerCodec` computes a greatest common divisor itself, because the JDK's needs a `BigInteger` per value.
+- `Row` and `JdbcResultSet` both look up a column by name, with the different exceptions that their contracts need.
+- Two wrappers forward a `GroupStore`, with different overrides, and two test fixtures each have a
+  one-assertion `assertWithin`.
+- Metrics use the JDK's HTTP server for one route, while `node` uses Netty for streaming and backpressure.
 - The virtual network ships in `core`, because `JoinWarmUp` runs a join on it.
