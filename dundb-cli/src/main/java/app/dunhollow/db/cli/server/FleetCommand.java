@@ -5,7 +5,7 @@ import picocli.CommandLine.Command;
 /** {@code dundb fleet}: the parent of the operator's commands. */
 @Command(
     name = "fleet",
-    description = "Manages the keys and the host list of a fleet.",
+    description = "Manage the keys and the host list of a fleet.",
     subcommands = {
       FleetInitCommand.class,
       FleetSubcommand.Add.class,

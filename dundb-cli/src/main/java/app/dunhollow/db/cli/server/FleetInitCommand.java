@@ -20,7 +20,7 @@ import picocli.CommandLine.Spec;
 /** {@code dundb fleet init}. */
 @Command(
     name = "init",
-    description = "Writes operator.key, fleet.json, client.json and one key per host.")
+    description = "Write operator.key, fleet.json, client.json and one key per host.")
 final class FleetInitCommand implements Callable<Integer> {
   @Spec private @Nullable CommandSpec spec;
 

@@ -87,7 +87,7 @@ abstract class FleetSubcommand implements Callable<Integer> {
   }
 
   /** {@code dundb fleet add}. */
-  @Command(name = "add", description = "Adds a host, which takes over its share of the groups.")
+  @Command(name = "add", description = "Add a host, which takes over its share of the groups.")
   static final class Add extends FleetSubcommand {
     @Parameters(paramLabel = "ADDR", description = "The address at which devices reach the host.")
     private String address = "";
@@ -100,7 +100,7 @@ abstract class FleetSubcommand implements Callable<Integer> {
   }
 
   /** {@code dundb fleet drain}. */
-  @Command(name = "drain", description = "Moves the groups of a host to the other hosts.")
+  @Command(name = "drain", description = "Move the groups of a host to the other hosts.")
   static final class Drain extends FleetSubcommand {
     @Parameters(paramLabel = "HOST", description = "The host's stable id, such as host-2.")
     private String stableId = "";
@@ -113,7 +113,7 @@ abstract class FleetSubcommand implements Callable<Integer> {
   }
 
   /** {@code dundb fleet replace}. */
-  @Command(name = "replace", description = "Moves all groups of a host to one new machine.")
+  @Command(name = "replace", description = "Move all groups of a host to one new machine.")
   static final class Replace extends FleetSubcommand {
     @Parameters(index = "0", paramLabel = "HOST", description = "The host's stable id.")
     private String stableId = "";
@@ -133,7 +133,7 @@ abstract class FleetSubcommand implements Callable<Integer> {
   @Command(
       name = "status",
       description =
-          "Sends the host list to every host and prints their state. Exits with 75 until the"
+          "Send the host list to every host and print their state. Exit with 75 until the"
               + " fleet has settled.")
   static final class Status extends FleetSubcommand {
     @Override

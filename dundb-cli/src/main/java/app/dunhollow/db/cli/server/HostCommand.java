@@ -18,7 +18,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code dundb host}. */
-@Command(name = "host", description = "Runs a host, which stores groups and admits their joiners.")
+@Command(name = "host", description = "Run a host, which stores groups and admits their joiners.")
 public final class HostCommand extends ServerCommand {
   private static final int SIGNATURE_CACHE_SLOT_COUNT = 4_096;
 

@@ -11,6 +11,7 @@ import app.dunhollow.db.tables.row.Values;
 import app.dunhollow.db.tables.schema.SchemaStatement;
 import app.dunhollow.db.tables.storage.RowCursor;
 import app.dunhollow.db.tables.storage.SqlConnection;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,6 +35,9 @@ public final class DatabaseImporter implements AutoCloseable {
 
   /** Opens {@code file} read-only; throws {@link InvalidRequestException} if it is no database. */
   public DatabaseImporter(Path file, Environment environment) {
+    if (Files.notExists(file)) {
+      throw new InvalidRequestException("Cannot import " + file + ": the file does not exist");
+    }
     SqlConnection connection = null;
     try {
       connection = new SqlConnection(file, true, environment);
