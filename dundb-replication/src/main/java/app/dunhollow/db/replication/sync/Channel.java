@@ -42,6 +42,7 @@ public final class Channel implements StreamListener {
   private boolean closed;
   private boolean closedByPeer;
   private boolean suspected;
+  private boolean answered;
   private long receivedBytes;
 
   Channel(Executor groupExecutor) {
@@ -107,6 +108,11 @@ public final class Channel implements StreamListener {
 
   boolean isClosed() {
     return closed;
+  }
+
+  /** Returns whether a message other than an opening has arrived, which proves both directions. */
+  boolean isAnswered() {
+    return answered;
   }
 
   boolean isSuspected() {
@@ -223,6 +229,7 @@ public final class Channel implements StreamListener {
   public void onMessage(ByteString message) {
     queueEvent(
         () -> {
+          answered = true;
           dispatchMessage(message);
           getStream().releaseBytes(message.size());
         });

@@ -48,6 +48,7 @@ final class DeviceTopology extends Topology {
   private List<Endpoint> hosts = List.of();
   private @Nullable Session upstream;
   private boolean hadUpstream;
+  private boolean searching = true;
   private boolean relievingFounder;
   private long upstreamSinceMillis;
   private long settledMillis;
@@ -74,7 +75,9 @@ final class DeviceTopology extends Topology {
         .forEach(session -> sessionsByPeer.putIfAbsent(session.getPeerInstance(), session));
 
     selectUpstream(sessionsByPeer);
-    memberSelector.update(upstream, sessionsByPeer.values());
+    // A member behind a one-way link can open a session, which must not end the search for others.
+    searching = upstream == null || (searching && !upstream.getChannel().isAnswered());
+    memberSelector.update(searching ? null : upstream, sessionsByPeer.values());
     List<Endpoint> uninformedHosts = handover.listUninformedHosts();
     List<Candidate> candidates = new ArrayList<>(isSettled() ? List.of() : listCandidates());
     candidates.addAll(Candidate.listOf(uninformedHosts, DialPriority.NORMAL));
@@ -240,7 +243,7 @@ final class DeviceTopology extends Topology {
         return candidates;
       }
     }
-    candidates.addAll(memberSelector.selectMembers(upstream));
+    candidates.addAll(memberSelector.selectMembers(searching ? null : upstream));
     return candidates;
   }
 

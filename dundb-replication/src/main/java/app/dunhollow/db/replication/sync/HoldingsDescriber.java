@@ -4,6 +4,7 @@ import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Clock;
+import app.dunhollow.db.replication.log.Ancestry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.proto.CursorRecord;
 import app.dunhollow.db.replication.proto.EntryReference;
@@ -62,6 +63,23 @@ final class HoldingsDescriber {
 
   Holdings.Builder describeFrontier(MachineId peer) {
     return describeTips(progress.getCursor(peer), true);
+  }
+
+  /**
+   * For a peer whose log is older than this device's admission. Its tips probably lie inside a
+   * snapshot here, where they cannot be proved, so it is told not to assume them.
+   */
+  Holdings.Builder describeForOlderPeer(MachineId peer) {
+    Holdings.Builder holdings = describeFrontier(peer);
+    Ancestry ancestry = state.getAncestry();
+    for (EntryId tip : isFrontierSmall() ? ancestry.getTipsAfter(0) : List.<EntryId>of()) {
+      if (ancestry.countEntriesAfter(tip.chain(), 0) < tip.sequence()) {
+        holdings
+            .addUnproved(tip.toMessage())
+            .addAllTips(EntryId.toMessages(ancestry.sampleChain(tip.chain())));
+      }
+    }
+    return holdings;
   }
 
   /** Lists the tips that changed since the last session with {@code peer}, if there was one. */

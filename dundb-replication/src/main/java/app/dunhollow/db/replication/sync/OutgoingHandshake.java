@@ -110,7 +110,8 @@ final class OutgoingHandshake implements ChannelHandler {
     }
     channel.sendMessage(
         SyncMessage.newBuilder()
-            .setProof(last.toBuilder().setHoldings(context.holdings.describeFrontier(peer.id()))));
+            .setProof(
+                last.toBuilder().setHoldings(context.holdings.describeForOlderPeer(peer.id()))));
   }
 
   /**

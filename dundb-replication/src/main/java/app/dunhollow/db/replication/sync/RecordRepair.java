@@ -135,6 +135,10 @@ final class RecordRepair {
             ? state.getAncestry().findEntryAt(RecordType.readNumber(key))
             : null;
     if (id != null) {
+      ByteString copyKey = RecordType.CONTROL.createKey(RecordType.readNumber(key));
+      if (isReadable(copyKey)) {
+        state.getStore().putBytes(key, state.getStore().getBytes(copyKey));
+      }
       request.setEntry(id.toMessage());
     } else if (RecordType.CHUNK.matchesKey(key)) {
       request

@@ -1,12 +1,13 @@
 package app.dunhollow.db.rig.simulator;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 class PlantedFaultsTest {
   @Test
@@ -18,9 +19,15 @@ class PlantedFaultsTest {
 
     assertThat(patches).hasSize(5);
     for (Path patch : patches) {
-      List<String> lines = Files.readAllLines(patch).stream().dropWhile(line -> !line.startsWith("+++ b/")).toList();
+      List<String> lines =
+          Files.readAllLines(patch).stream().dropWhile(line -> !line.startsWith("+++ b/")).toList();
       Path source = Path.of("..", lines.get(0).substring("+++ b/".length()));
-      List<String> originalLines = lines.stream().skip(2).filter(line -> !line.startsWith("+")).map(line -> line.substring(1)).toList();
+      List<String> originalLines =
+          lines.stream()
+              .skip(2)
+              .filter(line -> !line.startsWith("+"))
+              .map(line -> line.substring(1))
+              .toList();
       assertThat(Files.readAllLines(source)).as("%s", patch).containsSequence(originalLines);
     }
   }
