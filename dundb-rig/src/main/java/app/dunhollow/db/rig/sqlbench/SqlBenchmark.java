@@ -6,6 +6,7 @@ import app.dunhollow.db.rig.cluster.Tasks;
 import app.dunhollow.db.rig.report.Distribution;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.stream.Stream;
 final class SqlBenchmark implements AutoCloseable {
   static final int BULK_ROW_COUNT = 10_000;
 
+  private static final Duration IDLE_INTERVAL = Duration.ofMillis(250);
   private static final int WRITER_COUNT = 16;
   private static final int COMMITS_PER_WRITER = 25;
 
@@ -99,6 +101,7 @@ final class SqlBenchmark implements AutoCloseable {
     if (!isSelected(name)) {
       return;
     }
+    awaitIdleProcess();
     Map<String, List<Double>> samples = new LinkedHashMap<>();
     for (int round = 0; round < 2 * roundCount; round++) {
       if (round == roundCount) {
@@ -148,6 +151,19 @@ final class SqlBenchmark implements AutoCloseable {
       return new RemoteApplyBenchmark(writer, directory.resolve("follower"), workload, failures)
           .measureRates(this::isSelected);
     }
+  }
+
+  /** Waits for the snapshots that earlier writes have caused, which take long for a large table. */
+  private static void awaitIdleProcess() {
+    Duration before;
+    do {
+      before = getProcessCpuTime();
+      Tasks.sleep(IDLE_INTERVAL);
+    } while (getProcessCpuTime().minus(before).compareTo(IDLE_INTERVAL.dividedBy(4)) > 0);
+  }
+
+  private static Duration getProcessCpuTime() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
   }
 
   private boolean isSelected(String operation) {

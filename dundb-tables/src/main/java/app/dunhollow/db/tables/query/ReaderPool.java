@@ -54,7 +54,16 @@ public final class ReaderPool implements AutoCloseable {
       connection.setLengthLimit(Integer.MAX_VALUE);
       // SQLite keeps its read transaction while any statement of the connection is unfinished.
       RowCursor pin = connection.query("SELECT 1 FROM sqlite_master");
-      pin.setCloseAction(() -> returnConnection(connection));
+      // A scan in key order reads rows and their metadata at random.
+      connection.prepareForLargeTransaction();
+      pin.setCloseAction(
+          () -> {
+            try {
+              connection.endTransaction();
+            } finally {
+              returnConnection(connection);
+            }
+          });
       return new PinnedReader(connection, pin);
     } catch (RuntimeException e) {
       returnConnection(connection);

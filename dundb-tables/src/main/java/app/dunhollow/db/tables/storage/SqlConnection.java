@@ -340,7 +340,8 @@ public final class SqlConnection implements AutoCloseable {
     }
   }
 
-  private void endTransaction() {
+  /** Resets what belongs to the transaction that has just ended. */
+  public void endTransaction() {
     written = false;
     if (hasLargeCache) {
       hasLargeCache = false;
