@@ -74,13 +74,13 @@ class ImportExportTest {
         createDatabase("CREATE TABLE t (id TEXT PRIMARY KEY)", "INSERT INTO t VALUES (NULL)");
     assertThatThrownBy(() -> device.importGroup("Home", nullKey))
         .isInstanceOf(ConstraintViolationException.class);
-    for (Path file :
-        List.of(
-            directory.resolve("missing"),
-            Files.writeString(directory.resolve("text"), "x".repeat(999)))) {
-      assertThatThrownBy(() -> device.importGroup("Home", file))
-          .isInstanceOf(InvalidRequestException.class);
-    }
+    assertThatThrownBy(() -> device.importGroup("Home", directory.resolve("missing")))
+        .isInstanceOf(InvalidRequestException.class)
+        .hasMessageContaining("does not exist");
+    Path textFile = Files.writeString(directory.resolve("text"), "x".repeat(999));
+    assertThatThrownBy(() -> device.importGroup("Home", textFile))
+        .isInstanceOf(InvalidRequestException.class)
+        .hasMessageContaining("not a database");
     assertThat(devices.getDirectory("founder").resolve("groups")).isEmptyDirectory();
   }
 

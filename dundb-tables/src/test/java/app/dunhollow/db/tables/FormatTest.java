@@ -8,22 +8,26 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
+import app.dunhollow.db.core.state.SnapshotInstaller;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.tables.capture.LocalTransaction;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Checks the test vector of docs/format-tables.md. A change of these bytes needs a new version. */
+/**
+ * Checks the test vectors of docs/format-tables.md and docs/format-snapshot.md. A change of these
+ * bytes needs a new version.
+ */
 class FormatTest {
   private static final GroupId GROUP_ID = new GroupId(ByteString.fromHex("11".repeat(32)));
   private static final MachineId AUTHOR = new MachineId(ByteString.fromHex("22".repeat(32)));
@@ -41,6 +45,21 @@ class FormatTest {
     try (SqlConnection connection = openConnection()) {
       assertMatchesVector(
           (ByteString) connection.queryValue("SELECT state FROM _dundb_visible"), "row metadata");
+    }
+  }
+
+  @Test
+  void documentedSnapshotInstallsTheRow() throws IOException {
+    try (GroupDatabase database = openDatabase()) {
+      SnapshotInstaller installer =
+          database.beginSnapshot(readVector("format-snapshot.md", "header chunk"), BigInteger.ZERO);
+      installer.installChunk(1, readVector("format-snapshot.md", "row chunk"));
+      assertThat(installer.finish()).isTrue();
+      database.commit(new TreeMap<>(Bytes.ORDER));
+    }
+    try (SqlConnection connection = openConnection()) {
+      assertThat(connection.queryRows("SELECT id, n, s FROM t"))
+          .containsExactly(List.of("a", -1L, "x"));
     }
   }
 
@@ -65,11 +84,17 @@ class FormatTest {
   }
 
   private static void assertMatchesVector(ByteString actual, String name) throws IOException {
-    String document = Files.readString(Path.of("../docs/format-tables.md"));
-    int start = document.indexOf("# " + name);
-    String expected =
-        document.substring(start, document.indexOf("```", start)).replaceAll("#.*|\\s", "");
-    assertThat(HexFormat.of().formatHex(actual.toByteArray())).as("%s", name).isEqualTo(expected);
+    assertThat(actual.toByteArray())
+        .as("%s", name)
+        .inHexadecimal()
+        .isEqualTo(readVector("format-tables.md", name).toByteArray());
+  }
+
+  private static ByteString readVector(String fileName, String vectorName) throws IOException {
+    String document = Files.readString(Path.of("../docs", fileName));
+    int start = document.indexOf("# " + vectorName);
+    return ByteString.fromHex(
+        document.substring(start, document.indexOf("```", start)).replaceAll("#.*|\\s", ""));
   }
 
   private GroupDatabase openDatabase() {
