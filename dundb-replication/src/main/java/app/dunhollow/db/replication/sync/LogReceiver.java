@@ -3,6 +3,7 @@ package app.dunhollow.db.replication.sync;
 import static app.dunhollow.db.replication.log.RefusedInputException.checkInput;
 
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.proto.Batch;
@@ -132,12 +133,20 @@ final class LogReceiver {
             entry.getKind() == Entry.KIND_ADMIN_COMMIT,
             entry.getPayload().size(),
             state.getMembership())
-        || (!holdsParents && filter.hasRefused())) {
+        || (filter.hasRefused() && !(holdsParents && holdsFirstCommit()))) {
       // The parents may be inside a refused snapshot.
       return false;
     }
     checkInput(holdsParents, "Entry follows a gap in its chain");
     return true;
+  }
+
+  /** Without the founder's first tables, a later commit would become visible only in part. */
+  private boolean holdsFirstCommit() {
+    return state
+            .getAncestry()
+            .getLastPosition(new ChainId(state.getMembership().getFounding().getFounder(), false))
+        > 0;
   }
 
   private boolean proveHeld(EntryId id) {
