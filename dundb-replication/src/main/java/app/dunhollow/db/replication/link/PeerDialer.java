@@ -26,6 +26,9 @@ final class PeerDialer {
    */
   private static final long ROUND_INTERVAL_MILLIS = 1_000;
 
+  /** On a fast link, the upstream answers in this time, which ends most low-priority dials. */
+  private static final long SWEEP_RECOVERY_DELAY_MILLIS = 500;
+
   private static final long DIRECT_PROBE_INTERVAL_MILLIS = 15_000;
   private static final long MAX_INTERVAL_MILLIS = 300_000;
   private static final int MAX_BACKOFF_EXPONENT = 10;
@@ -52,6 +55,7 @@ final class PeerDialer {
   private List<Address> latestAddresses = List.of();
   private long nextRoundMillis;
   private long previousRoundMillis;
+  private long recoveryRoundMillis = Long.MAX_VALUE;
   private long pendingSinceMillis;
 
   /** The fraction of a sweep that passes before the next low-priority round. */
@@ -142,13 +146,14 @@ final class PeerDialer {
   void resetBackoff() {
     roundCount = 0;
     nextRoundMillis = 0;
+    recoveryRoundMillis = Long.MAX_VALUE;
     previousRoundMillis = context.timer().getTickTimeMillis();
     sweepFraction = context.environment().random().nextDouble();
   }
 
   /** Without pending streams, the round probes the direct addresses of a relayed peer. */
   void startRoundIfDue() {
-    if (!roundQueued && context.timer().getTickTimeMillis() >= nextRoundMillis && isSweepDue()) {
+    if (!roundQueued && isRoundDue()) {
       roundQueued = true;
       link.runCallback(this::runRound);
     }
@@ -157,11 +162,21 @@ final class PeerDialer {
   /**
    * An attempt from before a link's recovery may have met the same cut, so it is repeated early.
    */
-  private boolean isSweepDue() {
+  private boolean isRoundDue() {
     DialBudget budget = context.dialBudget();
-    return context.timer().getTickTimeMillis() - previousRoundMillis
-            >= sweepFraction * budget.getSweepMillis(link.getPeer())
-        || budget.hasRecoveredSince(previousRoundMillis);
+    long nowMillis = context.timer().getTickTimeMillis();
+    long sweepMillis = budget.getSweepMillis(link.getPeer());
+    if (hasPendingStreams()
+        && !context.timer().isBackground()
+        && budget.hasRecoveredSince(previousRoundMillis)) {
+      recoveryRoundMillis =
+          Math.min(
+              recoveryRoundMillis,
+              nowMillis + (sweepMillis == 0 ? 0 : SWEEP_RECOVERY_DELAY_MILLIS));
+    }
+    return nowMillis >= recoveryRoundMillis
+        || (nowMillis >= nextRoundMillis
+            && nowMillis - previousRoundMillis >= sweepFraction * sweepMillis);
   }
 
   private void updatePriority() {
@@ -180,6 +195,7 @@ final class PeerDialer {
       roundQueued = false;
       previousRoundMillis = context.timer().getTickTimeMillis();
       sweepFraction = 1;
+      recoveryRoundMillis = Long.MAX_VALUE;
       scheduleNextRound();
       candidates =
           pendingStreams.values().stream()

@@ -74,6 +74,27 @@ class DialingTest extends LinkFixture {
   }
 
   @Test
+  void lowPriorityPeersShareOneRateUntilALinkRecovers() {
+    network.setDefaultDelayMillis(50);
+    List<RecordingListener> streams = new ArrayList<>();
+    for (int index = 0; index < 50; index++) {
+      LinkMachine peer = addMachine("peer-" + index + ":1");
+      network.cutLinks(client.transport, peer.transport);
+      RecordingListener listener = new RecordingListener();
+      listener.stream =
+          client.network.openStream(
+              peer.transport.getEndpoint(), DialPriority.LOW, () -> LinkMachine.HELLO, listener);
+      streams.add(listener);
+    }
+    scheduler.advanceTime(60_000);
+    assertThat(client.transport.getDialCount()).isBetween(13L * 60, 15L * 60);
+
+    network.healAllLinks();
+
+    assertWithin(1_750, () -> streams.stream().noneMatch(opened -> opened.messages.isEmpty()));
+  }
+
+  @Test
   void machineCutOffFromFortyPeersLimitsItsSocketsAndHealsThroughEitherRelay() {
     Address workingRelay = Address.parse("relay+tcp://working:1");
     Address stoppedRelay = Address.parse("relay+tcp://stopped:1");
