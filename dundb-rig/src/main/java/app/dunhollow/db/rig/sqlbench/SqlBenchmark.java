@@ -20,7 +20,9 @@ import java.util.stream.Stream;
 final class SqlBenchmark implements AutoCloseable {
   static final int BULK_ROW_COUNT = 10_000;
 
-  private static final Duration IDLE_INTERVAL = Duration.ofMillis(250);
+  /** Longer than the pause after which a device starts a snapshot. */
+  private static final Duration IDLE_INTERVAL = Duration.ofMillis(1_500);
+
   private static final int WRITER_COUNT = 16;
   private static final int COMMITS_PER_WRITER = 25;
 

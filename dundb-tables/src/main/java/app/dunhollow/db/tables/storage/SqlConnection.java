@@ -34,6 +34,7 @@ import org.sqlite.SQLiteOpenMode;
 public final class SqlConnection implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SqlConnection.class);
   private static final int CHECKPOINT_TIMEOUT_MILLIS = 1_000;
+  private static final int MAX_READER_CACHE_KIB = 2 * 1024;
   private static final int MAX_WRITER_CACHE_KIB = 16 * 1024;
   private static final int MAX_LARGE_TRANSACTION_CACHE_KIB = 64 * 1024;
   private static final int MAX_IDLE_WAL_BYTES = 16 * 1024 * 1024;
@@ -44,6 +45,7 @@ public final class SqlConnection implements AutoCloseable {
 
   private final SQLiteConnection connection;
   private final Environment environment;
+  private final int cacheKib;
   private final UuidFunction uuidFunction;
 
   /** The statements that are not in use, least recently used first. */
@@ -61,6 +63,8 @@ public final class SqlConnection implements AutoCloseable {
     this.environment = environment;
     uuidFunction = new UuidFunction(environment.random());
     SQLiteConfig config = new SQLiteConfig();
+    cacheKib = readOnly ? MAX_READER_CACHE_KIB : MAX_WRITER_CACHE_KIB;
+    config.setCacheSize(-cacheKib);
     config.setReadOnly(readOnly);
     config.setOpenMode(SQLiteOpenMode.NOMUTEX);
     config.setGetGeneratedKeys(false);
@@ -69,7 +73,7 @@ public final class SqlConnection implements AutoCloseable {
       config.setJournalMode(SQLiteConfig.JournalMode.WAL);
       config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
       config.enableFullSync(true);
-      config.setCacheSize(-MAX_WRITER_CACHE_KIB);
+
       config.setJournalSizeLimit(MAX_IDLE_WAL_BYTES);
       config.enableRecursiveTriggers(true);
       config.setLegacyAlterTable(true);
@@ -345,7 +349,7 @@ public final class SqlConnection implements AutoCloseable {
     written = false;
     if (hasLargeCache) {
       hasLargeCache = false;
-      setPragma("cache_size", -MAX_WRITER_CACHE_KIB);
+      setPragma("cache_size", -cacheKib);
     }
   }
 
