@@ -45,3 +45,58 @@ machine is only an indication. The figures are median wall times, as ratios to p
 
 Opening the device and writing took 64 ms (target 20), and a second device applied 16,400 remote rows
 per second (target 100,000).
+
+## Arrival order, and fewer pages
+
+9696c71 against 67519f7, three alternating runs each at `--rows 2000 --rounds 10`, on eight idle cores. The Java API:
+
+| Operation | Before | After |
+| --- | --- | --- |
+| Commit of one update | 1.81-1.95 | 1.77-1.96 |
+| Commit of one insert | 1.85-2.07 | 1.69-1.76 |
+| 400 commits by 16 writers | 1.02-1.12 | 0.90-0.99 |
+| Commit of 10,000 inserts | 3.17-3.48 | 1.21-1.34 |
+| Remote inserts per second | 20,000-26,000 | 59,000-82,000 |
+
+The local bulk gain is the [rowid layout](row-state-storage.md). The remote gain also includes three changes that
+were not timed separately, and a warm-up round that the earlier benchmark lacked:
+
+- A large merge runs without triggers and CHECK constraints. A statement with a function call can fail, so SQLite
+  copies each page before the statement first changes it.
+- Its page cache is 64 MiB. With 16 MiB, spills and rereads were 14% of the receiver's profile.
+- Its checkpoint runs in the background.
+
+Later, a commit of new rows skipped its lookups (29% of the merge): it appends with DO NOTHING, and starts over if a
+row is missing afterward. [Sixteen writers](client-transactions.md#sixteen-writers) have their own entry.
+
+## The one-row commit
+
+**Wrong guess.** The earlier profile blamed pages. Bytes written per commit fell from 31.5 KB to 18.7 with a one-page
+table for the latest log records, and to 16.2 with a ring of 16 fixed pages. The median hardly moved. A bare probe
+shows why; these are microseconds for WAL-shaped writes and one sync:
+
+| 1 page | 2 pages | 3 pages | 3 pages of 2 KiB | 3 pages of 1 KiB | 1 page, `fdatasync` | 512 bytes, `fdatasync` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 190 | 203 | 215 | 201 | 192 | 189 | 188 |
+
+So neither smaller pages nor a separate redo log can gain more than 27. The rest is CPU. Leaving out one part at a
+time, in alternating blocks on the shared machine (medians, microseconds):
+
+| Plain SQLite | DunDB | No signature | No row metadata | No log records | None of the three |
+| --- | --- | --- | --- | --- | --- |
+| 239 | 446 | 390 | 401 | 406 | 323 |
+
+The remaining 84 are flat: capture, reading the old metadata, encoding, the log's bookkeeping and the status. Reusing
+the AES-GCM cipher took encryption from 5.7% of the profile to 1.6%.
+
+**Roofline.** The benchmark's `signed log` is plain SQLite plus one encrypted, signed log row, with no capture and no
+versions. Row versions add a third page. [The current figures](../docs/sql-performance.md) show how little of the
+target's 50% that leaves on a disk that syncs in 0.2 ms. Not built:
+
+| Option | Gain at most | Why not |
+| --- | --- | --- |
+| Sign on another thread during the fsync | 56, less a thread's wake-up | An entry's id covers its signature, so the log would need an unsigned record and a recovery path for it. |
+| Buffer row metadata in the log records' page | 45 | Every reader of metadata, snapshots included, would need the buffer. |
+| Conscrypt's Ed25519 | About 15 | A native library in every app. |
+| Precomputed signature nonces | About 50 | Home-made cryptography. |
+| The update hook instead of triggers | About 15 | Cascades and key checks need the triggers anyway. |
