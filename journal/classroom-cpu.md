@@ -2,9 +2,10 @@
 
 ## Problem
 
-With 300 joiners in a minute, the three hosts together spend 114-135 ms of CPU per join. The target is 16 ms.
+With 300 joiners in a minute, the three hosts together spent 114-135 ms of CPU per join, and a relayed founder 91 ms. The
+target is 16.5 ms, half of Loro's. The relayed classroom's p99 was 1.60 times the floor (target 1.5).
 
-## Profile
+## First profile
 
 A sampling profile of 20 s, on contended cores, before the changes below:
 
@@ -16,7 +17,7 @@ A sampling profile of 20 s, on contended cores, before the changes below:
 The other hosts' handshakes come from hedging: on a link slower than 75 ms, every joiner dials them. In a joiner
 process, the JIT compiler took 41% of the samples, signature checks 11% and SQLite commits 7%.
 
-## Tried
+## First attempts
 
 - Control records wait up to a second for the next commit when a machine has 100 sessions or more, so that an
   admission costs no message of its own.
@@ -29,7 +30,55 @@ stayed within the baseline's range, so they show no gain there.
 Rejected: skipping the check of each admission's invitation proof when a host forwards it (40% of the joiner's
 signature time). A host could then admit itself and receive a content key.
 
-## Next
+## Warming the donor
 
-Measure on hosts that have served load for minutes, to separate compilation from the protocol's cost; then delay the
-hedging dials by the first donor's known round-trip time.
+Twenty joins do not warm a donor. The optimizing compiler takes a method after thousands of calls, so after 1,000 quick
+joins it still had 28-38% of the samples. Quick joins also lack heartbeats, hedging and wide fan-out, so the benchmark
+now repeats the classroom itself in the same JVMs. Rounds alone, on busy cores under a profiler, gave 72, 59, 37 and
+29 ms on the serving host.
+
+## Second profile
+
+The guess that handshakes, signatures and snapshots dominate was wrong: on the serving host they were about a tenth.
+The cost is per packet and per wake-up, and a join has 150 members' worth of those. The members paid most, 560 ms per
+join in all, because each write cost each of them a wake-up and an fsync. That saturated the joiners' processes.
+
+| Change | Evidence before it |
+| --- | --- |
+| `FanOutPacer`: one batch per 600 ms during a burst of joins, in place of holding control records | 5 to 10 packets per member and second |
+| A founder asks four members, not all, to confirm a batch; other confirmations wait for a pause | Inbound messages and their passes were about a third of its samples |
+| A relay forwards the heartbeats for a busy machine together | The lower bound below |
+| `SignatureBatch`: a joiner verifies admissions on all free cores | Two checks of 75 us per earlier member, before the first chunk |
+| Cursors are saved with the next commit | One more fsync per member and second |
+
+The machine for timings was scarce, so these were measured in groups, one run each. The same commits also stopped
+members from dialing each other ([topology.md](topology.md)) and made X25519 native.
+
+| Relayed founder | Warm-up joins, round | CPU ms per join | p99 / floor |
+| --- | --- | --- | --- |
+| Before, on busy cores under a profiler | 1,000, 1 | 41.5 | 2.12 |
+| All but the four confirming members and the relay's change | 3,000, 3 | 26.5 | 1.24 |
+| All | 6,000, 3 | 15.0 | 1.22 |
+
+With 1,000 joiners and hosts, p99 fell from 10.8 s on 20 cores to 3.9 s on 32.
+
+Rejected on paper: batching whenever a group is large, which would delay every write of a busy group; and hedging
+later, which saves only the other hosts' handshakes and slows every failover.
+
+## Lower bound, and the remaining miss
+
+A throwaway program did only a donor's system calls, on one thread with 150 connections, without cryptography or
+protocol. One run, on a busy virtual machine:
+
+| Work per join | CPU ms |
+| --- | --- |
+| Receiving 40 heartbeats, each of which wakes the thread | 5.1 |
+| Sending 50 batches | 1.1 |
+| Two fsyncs | 0.9 |
+| Sending 200 KB | 0.3 |
+
+With a handshake and three signatures that is 8 ms. A warm serving host needs 20-24 ms, so **the target is missed, and
+this bound does not excuse it**. A relayed founder, which also merges rows and builds snapshots, needs 15 ms; the main
+difference is that its heartbeats arrive together. Loro sends none at this rate, but a host needs them to detect a
+one-way cut within the 10-second budget. The next step is therefore in the link protocol: a device could time its
+heartbeats to arrive at a phase that the host names. It was not tried.

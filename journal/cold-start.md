@@ -45,8 +45,28 @@ code reaches. But the whole join slowed a real one that started at once, by comp
 about 1.4 s of CPU and a few small temporary files, so it runs once per process and only on a device
 that has no group yet.
 
+## Third series: a whole `dundb node`
+
+With that warm-up, a node's first join of 20,000 rows still took 1.17 s, against 0.66 s warm. A class-loading trace
+showed 300 ms in Netty's HTTP codec and Jackson before the request reached the device. Then the installation took
+twice as long as the download, in code that was not yet optimized, with a third of it in decoding and hashing.
+
+Median of five joins on four idle cores, one run each, in seconds:
+
+| Variant | 2,000 rows | 20,000 rows |
+| --- | --- | --- |
+| Before | 0.65 | 1.17 |
+| `ApiWarmUp`, and `ChunkPipeline` decodes the next chunk on another thread | 0.48 | 1.07 |
+| The same, with 3,000 rows in the warm-up instead of 500 | | 0.77 |
+| The same, with 8,000 rows | 0.40 | 0.85 |
+| 8,000 rows, without `ChunkPipeline` | | 0.91 |
+
+The 3,000-row run had quieter neighbours, so it does not rank above 8,000. The pipeline's gain is within the runs'
+spread. On busy cores, `ApiWarmUp` alone took 2.24 s to 1.50 s. The warm-up now has 5,000 rows, which gives 0.41 and
+0.81 s in docs/performance.md. Its added CPU time at a device's first start was not measured. All of this helps only a
+join that starts a few seconds after the process; one that starts at once cancels the warm-up, as before.
+
 ## What remains
 
 In one class-loading trace, verifying the signature of BouncyCastle's JAR took about 0.45 s of
-`Device.open`. After the warm-up, the longest intervals were the installation of the snapshot and the
-application of later commits.
+`Device.open`.
