@@ -54,6 +54,70 @@ The reviewer had written neither the simulator nor these changes, and compared e
 With the allowances removed, 4 of seeds 1-3,000 had a heal of 10.2-12.6 s. The simulator had also run hosts without
 their host list polls, so the path on which a host defers its sessions had never run. It failed in seed 405.
 
+Four of the new, narrower checks then failed on behavior that the design requires. A second reviewer checked the
+first three corrections.
+
+| Seeds | The check demanded | Correction |
+| --- | --- | --- |
+| 987 | A direct hop between two devices that each need only their host | That hop counts as the route through the hosts. |
+| 303 | Equal tables for equal writes, although a control record can now void a `DROP` | Such devices must also hold equal control records. |
+| 769, 14915, 20976 | Every write after a void deletion, although a clone of the removing admin had confirmed it | A stated condition. Unsent writes are lost in that case. |
+| 17461, 28574, 38994 | The 10 s for, or through, a device that its neighbor must refuse as removed | Exempt while the records of both remove it. |
+
+## Faults found with the wider workload and the strict budget
+
+| Seeds | Invariant | Cause | Fix |
+| --- | --- | --- | --- |
+| 27677 | `ATOMIC_UNFORKED_TABLES` | A reader that rebuilt from a demoted founder refused the founding schema, accepted later commits, and showed only their other tables. | No commit is accepted from such a peer before the founder's first. |
+| 405, 6758 | `QUIESCENCE` | A host that already held a device's entries opened no session to the other hosts, so `replicated` never became true. | A request for a majority opens them. |
+| 13649 | `QUIESCENCE` | A former owner that its own log never named was refused by the owners, and repeated its handover forever. | It erases its copy. |
+| 1166, 1578, 1713, 18447 | `JOIN_COMPLETES` | A limited invitation waited forever for admitters that had been replaced. | It is rejected as expired. |
+| 9517, 62027 | `JOIN_COMPLETES` | Only the joiner knew of its own departure, so the donor wrote no admission, or a void one. | The request names ended grants; a void invitation is rejected. |
+| 8704 | `JOIN_COMPLETES` | An admission with an invitation that lacked the present key triggered no grant. | It now does. |
+| 18228 | `DELETION_IS_FINAL` | A member kept a deleted log after the 30 days. | Its delivery check was corrected. |
+| 356, 3308 | `QUIESCENCE` | The repair of a chunk was requested forever after its snapshot had been replaced. | Obsolete requests end. |
+| 6156 | `QUIESCENCE` | Two adjacent corrupt entries were repaired in reverse order, and the replica reloaded forever. | Repairs run in log order, and check their neighbors. |
+| 12863 | `TIMELY_CONVERGENCE` | A peer answered no repair request before the admission that followed the corrupt entry. | A proof of membership suffices. |
+| 450, 4462 | `QUIESCENCE` | The replay after a void deletion met a corrupt entry, and failed at each reconnect. | The item waits for its repair. |
+| 11063, 14160 | `NO_EARLY_ACKNOWLEDGEMENT` | **My first version of that fix** let a gate open while such an item waited. It was caught before it was merged. | The gate waits too. |
+| 3226, 3918, 7094 | `TIMELY_CONVERGENCE`, never | The chunks of a pushed snapshot were sent only at the next unrelated event. | They follow the offer. |
+
+### Late heals
+
+At 900 ms, detection, connection, handshake and two hops leave 1.6 s. So any further round trip is too much, and
+each cause below was one.
+
+| Seeds | Heal | Cause | Fix |
+| --- | --- | --- | --- |
+| 679, 842, 1324 | 52-61 s | One background end made both ends use the 60 s timeout. | Heartbeats are slow only if both ends ask. |
+| 58098, 58323, 58637 | 13-18 s | Behind a one-way cut, a host never heard that its device was in the foreground again, and its frames kept the connection open. | Frames that still announce slow heartbeats are no sign of life. |
+| 7842, 42346 | 10-13 s | A stall before a large frame raised the timeout to 15 s. | The connection stays, but is suspect after 2.25 s. |
+| 2935, 9207, 5930 | 10.2-10.5 s | The sender behind a one-way cut learned of it only after 3.4 s. | On slow links both ends suspect it 1 s earlier, and dial. |
+| 456, 1932, 987 | 10.4-13.7 s | Proof, frontier and snapshot request took a round trip each, and the responder sent nothing before the admission. | They share flights, and the responder sends after the proof. |
+| 42524, 65330 | 10.7-11.3 s | A clone's cursor was void, which cost a request for the frontier. | After a fault, up to 32 tips are sent whole. |
+| 50921, 70438 | 10.5-11.5 s | A false assumption was sent late, or lay inside the receiver's snapshot. | It is sent at once; a proof names the chains that it cannot verify. |
+| 38619 | 10.8 s | A stream moved to the peer's connection just before its own attempt was answered. | It waits for that answer. |
+| 39750 | 10.6 s | A device refused its upstream's 100 KB while it dialed a better one. | It waits only from 256 KB on. |
+| 7875, 3100, 16302, 18297 | 10.4-17 s | A session over a one-way link became the upstream, and ended the search for members. | It is suspect after 2 s, and the search goes on until it answers. |
+| 78893 | 10.8 s | A corrupt control record was fetched from a peer. | It is restored from its local copy. |
+
+Tried and dropped: sending tips instead of a hash to every fallback host. It saved a round trip, but all three hosts
+then sent the backlog: 130 KB for 40 KB of commits, and 33 KB for an empty reconnect with 110 authors.
+
+The fixes were measured in batches, mostly on new seeds, so the gain of a single one is known only from its seeds.
+
+| State | Seeds | Late heals |
+| --- | --- | --- |
+| Allowances removed | about 6,900 | 19, of which 11 from background mode |
+| Slow heartbeats, and the new topology | about 8,400 | 11 |
+| Suspicion; sending after the proof | about 6,000 | 7 |
+| Whole frontiers; waiting for the own attempt | about 9,400 | 3 |
+| Mode change | about 11,200 | 2 |
+
+Seeds 23760, 23912, 24076, 24295, 26442 and 28778 failed on one intermediate commit and passed when I came to them,
+so their causes were not established. That also holds for most of the other seeds that `regression-seeds.csv` labels
+only as a late heal; its other labels were assigned by symptom where this file does not name the seed.
+
 ## Failures that became stated conditions
 
 Each is behaviour that the design intends or cannot avoid. [The manual](../docs/simulator.md) has the
