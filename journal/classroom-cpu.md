@@ -78,7 +78,7 @@ protocol. One run, on a busy virtual machine:
 | Sending 200 KB | 0.3 |
 
 With a handshake and three signatures that is 8 ms. A warm serving host needs 20-24 ms, so **the target is missed, and
-this bound does not excuse it**. A relayed founder, which also merges rows and builds snapshots, needs 15 ms; the main
-difference is that its heartbeats arrive together. Loro sends none at this rate, but a host needs them to detect a
+this bound does not excuse it**. A relayed founder, which also merges rows and builds snapshots, needs 15 ms; the likely
+reason is that its heartbeats arrive together. Loro sends none at this rate, but a host needs them to detect a
 one-way cut within the 10-second budget. The next step is therefore in the link protocol: a device could time its
 heartbeats to arrive at a phase that the host names. It was not tried.
