@@ -148,6 +148,22 @@ class MemberManagementTest {
   }
 
   @Test
+  void unacknowledgedDeletionErasesTheResultsOfIdempotentBatches() throws Exception {
+    Group founder = devices.foundGroup();
+    founder.execute(INSERT_CHORE, "Private title");
+    founder.executeBatch("key", List.of(new SqlStatement("SELECT title FROM chores", List.of())));
+    devices.joinGroup("member", founder.createInvitation());
+    devices.getDevice("member").close();
+    assertThat(readGroupFiles("founder")).contains("Private title");
+
+    founder.delete();
+
+    waitForState(founder, GroupState.REMOVED);
+    devices.getDevice("founder").close();
+    assertThat(readGroupFiles("founder")).doesNotContain("Private title");
+  }
+
+  @Test
   void forgottenGroupCanBeJoinedAgain() throws Exception {
     Group founder = devices.foundGroup();
     IssuedInvitation invitation = founder.createInvitation();

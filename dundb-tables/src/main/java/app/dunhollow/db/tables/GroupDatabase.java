@@ -60,6 +60,7 @@ import org.jspecify.annotations.Nullable;
 public final class GroupDatabase implements GroupStore, ReplicatedState, AutoCloseable {
 
   private static final String IDEMPOTENCY_PREFIX = "idempotency:";
+  private static final String RESULTS_PREFIX = "results:";
 
   private final Environment environment;
   private final SqlConnection connection;
@@ -173,9 +174,22 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     return (ByteString) store.readProperty(IDEMPOTENCY_PREFIX + Parameters.toValue(idempotencyKey));
   }
 
-  /** Stores {@code value} in the open local transaction. */
-  public void saveIdempotencyRecord(String idempotencyKey, ByteString value) {
+  /** Returns the results that were stored with {@code idempotencyKey}; empty if there are none. */
+  public ByteString readStoredResults(String idempotencyKey) {
+    return store.readProperty(RESULTS_PREFIX + idempotencyKey) instanceof ByteString results
+        ? results
+        : ByteString.EMPTY;
+  }
+
+  /**
+   * Stores {@code value} and {@code results} in the open local transaction. {@link #clearForReplay}
+   * keeps {@code value} but erases {@code results}, which can contain rows.
+   */
+  public void saveIdempotencyRecord(String idempotencyKey, ByteString value, ByteString results) {
     store.writeProperty(IDEMPOTENCY_PREFIX + idempotencyKey, value);
+    if (!results.isEmpty()) {
+      store.writeProperty(RESULTS_PREFIX + idempotencyKey, results);
+    }
   }
 
   public void dismissConflict(long conflictId) {

@@ -142,7 +142,7 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
           "The idempotency key belongs to a commit with other statements or parameters");
     }
     earlierHash = earlier.commitHash();
-    results = earlier.decodeResults();
+    results = IdempotencyRecord.decodeResults(database.readStoredResults(key));
     return false;
   }
 
@@ -182,7 +182,8 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
       if (idempotencyKey != null) {
         database.saveIdempotencyRecord(
             idempotencyKey,
-            new IdempotencyRecord(requestHash, commit.hash(), encodedResults).toByteString());
+            new IdempotencyRecord(requestHash, commit.hash()).toByteString(),
+            encodedResults);
       }
       transaction.release();
       return new CommitReceipt(commit.hash(), commit.position(), false, results);

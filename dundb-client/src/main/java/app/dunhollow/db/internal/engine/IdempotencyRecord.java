@@ -13,12 +13,13 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * What a device stores under an idempotency key.
+ * What a device stores under an idempotency key. The results are stored separately, because a group
+ * deletion erases them.
  *
  * @param requestHash distinguishes a retry from another request that reuses the key
  * @param commitHash empty if the transaction changed nothing
  */
-record IdempotencyRecord(ByteString requestHash, ByteString commitHash, ByteString encodedResults) {
+record IdempotencyRecord(ByteString requestHash, ByteString commitHash) {
   static ByteString hashStatements(List<SqlStatement> statements) {
     MessageDigest digest = Hashes.createDigest();
     BinaryWriter writer = new BinaryWriter();
@@ -48,10 +49,10 @@ record IdempotencyRecord(ByteString requestHash, ByteString commitHash, ByteStri
 
   static IdempotencyRecord parse(ByteString bytes) {
     BinaryReader reader = new BinaryReader(bytes);
-    return new IdempotencyRecord(reader.readBytes(), reader.readBytes(), reader.readRemainder());
+    return new IdempotencyRecord(reader.readBytes(), reader.readBytes());
   }
 
-  List<QueryResult> decodeResults() {
+  static List<QueryResult> decodeResults(ByteString encodedResults) {
     List<QueryResult> results = new ArrayList<>();
     for (BinaryReader reader = new BinaryReader(encodedResults); reader.hasRemaining(); ) {
       results.add(ResultCodec.readResult(reader));
@@ -63,6 +64,6 @@ record IdempotencyRecord(ByteString requestHash, ByteString commitHash, ByteStri
     BinaryWriter writer = new BinaryWriter();
     writer.writeBytes(requestHash);
     writer.writeBytes(commitHash);
-    return writer.takeBytes().concat(encodedResults);
+    return writer.takeBytes();
   }
 }
