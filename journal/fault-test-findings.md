@@ -67,6 +67,14 @@ The unconfirmed explanation is that slow handshakes outlive their attempts, whos
 
 These three findings led to [member-search.md](member-search.md) and [backlog-sources.md](backlog-sources.md).
 
+## Open: two late heals in the first full hour
+
+With those changes (commit 81e88eb, seed 3), the first 85 heals were in time. Rounds 85 and 93 were late in three
+groups, on one or two devices each, when a device held about 45 groups. Nothing was lost. During round 85 a second
+fault test was running on the same machine. During round 93 the 16 monitored cores were saturated, partly by
+idle-priority work, so that does not show what the devices needed. The cause was not established. The next step is a
+run alone on the machine, with a profile of a restarted process: it opens and dials for all of its idle groups at once.
+
 ## Slow first writes of a new JVM on an overloaded machine
 
 The short run began as a JUnit test. At a load average of 70 on 8 cores it reported `AVAILABILITY`:
@@ -85,6 +93,8 @@ patch from `dundb-rig/planted-faults/`:
 | `gate-checks-only-founding-record` | 2 `GATE` | A joiner passed the gate before its admission arrived, and refused a write with a final 403. No early acknowledgement occurred in this round. |
 | `random-genesis` | 6 `DURABILITY`, 2 `OWN_WRITES` | A device lost its own row in a table that several members had created. |
 | `skipped-entry` | 7 `DURABILITY` | A connected joiner had no rows 60 s after the heal. |
+
+At commit 3eb1327 the same three runs gave 5 `GATE`; 3 `DURABILITY` and 4 `OWN_WRITES`; and 4 `DURABILITY`.
 
 ## Faults of the rig
 

@@ -27,8 +27,9 @@ Up to 9 devices keep the mesh. In a larger group:
 - An upstream tells its children which members it is connected to (4 bytes each, up to 64 devices). Rendezvous
   hashing assigns every other member to one of them. A root dials all absent members.
 - Those dials have low priority: a machine makes about 14 a second, so it sweeps 39 peers in 2.8 s. When an attempt
-  overtakes an unanswered one, a link has recovered, and all older attempts are repeated at once. That keeps a heal
-  at 50 ms from waiting for the sweep.
+  overtakes an unanswered one, a link has recovered, and all older attempts are repeated. That keeps a heal
+  at 50 ms from waiting for the sweep. Repeating them at once made 2,400 needless sessions in a hosted group, so the
+  low-priority ones follow 500 ms later.
 - Two random members are dialed for 8 s of every 30, for links that only two non-roots share.
 - A passive session of an idle group opens with a hash of the frontier, and its cursor is not written to disk.
 
