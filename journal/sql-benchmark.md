@@ -100,3 +100,18 @@ target's 50% that leaves on a disk that syncs in 0.2 ms. Not built:
 | Conscrypt's Ed25519 | About 15 | A native library in every app. |
 | Precomputed signature nonces | About 50 | Home-made cryptography. |
 | The update hook instead of triggers | About 15 | Cascades and key checks need the triggers anyway. |
+
+## Result
+
+At 3eb1327 ([figures](../docs/sql-performance.md)), large commits and opening meet their targets, and queries do
+within noise: the Java and transaction columns run the same query code, and differ by a tenth. Three targets are missed.
+
+- **One-row commit, 1.57-1.77.** The signed log alone takes 1.23-1.31. That leaves about 50 microseconds for capture,
+  row versions and the log's index, which take about 100. So this is not yet the roofline: the first two options above
+  would together just reach the target.
+- **Sixteen writers, 1.7-1.9 times the commits per second.** A batch holds 14 commits on average, and one thread spends
+  160-210 microseconds on each. Signing on another core is not possible, because each entry names the previous one's id.
+- **Remote changes.** Plain SQLite inserts 113,000 local rows per second into the small table and 32,000 into the large
+  one, and updates 59,000. So the target is above SQLite's own rate for the large table and for updates, while inserts
+  into the small one have about a quarter left to gain. One-row commits are bound by their signatures (8,200 per second
+  on one core), because only a host's runs are verified by their last entry.
