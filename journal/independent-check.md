@@ -60,7 +60,7 @@ a reader cannot vouch for a removed writer.
 A batch of eight 50 MB results also exhausted the heap. A separate change has since limited the sum of a batch's
 results.
 
-## Open
+## Open after the first check
 
 - 32 concurrent queries of 5 MB rows exhausted a 256 MiB heap: 19 failed, and the node kept serving. Request bodies
   have a shared memory budget, but responses do not.
@@ -76,3 +76,31 @@ results.
 
 Not checked: power loss, a full disk (507), wrong clocks, one-way cuts, corrupted records, `demo`, and more than 41
 devices in a group. `up` was only started and stopped.
+
+## Second check: rowid tables, drops and deletion
+
+A model that had written none of the code drove commit `95888ea` over HTTP, with three or four `node` processes at
+`-Xmx256m`, direct connections and no hosts. It read the capture path, the row storage, and the classes for deletions,
+drops and use limits, but not the merger or the snapshot code. Each check ran once.
+
+| Check | Result |
+| --- | --- |
+| 4,680 random transactions (1,975 accepted) in eight groups: key updates, REPLACE, upserts, cascades, ADD COLUMN, DROP and CREATE. Three rounds of offline edits with `kill -9`, then a late joiner and concurrent edits. | Equal rows on all devices. No oracle checked which write won. |
+| Writes to the rowid as `oid` or `'rowid'` | Refused. |
+| DROP of 120,000 and 180,000 rows: with other writes in its transaction, `kill -9`, concurrent edits, or a new table of that name | A polling peer saw no partial state. The concurrent insert stayed, and the update became a conflict. |
+| Idempotent retries after `kill -9`, and of a batch without changes | The first results. |
+| A deletion by a removed admin, with `kill -9` before it was voided | All rows returned, an unsent write included. |
+| A DROP by an admin who had become a reader | The table returned empty on every device, as documented. |
+| An inviter restored from before the only use of its invitation | The second joiner was rejected. |
+| Transactions, seeds and results past their limits, also eight at once | 413, and no `OutOfMemoryError`. |
+| At `3eb1327`: the tutorial in an empty directory after an install from a `file://` clone; `demo` from the unpacked archive | Both passed. |
+
+**Fixed.** After the first step of a deletion, the SQLite file still held the result rows of idempotent batches in
+plain text. They are now erased with the tables, and `MemberManagementTest` fails without that. A retry after a void
+deletion therefore returns the commit id without results.
+
+**Not fixed by this check:**
+
+- An INSERT ... SELECT of 3.5 GB was refused only after 9-10 s. One of 700 MB first wrote a temporary file of that
+  size, so the transaction limit does not bound SQLite's temporary files.
+- `SELECT oid FROM t` returns the device's own rowid, although `rowid` is refused.
