@@ -50,7 +50,8 @@ class SqlRefusalTest extends TwoDeviceFixture {
           SELECT last_insert_rowid()                                | RETURNING
           SELECT rowid FROM chores                                  | primary key
           UPDATE chores SET 'rowid' = 7                             | no such column
-          INSERT INTO chores (oid, title) VALUES (7, 'a')           | no such column
+          INSERT INTO chores ('oid', title) VALUES (7, 'a')         | no such column
+          SELECT oid FROM chores                                    | primary key
           EXPLAIN QUERY PLAN PRAGMA recursive_triggers = OFF        | expected SELECT
           PRAGMA recursive_triggers = OFF                           | Unsupported statement
           ATTACH ':memory:' AS other                                | Unsupported statement

@@ -11,7 +11,7 @@ final class TokenGuard {
       List.of(Names.INTERNAL_PREFIX, "sqlite_", "pragma_");
   private static final Set<String> RESERVED_NAMES =
       Set.of("dbstat", "load_extension", "fts3_tokenizer", "rtreecheck");
-  private static final Set<String> ROWID_NAMES = Set.of("rowid", "_rowid_");
+  private static final Set<String> ROWID_NAMES = Set.of("rowid", "_rowid_", "oid");
   private static final Set<String> CONNECTION_FUNCTIONS =
       Set.of("changes", "total_changes", "last_insert_rowid");
   private static final Set<String> ALLOWED_NAMES =
@@ -55,7 +55,8 @@ final class TokenGuard {
         && ROWID_NAMES.contains(Names.normalize(token.value()))
         && (tokens.isEmpty() || !tokens.get(tokens.size() - 1).matches("WITHOUT"))) {
       throw new InvalidSqlException(
-          "A rowid differs between devices; use the primary key, such as id TEXT PRIMARY KEY DEFAULT (uuid())");
+          "rowid, oid and _rowid_ are reserved, because a rowid differs between devices;"
+              + " use the primary key, such as id TEXT PRIMARY KEY DEFAULT (uuid())");
     }
     hasFromClause |= token.matches("FROM");
     // SQLite accepts a string where it expects a name.
