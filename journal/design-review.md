@@ -42,18 +42,16 @@ duplicates below are too short or too differently written for a search to find.
 `ArchitectureTest` checks every public signature, that the server and the CLI use no internal class of the client,
 and that user and server commands do not use the rig.
 
-## Open
+## Fixed in `replication.sync`
 
-`replication.sync` was left unchanged, because a long fault test was running on it. None of these is a known defect.
+These were fixed after the review, and the result was not reviewed again.
 
-| Finding | Remedy |
-| --- | --- |
-| Other classes assign `SyncContext`'s fields, above all `topologyChanged`. `isDue` both queries and starts a timer. | Give each change a method. |
-| `Session`, at about 500 lines, has several jobs. | Split it. |
-| `SyncContext.isTrusted` equals `IncomingHandshake.includesPeer`; `SyncContext.isWriter` repeats part of `Membership.canVouch`. | Keep one of each. |
-| `DeviceTopology` and `HostTopology` both define `hasDialFailed`; `MemberSelector` and `ReinstatementProbe` filter members alike. | Share each. |
-| `HoldingsDescriber` has its own byte comparator. | Use `Bytes.ORDER`. |
-| An unattached `Channel` serves three times as a listener that does nothing. | Add a constant. |
+- `Session` was split into `Session`, `StateExchange` and `SendPolicy`.
+- The trust check, the writer check, the dial failure check, the filter of dialable members and the byte order each exist once.
+- `topologyChanged` is private, and the listener that ignores all events has its own factory.
+
+Two points were kept. `SyncContext` is the shared state of one single-threaded engine, so six plain values stay fields
+that their producers assign. `isDue` both queries and starts the timer, so that no deadline can lack a wake-up.
 
 ## Kept on purpose
 

@@ -126,8 +126,13 @@ public final class Membership {
 
   /** Returns whether {@code machine} is a host or a present writer or admin. */
   public boolean canVouch(MachineId machine) {
-    Role role = getRole(machine);
-    return (role != null && role.canWrite()) || isHost(machine);
+    return isWriter(machine) || isHost(machine);
+  }
+
+  /** Returns whether {@code device} belongs to a present writer or admin. */
+  public boolean isWriter(MachineId device) {
+    Role role = getRole(device);
+    return role != null && role.canWrite();
   }
 
   /** Returns null unless {@code device} belongs to a present member. */

@@ -138,7 +138,7 @@ final class BacklogSources {
       if (backlog.tips.isEmpty()
           || backlog.receivedPosition >= backlog.endPosition
           || entry.getKey().getChannel().isClosed()) {
-        context.topologyChanged |= !entry.getKey().isActive();
+        context.markTopologyChangedIf(!entry.getKey().isActive());
         entries.remove();
       }
     }

@@ -161,7 +161,7 @@ public final class Channel implements StreamListener {
     }
     abort();
     getContext().channels.remove(this);
-    getContext().topologyChanged = true;
+    getContext().markTopologyChanged();
     if (handler != null) {
       handler.handleClose();
     }
@@ -212,7 +212,7 @@ public final class Channel implements StreamListener {
     queueEvent(
         () -> {
           connected = true;
-          getContext().topologyChanged = true;
+          getContext().markTopologyChanged();
         });
   }
 
@@ -221,7 +221,7 @@ public final class Channel implements StreamListener {
     queueEvent(
         () -> {
           dialFailed = true;
-          getContext().topologyChanged = true;
+          getContext().markTopologyChanged();
         });
   }
 
@@ -240,7 +240,7 @@ public final class Channel implements StreamListener {
     queueEvent(
         () -> {
           suspected = newSuspected;
-          getContext().topologyChanged = true;
+          getContext().markTopologyChanged();
           OutgoingHandshake replacement = getContext().dials.get(getPeer());
           if (!suspected && handler instanceof Session && replacement != null) {
             replacement.getChannel().close();

@@ -72,8 +72,8 @@ final class CommitFilter {
     if (firstRefusedHashes.containsKey(author)
         || (!fromDonor && !membership.acceptsCommit(author, needsAdmin, channel.getPeer()))) {
       reportOwed |= firstRefusedHashes.putIfAbsent(author, hash) == null;
-      context.topologyChanged |=
-          positionsAtRefusal.putIfAbsent(author, getLastCommitPosition(author)) == null;
+      context.markTopologyChangedIf(
+          positionsAtRefusal.putIfAbsent(author, getLastCommitPosition(author)) == null);
       return false;
     }
     if (quotaRefusal == null) {

@@ -100,7 +100,7 @@ final class Donor {
   private boolean canDonate() {
     return context.canSync()
         && (context.hostPolicy == null
-            ? context.isWriter(context.self)
+            ? context.state.getMembership().isWriter(context.self)
             : context.hostPolicy.hasCaughtUp(state.getGroupId()));
   }
 

@@ -68,7 +68,7 @@ final class HostTopology extends Topology {
             || context.progress.getAwaitedPosition() > 0
             || context.repair.isPending())) {
       requestSync();
-      context.topologyChanged = true;
+      context.markTopologyChanged();
     }
     contentVersion = version;
     context.usedByDevice =
@@ -78,11 +78,11 @@ final class HostTopology extends Topology {
 
   void addSync(HostSync sync) {
     syncs.add(sync);
-    context.topologyChanged = true;
+    context.markTopologyChanged();
   }
 
   void completeSyncs() {
-    context.topologyChanged |= syncs.removeIf(HostSync::tryComplete);
+    context.markTopologyChangedIf(syncs.removeIf(HostSync::tryComplete));
   }
 
   void abortSyncs() {

@@ -70,8 +70,8 @@ final class IncomingHandshake implements ChannelHandler {
   private void serveRequest() {
     boolean served =
         joinRequest != null ? serveJoin(joinRequest) : serveSync(requireNonNull(openingState));
-    context.topologyChanged |=
-        served ? context.parkedRequests.remove(this) : context.parkedRequests.add(this);
+    context.markTopologyChangedIf(
+        served ? context.parkedRequests.remove(this) : context.parkedRequests.add(this));
   }
 
   private boolean serveJoin(JoinRequest request) {

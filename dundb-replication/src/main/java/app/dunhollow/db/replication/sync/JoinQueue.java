@@ -90,7 +90,7 @@ final class JoinQueue {
       if (pool.size() < ALTERNATIVE_POOL_SIZE
           && device != null
           && !device.addresses().isEmpty()
-          && context.isWriter(member)) {
+          && context.state.getMembership().isWriter(member)) {
         pool.add(device);
       }
     }

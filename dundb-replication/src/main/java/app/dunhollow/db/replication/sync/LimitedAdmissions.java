@@ -65,7 +65,7 @@ final class LimitedAdmissions {
       return decision;
     }
     pendingJoins.put(channel, new PendingJoin(request, requireNonNull(limit)));
-    context.topologyChanged |= pending == null;
+    context.markTopologyChangedIf(pending == null);
     return new AdmissionDecision.Park();
   }
 
@@ -93,7 +93,7 @@ final class LimitedAdmissions {
           new Reply(channel, reply.setInvitationRecord(limit.invitationRecordId()).build()));
     } else if (requestsVote) {
       activeUntilMillis = context.getNowMillis() + ACTIVITY_MILLIS;
-      context.topologyChanged = true;
+      context.markTopologyChanged();
     }
   }
 
@@ -119,8 +119,8 @@ final class LimitedAdmissions {
     pendingJoins.forEach(
         (channel, pending) -> {
           UseAgreement agreement = getAgreement(pending.limit());
-          context.topologyChanged |=
-              agreement.isExhausted() || agreement.hasClaim(channel.getPeer());
+          context.markTopologyChangedIf(
+              agreement.isExhausted() || agreement.hasClaim(channel.getPeer()));
           context.isDue(Math.max(agreement.getNextRoundMillis(), context.getNowMillis()));
         });
   }

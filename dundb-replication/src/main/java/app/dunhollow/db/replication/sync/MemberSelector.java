@@ -148,9 +148,9 @@ final class MemberSelector {
     }
     membershipVersion = context.state.getMembershipVersion();
     members.clear();
-    members.addAll(context.state.getMembership().getDevices());
-    deviceCount = members.size();
-    members.removeIf(member -> member.addresses().isEmpty() || member.id().equals(context.self));
+    Collection<Endpoint> devices = context.state.getMembership().getDevices();
+    deviceCount = devices.size();
+    members.addAll(context.listDialableMembers(devices));
     // Sorting all members at each admission would be quadratic in a classroom.
     bestRanked.clear();
     Comparator<Endpoint> order = Comparator.comparing(Endpoint::id, rankOrder);

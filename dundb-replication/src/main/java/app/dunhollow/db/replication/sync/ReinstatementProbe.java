@@ -84,8 +84,7 @@ final class ReinstatementProbe implements ChannelHandler {
 
   private boolean dialPeers() {
     Membership membership = context.state.getMembership();
-    List<Endpoint> members = new ArrayList<>(membership.getDevices());
-    members.removeIf(member -> member.addresses().isEmpty() || member.id().equals(context.self));
+    List<Endpoint> members = context.listDialableMembers(membership.getDevices());
     Collections.shuffle(members, context.machine.environment().random());
     List<Endpoint> peers = new ArrayList<>(membership.getHosts());
     peers.addAll(members.subList(0, Math.min(members.size(), MEMBER_SAMPLE_COUNT)));

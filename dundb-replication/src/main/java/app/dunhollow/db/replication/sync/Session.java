@@ -66,7 +66,7 @@ final class Session implements ChannelHandler {
     }
     context.sessions.add(this);
     context.usedByDevice |= !context.state.getMembership().isHost(peer);
-    context.topologyChanged = true;
+    context.markTopologyChanged();
   }
 
   MachineId getPeer() {
@@ -250,7 +250,7 @@ final class Session implements ChannelHandler {
 
     receiver.handleBatch(batch);
     context.sources.recordBatch(this, batch);
-    context.topologyChanged |= isCaughtUp() != wasCaughtUp;
+    context.markTopologyChangedIf(isCaughtUp() != wasCaughtUp);
     if (isCaughtUp()
         && context.state.getGate().isRebuilding()
         && context.state.getMembership().canVouch(peer)) {

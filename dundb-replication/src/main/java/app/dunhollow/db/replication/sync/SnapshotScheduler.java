@@ -96,7 +96,7 @@ final class SnapshotScheduler {
             !session.isActive()
                 || !session.isCaughtUp()
                 || !session.getSender().hasSentAll()
-                || !context.isWriter(session.getPeer()));
+                || !context.state.getMembership().isWriter(session.getPeer()));
     if (!writers.isEmpty()) {
       recordStart();
       askedWriter = writers.get(context.machine.environment().random().nextInt(writers.size()));

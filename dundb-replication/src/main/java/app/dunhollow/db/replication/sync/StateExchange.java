@@ -116,7 +116,7 @@ final class StateExchange {
     peerRoute = state.getRoute();
     tipsRequested |= state.getHashMismatch() && isWorthComparing();
     sendPolicy.setLimit(readLimit(state));
-    context.topologyChanged = true;
+    context.markTopologyChanged();
     if (state.hasHoldings()) {
       receiver.inspectHoldings(state.getHoldings());
       applyHoldings(state.getHoldings());

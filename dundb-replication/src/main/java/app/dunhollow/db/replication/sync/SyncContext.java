@@ -1,15 +1,16 @@
 package app.dunhollow.db.replication.sync;
 
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.membership.Membership;
-import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -70,10 +71,10 @@ final class SyncContext {
   /** When this machine last went from no session to one. */
   long reconnectMillis;
 
-  boolean topologyChanged = true;
   @Nullable ReplicaError lastError;
 
   private final Map<MachineId, Long> earliestDialMillis = new HashMap<>();
+  private boolean topologyChanged = true;
   private @Nullable Cancellable timer;
   private long timerMillis = Long.MAX_VALUE;
 
@@ -125,9 +126,28 @@ final class SyncContext {
     return dial != null && dial.getChannel().hasDialFailed();
   }
 
-  boolean isWriter(MachineId device) {
-    Role role = state.getMembership().getRole(device);
-    return role != null && role.canWrite();
+  /** Returns those of {@code devices} that have an address, except this one. */
+  List<Endpoint> listDialableMembers(Collection<Endpoint> devices) {
+    List<Endpoint> members = new ArrayList<>(devices);
+    members.removeIf(member -> member.addresses().isEmpty() || member.id().equals(self));
+    return members;
+  }
+
+  /** Makes the next pass update the topology. */
+  void markTopologyChanged() {
+    topologyChanged = true;
+  }
+
+  void markTopologyChangedIf(boolean changed) {
+    topologyChanged |= changed;
+  }
+
+  boolean hasTopologyChanged() {
+    return topologyChanged;
+  }
+
+  void markTopologyUpdated() {
+    topologyChanged = false;
   }
 
   long getNowMillis() {

@@ -98,7 +98,7 @@ public final class SyncEngine {
   public void requestHostSync() {
     if (hostTopology != null) {
       hostTopology.requestSync();
-      context.topologyChanged = true;
+      context.markTopologyChanged();
     }
   }
 
@@ -162,7 +162,7 @@ public final class SyncEngine {
     if (joiner != null) {
       joiner.updateAttempts();
     }
-    boolean retryParked = donor.removeEndedTransfers() || context.topologyChanged;
+    boolean retryParked = donor.removeEndedTransfers() || context.hasTopologyChanged();
     if (topology != null && context.canSync()) {
       updateSessions(topology);
       snapshotScheduler.update();
@@ -194,7 +194,7 @@ public final class SyncEngine {
   public boolean needsAnotherPass() {
     return state.getStore().hasChanges()
         || hasMembershipChanged()
-        || (context.topologyChanged && context.canSync());
+        || (context.hasTopologyChanged() && context.canSync());
   }
 
   /** Returns whether nothing would be lost or delayed if the replica were unloaded. */
@@ -227,7 +227,7 @@ public final class SyncEngine {
 
   private void handleMembershipChange() {
     membershipVersion = state.getMembershipVersion();
-    context.topologyChanged = true;
+    context.markTopologyChanged();
     state.attestOmittedRecords();
     state.retryUnapplied();
     if (context.hostPolicy != null) {
@@ -257,7 +257,7 @@ public final class SyncEngine {
         newPhase == GateRecord.Phase.REMOVED ? new ReinstatementProbe(context) : null;
     topology = newPhase == GateRecord.Phase.SYNCED ? new DeviceTopology(context) : null;
     membershipVersion = 0;
-    context.topologyChanged = true;
+    context.markTopologyChanged();
   }
 
   private void updateSessions(Topology currentTopology) {
@@ -265,8 +265,8 @@ public final class SyncEngine {
     if (hostTopology != null) {
       hostTopology.detectChanges();
     }
-    if (context.topologyChanged) {
-      context.topologyChanged = false;
+    if (context.hasTopologyChanged()) {
+      context.markTopologyUpdated();
       context.sessions.forEach(Session::updateTrust);
       currentTopology.update();
       statusReporter.setConnectedPeerCount(currentTopology.indexSessions().size());
