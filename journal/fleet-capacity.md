@@ -126,7 +126,13 @@ Newest-first alone left the old attempts open until the generator ran short of p
 - All hosts shared one kernel, one disk and the loopback interface. Only separate machines can show the refill on
   a real network, and 12 hosts with 8 cores each. One-core hosts answer the scaling ratio, and six-core hosts
   bound the failure cases from below.
-- Twice the capacity of an 8-core host needs more cores and ports than one generator has.
+- Twice the capacity of an 8-core host needs more cores and ports than one generator has. On the 32-core machine,
+  a one-core host kept 87% of its peak at 2.1 times the peak, and 59% at 3.8 times.
+- The pause at the stress load met its target in one of three runs. In the other two the generator was near
+  saturation, and slow before the pause. Whether the hosts meet it needs a generator on machines of its own.
+- With three hosts and a new JVM on the first, 11 of 18,800 devices did not connect within 20 s. Their dials to the
+  other hosts probably exhausted the generator's descriptors. A single host took all of them, and used 2.6 cores
+  in the next 6 s: twice the idle cost in the capacity table, but in a JVM that was seconds old.
 - A restart under 7,000 connected devices, on 3 cores, delayed commits by up to 12 s. With 18,800 devices the
   generator lacks descriptors for the redials.
 - Heartbeats are the cost of an idle connection: 0.5 cores for 7,000, of which 43% is `write`.

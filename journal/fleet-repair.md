@@ -64,7 +64,7 @@ half goes to parsing, hashing and encoding the two records of each entry: 45 µs
 
 **Yielding.** Repair used to drop to two groups whenever a device had joined within a second, which at 14 joins a
 second is always. It now reacts to harm: an answer slower than 20 ms on either host halves the batches. Under 60
-joins, 400 reconnects and 1,000 commits a second the new JVM is itself slow, and the refill falls to 25-29 MB/s.
+joins, 400 reconnects and 1,000 commits a second the new JVM is itself slow, and the refill falls to 25-41 MB/s.
 
 ## Dropping a group
 
