@@ -13,6 +13,7 @@ import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -24,6 +25,7 @@ import org.slf4j.LoggerFactory;
 final class RecordRepair {
   private static final Logger LOG = LoggerFactory.getLogger(RecordRepair.class);
   private static final long REQUEST_INTERVAL_MILLIS = 2_000;
+  private static final int MAX_CHUNK_ATTEMPT_COUNT = 5;
 
   /** Damage is often local, and each entry that is found later costs another round trip. */
   private static final int NEIGHBOR_CHECK_COUNT = 64;
@@ -36,6 +38,7 @@ final class RecordRepair {
   private final Map<ByteString, RepairRequest> requests = new TreeMap<>(Bytes.ORDER);
 
   private long nextRequestMillis;
+  private int attemptCount;
 
   RecordRepair(ReplicaState state) {
     this.state = state;
@@ -54,6 +57,7 @@ final class RecordRepair {
     }
     LOG.warn("{}, groupId={}; fetching it from a peer", failure.getMessage(), state.getGroupId());
     nextRequestMillis = nowMillis;
+    attemptCount = 0;
     if (RecordType.LOG.matchesKey(key)) {
       long position = RecordType.readNumber(key);
       long endPosition = Math.min(state.getLog().getEnd(), position + NEIGHBOR_CHECK_COUNT);
@@ -80,6 +84,9 @@ final class RecordRepair {
     }
     while (!requests.isEmpty() && !context.sessions.isEmpty() && context.isDue(nextRequestMillis)) {
       nextRequestMillis = context.getNowMillis() + REQUEST_INTERVAL_MILLIS;
+      if (++attemptCount > MAX_CHUNK_ATTEMPT_COUNT) {
+        deleteUnrepairedSnapshots(context);
+      }
       for (Session session : context.sessions) {
         requests
             .values()
@@ -156,6 +163,20 @@ final class RecordRepair {
   private boolean isObsolete(ByteString key, RepairRequest request) {
     return isReadable(key)
         || (!request.hasEntry() && state.getSnapshots().findById(request.getSnapshotId()) == null);
+  }
+
+  /** The log covers a complete snapshot that is not one of its items, so joins work without it. */
+  private void deleteUnrepairedSnapshots(SyncContext context) {
+    for (RepairRequest request : requests.values()) {
+      StoredSnapshot snapshot = state.getSnapshots().findById(request.getSnapshotId());
+      if (snapshot != null
+          && snapshot.getState().getComplete()
+          && !snapshot.getState().getInLog()
+          && snapshot.getState().getReplacedSlotsCount() == 0) {
+        List.copyOf(context.sessions).forEach(session -> session.getChannel().close());
+        state.getSnapshots().deleteSnapshot(snapshot);
+      }
+    }
   }
 
   private boolean isReadable(ByteString key) {
