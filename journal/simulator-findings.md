@@ -118,6 +118,26 @@ Seeds 23760, 23912, 24076, 24295, 26442 and 28778 failed on one intermediate com
 so their causes were not established. That also holds for most of the other seeds that `regression-seeds.csv` labels
 only as a late heal; its other labels were assigned by symptom where this file does not name the seed.
 
+## Open
+
+Seeds 1-100,000 on commit e23cdf5 left these failures. `regression-seeds.csv` lists them as comments, so CI does not
+run them.
+
+| Seeds | What happens |
+| --- | --- |
+| 41322 | 11.3 s. A device sends about 600 KB at 1 Mbit/s to a peer that lacks about 40 KB of writes. |
+| 47124 | 10.2 s. Streams move from the relay to direct connections during the heal, and the routes change repeatedly. |
+| 54785 | 11.6 s. All three hosts restart at the heal, and a clone reaches the only useful one after 8.6 s. |
+| 33632, 82937, 94664, 95549 | 10.3-11.2 s, with at least three hosts and cut links. Not analysed. |
+| 48151, 48711, 93601 | A device keeps a deleted group's encrypted log. In the first two, its sessions with other members close before the 10 s that it waits for. |
+| 80669 | A former host keeps dialing another former host, which refuses it. The fix for 13649 does not cover it; the cause is not known. |
+
+Seed 91643 of that run is fixed: a host's snapshot had a corrupt chunk that no peer held any more, so a join never
+ended. Such a snapshot is now deleted after five requests. Only that seed and the repair tests have run on this fix.
+
+From reading the code: a corrupt *entry* that no peer holds as an entry blocks all later entries of that machine, although
+its rows are intact. The simulator avoids this case. A new snapshot could replace the entry.
+
 ## Failures that became stated conditions
 
 Each is behaviour that the design intends or cannot avoid. [The manual](../docs/simulator.md) has the
@@ -132,21 +152,25 @@ exact wording.
 
 ## Planted faults
 
-Seeds 1-200 with each patch of `dundb-rig/planted-faults/`. Without a patch, all 200 pass.
+Seeds 1-100 on commit 835f00f with each patch of `dundb-rig/planted-faults/`. They pass without a patch on e23cdf5.
+`PlantedFaultsTest` checks that the patches still apply.
 
 | Patch | Failing seeds | Invariants |
 | --- | --- | --- |
-| `gate-checks-only-founding-record` | 8 | At first only 1, by `NO_EARLY_ACKNOWLEDGEMENT`: devices were queried only at workload steps, when the histories had usually arrived. The gate is now checked in the millisecond in which it opens. |
-| `random-genesis` | 25 | `ATOMIC_UNFORKED_TABLES` |
-| `skipped-entry` | 176 | `TIMELY_CONVERGENCE` 126, `JOIN_COMPLETES` 29, `NO_EARLY_ACKNOWLEDGEMENT` 15, others 6 |
-| `acknowledgement-before-fsync` | 55 | `READ_OWN_WRITES` 38, `DURABLE_WRITES` 17 |
-| `entry-id-without-hash` | 40 | `CAUSAL_CLOSURE` 37, `TIMELY_CONVERGENCE` 3 |
+| `gate-checks-only-founding-record` | 4 | `NO_EARLY_ACKNOWLEDGEMENT` 3, other 1. At first only 1 of 200 failed: devices were queried only at workload steps, when the histories had usually arrived. The gate is now checked in the millisecond in which it opens. |
+| `random-genesis` | 12 | `ATOMIC_UNFORKED_TABLES` |
+| `skipped-entry` | 88 | `TIMELY_CONVERGENCE` 63, `JOIN_COMPLETES` 24, other 1 |
+| `acknowledgement-before-fsync` | 28 | `READ_OWN_WRITES` 19, `DURABLE_WRITES` 9 |
+| `entry-id-without-hash` | 23 | `CAUSAL_CLOSURE` 19, others 4 |
 
 ## Cost
 
 9,000 seeds took 392 s on 8 cores of a shared machine: 0.34 CPU-seconds per seed, replays included,
 against an aim of 0.1-0.2. The profile is flat. About half of the samples are inside SQLite, and signature
 checks are a fifth of the rest. Real tables and real cryptography were kept.
+
+With the wider workload, 3,000 seeds took 0.41 CPU-seconds each on the VM, an eighth of it in the JIT compiler. Zstandard
+at level 15 on incompressible rows was 11%, and the simulator's own queries were 4%.
 
 Two JVMs with different identity hash modes (`-XX:hashCode=0` and `2`) gave the same trace hash over 30
 seeds.
