@@ -41,7 +41,9 @@ Per-second byte counts from the members' logs found the rest:
 
 ## What remains
 
-In the isolated case 16 cores were saturated for 5 s: 40 members verify and apply 240,000 entries, at about 0.3 ms
+With the benchmark's own workload, the 300-second isolation took 10.3 s and 10.7 s beside the fault test, and 8.3 s
+on 32 idle cores. Counting a returning author's own entries as expected, between the first two runs, gained nothing
+measurable. In the isolated case 16 cores were saturated for 5 s: 40 members verify and apply 240,000 entries, at about 0.3 ms
 each (31% signatures, 17% merge and log, 16% JIT). Real members do not share cores. One signature check per run would
 help, as it does for entries from a host, but an author could then hide an invalid signature inside a run, and block a
 peer that later receives the run in two parts.
