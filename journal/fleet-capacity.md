@@ -139,3 +139,15 @@ Newest-first alone left the old attempts open until the generator ran short of p
 - Groups with connected devices follow a new host list at once, and that transfer does not yield. Draining one of
   four one-core hosts raised p99 to 3.5-10 s. Starting with one batch, and keeping a core free of batches, gave
   3.4-6.8 s, which is within the noise. Spreading the switch of loaded groups over a minute is untried.
+
+## Questions for separate machines
+
+The 32-core machine left three questions that it cannot answer, because its hosts and its load generator share
+cores, one kernel's port range and one disk:
+
+1. Do three 8-core hosts keep the join's p99 at the stress load while one is paused, when no generator is saturated?
+2. Does an 8-core host keep 90% of its throughput at twice its capacity? The load needs over 40 cores.
+3. Does a refill reach half of a real network's or disk's rate, and what does it cost the other groups?
+
+The smallest cluster has 8-core machines: three hosts and three generators for the first, one host and seven
+generators for the second, and three hosts, two generators and a machine for the classroom's devices for the third.

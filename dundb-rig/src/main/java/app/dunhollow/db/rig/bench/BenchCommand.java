@@ -1,6 +1,7 @@
 package app.dunhollow.db.rig.bench;
 
 import app.dunhollow.db.rig.fleetbench.FleetBenchCommand;
+import app.dunhollow.db.rig.fleetbench.FleetReportCommand;
 import app.dunhollow.db.rig.handshake.HandshakeBenchCommand;
 import app.dunhollow.db.rig.sqlbench.SqlBenchCommand;
 import app.dunhollow.db.rig.storage.StorageBenchmarkCommand;
@@ -15,6 +16,7 @@ import picocli.CommandLine.Command;
       ReconnectBenchCommand.class,
       HealBenchCommand.class,
       FleetBenchCommand.class,
+      FleetReportCommand.class,
       HandshakeBenchCommand.class,
       SnapshotBenchCommand.class,
       MembershipBenchCommand.class,

@@ -4,15 +4,12 @@ import static app.dunhollow.db.rig.cluster.OptionChecks.requireAtLeast;
 
 import app.dunhollow.db.core.crypto.SignatureCache;
 import app.dunhollow.db.rig.cluster.LocalCluster;
-import app.dunhollow.db.rig.cluster.Tasks;
 import app.dunhollow.db.server.command.NativeX25519;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
@@ -67,7 +64,7 @@ public final class FleetBenchCommand implements Callable<Integer> {
   @Option(names = "--data-dir", description = "Parent of the temporary data directory.")
   @Nullable Path dataDirectory;
 
-  private final List<String> failures = Collections.synchronizedList(new ArrayList<>());
+  @Mixin final MachineOptions machine = new MachineOptions();
 
   static final class PhaseConverter implements ITypeConverter<Phase> {
     @Override
@@ -80,53 +77,44 @@ public final class FleetBenchCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     requireAtLeast("--hosts", hostCount, 1);
     populationOptions.checkRanges();
+    machine.checkRanges(hostCount, populationOptions.groupCount, phases);
     NativeX25519.installInBackground();
     SignatureCache.setSlotCount(SIGNATURE_CACHE_SLOT_COUNT);
     try (LocalCluster cluster = LocalCluster.createTemporary(dataDirectory)) {
       cluster.addJvmOptions(HOST_JVM_OPTIONS);
       cluster.addJvmOptions(jvmOptions);
-      HostProcesses hosts = new HostProcesses(cluster, hostCount, hostCpus);
-      try (Population population = new Population(hosts.readCredential(), populationOptions)) {
-        long startNanos = System.nanoTime();
-        CompletableFuture<SampleGroup> sample =
-            Tasks.supplyAsync(
-                () ->
-                    new SampleGroup(
-                        cluster.getDirectory(), hosts.readCredential(), populationOptions.seed));
-        int unfoundedCount = population.foundGroups();
-        if (unfoundedCount > 0) {
-          throw new IllegalStateException(
-              unfoundedCount
-                  + " groups were not founded within "
-                  + Population.TIMEOUT_SECONDS
-                  + " s");
-        }
-        double setupSeconds = (System.nanoTime() - startNanos) / 1e9;
-        List<FleetReport.PhaseResult> results = new ArrayList<>();
-        PhaseRunner runner = new PhaseRunner(hosts, population, sample.join());
-        for (Phase phase : phases) {
-          recordFailures(population.setOnlineCount(phase.onlineCount()), "devices did not connect");
-          FleetReport.PhaseResult result = runner.runPhase(phase);
-          results.add(result);
-          for (FleetReport.OperationResult operation : result.operations()) {
-            operation
-                .failureCounts()
-                .forEach(
-                    (cause, count) ->
-                        recordFailures(
-                            count,
-                            operation.name() + "s in phase " + results.size() + ": " + cause));
-          }
-        }
-        recordFailures(population.countGroupsWithLostWrites(), "groups lack a replicated write");
-        return new FleetReport(setupSeconds, results, failures).publishTo(null);
+      HostProcesses hosts =
+          new HostProcesses(cluster, machine, hostCount, hostCpus, populationOptions.seed);
+      Measurements measurements = runBenchmark(hosts, cluster.getDirectory());
+      if (machine.measurementsFile != null) {
+        measurements.writeFile(machine.measurementsFile);
       }
+      if (!machine.isDistributed()) {
+        return FleetReport.mergeMeasurements(List.of(measurements)).publishTo(null);
+      }
+      hosts.awaitEndOfJoins();
+      return 0;
     }
   }
 
-  private void recordFailures(long failureCount, String description) {
-    if (failureCount > 0) {
-      failures.add(failureCount + " " + description);
+  private Measurements runBenchmark(HostProcesses hosts, Path directory) throws IOException {
+    try (LoadGenerator generator =
+        new LoadGenerator(machine, populationOptions, hosts.readCredential())) {
+      long startNanos = System.nanoTime();
+      generator.foundGroups(
+          machine.runsClassroom() && !machine.runsLoad()
+              ? Phase.countEvents(phases, Phase.Event.CLASSROOM)
+              : machine.computeShare(populationOptions.groupCount),
+          directory);
+      double setupSeconds = (System.nanoTime() - startNanos) / 1e9;
+      List<Measurements.PhaseMeasurements> results =
+          new PhaseRunner(machine, hosts, generator).runPhases(phases);
+      return new Measurements(
+          machine.describeOrigin(phases),
+          setupSeconds,
+          generator.getPopulation().getFoundedBytesPerGroup(),
+          results,
+          generator.finishChecks());
     }
   }
 }

@@ -1,5 +1,7 @@
 package app.dunhollow.db.rig.fleetbench;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.files.Directories;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.replication.fleet.FleetCredential;
@@ -21,108 +23,174 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
-/** The hosts under test, each in its own process. */
+/** The hosts under test that run on this machine, each in its own process. */
 final class HostProcesses {
   private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(10);
+
+  private static final int FAILED_HOST_INDEX = 0;
+  private static final int DRAINED_HOST_INDEX = 1;
 
   private record HostProcess(ChildProcess process, Path dataDirectory, String metricsAddress) {}
 
   private final LocalCluster cluster;
+  private final MachineOptions machine;
   private final List<String> cpuLists;
   private final FleetDirectory fleet;
-  private final List<HostProcess> hosts = new CopyOnWriteArrayList<>();
+  private final Map<Integer, HostProcess> hosts = new ConcurrentSkipListMap<>();
 
-  HostProcesses(LocalCluster cluster, int hostCount, List<String> cpuLists) throws IOException {
+  /** Gives the same keys on all machines of a run. */
+  private final Random keyRandom;
+
+  /** On all machines, including drained hosts. */
+  private int hostCount;
+
+  HostProcesses(
+      LocalCluster cluster,
+      MachineOptions machine,
+      int initialHostCount,
+      List<String> cpuLists,
+      long seed)
+      throws IOException {
     this.cpuLists = cpuLists;
     this.cluster = cluster;
+    this.machine = machine;
+    keyRandom = machine.isDistributed() ? new Random(seed) : new SecureRandom();
     fleet = new FleetDirectory(cluster.getDirectory().resolve("fleet"));
     List<Address> addresses = new ArrayList<>();
-    for (int index = 0; index < hostCount; index++) {
-      addresses.add(Address.parse(cluster.allocateAddress()));
+    while (hostCount < initialHostCount) {
+      addresses.add(allocateAddress(hostCount++));
     }
-    fleet.createFleet(
-        addresses, List.of(), FleetCredential.DEFAULT_QUOTA_BYTES, new SecureRandom());
-    hosts.addAll(Tasks.mapInParallel(hostCount, this::startHost));
+    fleet.createFleet(addresses, List.of(), FleetCredential.DEFAULT_QUOTA_BYTES, keyRandom);
+    Tasks.runInParallel(
+        IntStream.range(0, hostCount).filter(machine::runsHost).boxed().toList(), this::startHost);
+    // Waits for the hosts on the other machines.
+    publishHostList();
   }
 
   FleetCredential readCredential() {
     return FleetFiles.readCredential(fleet.getCredentialFile());
   }
 
-  /** Causes {@code event}, and returns when a restarted host is ready or a new list has settled. */
-  void beginEvent(Phase.Event event) throws IOException {
-    HostProcess first = hosts.get(0);
-    switch (event) {
-      case KILL -> first.process().kill();
-      case PAUSE -> first.process().pause();
-      case RESTART -> {
-        first.process().kill();
-        first.process().start();
-      }
+  /** Signs the list that {@code event} requires, if any. Every machine keeps its own copy. */
+  void editHostList(Phase.Event event) throws IOException {
+    if (event == Phase.Event.ADD) {
+      new FleetEditor(fleet).addHost(allocateAddress(hostCount++), keyRandom);
+    } else if (event == Phase.Event.DRAIN) {
+      new FleetEditor(fleet).drainHost(getHostName(DRAINED_HOST_INDEX));
+    }
+  }
 
+  /** Returns whether the host that {@code event} fails, adds or drains is on this machine. */
+  boolean runsTargetOf(Phase.Event event) {
+    return machine.runsHost(
+        switch (event) {
+          case ADD -> hostCount - 1;
+          case DRAIN -> DRAINED_HOST_INDEX;
+          default -> FAILED_HOST_INDEX;
+        });
+  }
+
+  /**
+   * Causes {@code event}. Returns when a restarted host is ready, an erased host is refilled, or a
+   * new list has settled.
+   */
+  void beginEvent(Phase.Event event) {
+    switch (event) {
+      case KILL -> getFailedHost().process().kill();
+      case PAUSE -> getFailedHost().process().pause();
+      case RESTART -> {
+        getFailedHost().process().kill();
+        getFailedHost().process().start();
+      }
+      case ERASE ->
+          checkSettled(
+              () ->
+                  parseNumber(fetchMetrics(getFailedHost()), "dundb_groups_pending_repair ") == 0);
       case ADD -> {
-        new FleetEditor(fleet)
-            .addHost(Address.parse(cluster.allocateAddress()), new SecureRandom());
-        hosts.add(startHost(hosts.size()));
+        startHost(hostCount - 1);
         publishHostList();
       }
-      case DRAIN -> {
-        new FleetEditor(fleet).drainHost("host-1");
-        publishHostList();
-      }
+      case DRAIN -> publishHostList();
       default -> {}
     }
   }
 
   void restartWithEmptyDisk() {
-    HostProcess first = hosts.get(0);
-    first.process().kill();
-    Directories.deleteTree(first.dataDirectory());
-    first.process().start();
+    HostProcess host = getFailedHost();
+    host.process().kill();
+    Directories.deleteTree(host.dataDirectory());
+    host.process().start();
   }
 
   /** Brings back a host that {@code event} has stopped. */
   void endEvent(Phase.Event event) {
     if (event == Phase.Event.KILL) {
-      hosts.get(0).process().start();
+      getFailedHost().process().start();
     } else if (event == Phase.Event.PAUSE) {
-      hosts.get(0).process().resume();
+      getFailedHost().process().resume();
     }
   }
 
-  List<Long> readCpuMillis() {
-    return hosts.stream().map(host -> host.process().getCpuTime().toMillis()).toList();
+  /** Returns the CPU time of each host, by its index. */
+  Map<Integer, Long> readCpuMillis() {
+    Map<Integer, Long> cpuMillis = new TreeMap<>();
+    hosts.forEach((index, host) -> cpuMillis.put(index, host.process().getCpuTime().toMillis()));
+    return cpuMillis;
   }
 
-  /** Returns the value of the gauge {@code name} on each host. */
-  List<Long> readGauge(String name) {
-    return hosts.stream().map(host -> parseNumber(fetchMetrics(host), name + " ")).toList();
+  /** Linux only. */
+  Measurements.HostUsage readUsage(int hostIndex, double cores) throws IOException {
+    HostProcess host = requireNonNull(hosts.get(hostIndex));
+    String memory = Files.readString(Path.of("/proc/" + host.process().getPid() + "/smaps_rollup"));
+    String metrics = fetchMetrics(host);
+    return new Measurements.HostUsage(
+        hostIndex,
+        cores,
+        parseNumber(memory, "Pss:") / 1024,
+        parseNumber(metrics, "dundb_stored_groups "),
+        parseNumber(metrics, "dundb_connections "));
   }
 
-  /** Returns the largest proportional set size among the hosts. Linux only. */
-  long readMemoryMebibytes() throws IOException {
-    long kibibytes = 0;
-    for (HostProcess host : hosts) {
-      String status =
-          Files.readString(Path.of("/proc/" + host.process().getPid() + "/smaps_rollup"));
-      kibibytes = Math.max(kibibytes, parseNumber(status, "Pss:"));
+  /** Keeps the hosts running while the generators on other machines check for lost writes. */
+  void awaitEndOfJoins() {
+    for (HostProcess host : hosts.values()) {
+      long previousCount;
+      long joinCount = countJoins(host);
+      do {
+        // A generator starts its check when its last operation has ended or timed out.
+        Tasks.sleep(Duration.ofSeconds(Population.TIMEOUT_SECONDS + 2));
+        previousCount = joinCount;
+        joinCount = countJoins(host);
+      } while (joinCount != previousCount);
     }
-    return kibibytes / 1024;
+  }
+
+  private static long countJoins(HostProcess host) {
+    return parseNumber(fetchMetrics(host), "dundb_join_latency_seconds_count ");
+  }
+
+  private HostProcess getFailedHost() {
+    return requireNonNull(hosts.get(FAILED_HOST_INDEX));
+  }
+
+  private Address allocateAddress(int hostIndex) {
+    return Address.parse(
+        machine.isDistributed() ? machine.hostAddresses.get(hostIndex) : cluster.allocateAddress());
+  }
+
+  private static String getHostName(int hostIndex) {
+    return "host-" + hostIndex;
   }
 
   private void publishHostList() {
     checkSettled(() -> FleetStatus.publishAndQuery(fleet, null).isSettled());
-  }
-
-  void awaitRepair() {
-    checkSettled(
-        () ->
-            hosts.stream()
-                .allMatch(
-                    host -> parseNumber(fetchMetrics(host), "dundb_groups_pending_repair ") == 0));
   }
 
   private static void checkSettled(BooleanSupplier settled) {
@@ -131,18 +199,20 @@ final class HostProcesses {
     }
   }
 
-  private HostProcess startHost(int index) {
-    String name = "host-" + index;
+  private void startHost(int index) {
+    String name = getHostName(index);
     Path dataDirectory = cluster.getDirectory().resolve(name);
     String metricsAddress = cluster.allocateAddress();
     if (!cpuLists.isEmpty()) {
       cluster.setCommandPrefix(
           name, List.of("taskset", "-c", cpuLists.get(index % cpuLists.size())));
     }
-    return new HostProcess(
-        cluster.startHost(fleet, name, List.of("--metrics=" + metricsAddress)),
-        dataDirectory,
-        metricsAddress);
+    hosts.put(
+        index,
+        new HostProcess(
+            cluster.startHost(fleet, name, List.of("--metrics=" + metricsAddress)),
+            dataDirectory,
+            metricsAddress));
   }
 
   private static String fetchMetrics(HostProcess host) {

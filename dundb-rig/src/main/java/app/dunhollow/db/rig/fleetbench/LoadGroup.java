@@ -15,10 +15,16 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 record LoadGroup(
     Invitation invitation,
+    boolean servedByFirstHost,
     AtomicInteger memberCount,
     Queue<LoadDevice> offlineDevices,
     Map<MachineId, Long> writeCounts) {
-  LoadGroup(Invitation invitation) {
-    this(invitation, new AtomicInteger(1), new LinkedBlockingQueue<>(), new ConcurrentHashMap<>());
+  LoadGroup(Invitation invitation, boolean servedByFirstHost) {
+    this(
+        invitation,
+        servedByFirstHost,
+        new AtomicInteger(1),
+        new LinkedBlockingQueue<>(),
+        new ConcurrentHashMap<>());
   }
 }

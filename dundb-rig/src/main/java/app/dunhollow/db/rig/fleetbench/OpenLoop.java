@@ -7,14 +7,17 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Starts operations at Poisson-distributed times, whether or not earlier ones have ended, and
  * measures each from its scheduled start.
+ *
+ * @param rate the mean number of operations per second
  */
-final class OpenLoop {
+record OpenLoop(long startNanos, int rate, int seconds) {
   /** Starts one operation, which calls {@link Sample#stopClock} at the end of its measured part. */
   interface Operation {
     CompletableFuture<Void> start(Sample sample);
@@ -37,15 +40,6 @@ final class OpenLoop {
       group = usedGroup;
     }
 
-    /** Returns infinity if the operation was given up, or failed even after its measured part. */
-    double getLatencyMillis() {
-      return failure != null ? Double.POSITIVE_INFINITY : latencyMillis;
-    }
-
-    @Nullable Throwable getFailure() {
-      return failure;
-    }
-
     /**
      * Ends {@code operation} at {@code deadlineMillis} after the scheduled start, unless that is 0.
      */
@@ -57,27 +51,19 @@ final class OpenLoop {
           : operation.completeOnTimeout(null, remainingNanos, TimeUnit.NANOSECONDS);
     }
 
-    @Nullable LoadGroup getGroup() {
-      return group;
-    }
-
-    boolean wasScheduledBetween(long startNanos, long endNanos) {
-      return scheduledNanos - startNanos >= 0 && scheduledNanos - endNanos < 0;
-    }
-
-    boolean hasEndedBy(long endNanos) {
-      return latencyMillis * 1e6 < (double) (endNanos - scheduledNanos);
+    /** An operation that failed even after its measured part gets an infinite latency. */
+    Measurements.Timing toTiming(long phaseStartNanos, Predicate<LoadGroup> isAffected) {
+      return new Measurements.Timing(
+          TimeUnit.NANOSECONDS.toMillis(scheduledNanos - phaseStartNanos),
+          failure != null ? Double.POSITIVE_INFINITY : Math.rint(latencyMillis * 10) / 10,
+          group != null && isAffected.test(group),
+          failure == null ? null : String.valueOf(failure.getCause()));
     }
   }
 
-  private OpenLoop() {}
-
   /** Returns when every operation has ended. */
-  static List<Sample> runOperations(
-      String name, int rate, int seconds, Supplier<Executor> executors, Operation operation) {
-    Random random = new Random(name.hashCode());
+  List<Sample> runOperations(Random random, Supplier<Executor> executors, Operation operation) {
     List<CompletableFuture<Sample>> samples = new ArrayList<>();
-    long startNanos = System.nanoTime();
     for (double time = 0; time < seconds; time += random.nextExponential() / rate) {
       Sample sample = new Sample(startNanos + (long) (time * 1e9));
       Tasks.sleepUntil(sample.scheduledNanos);

@@ -1,6 +1,7 @@
 package app.dunhollow.db.rig.fleetbench;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -62,6 +63,10 @@ record Phase(
       throw new IllegalArgumentException("A phase requires seconds, and commits require online");
     }
     return phase;
+  }
+
+  static int countEvents(List<Phase> phases, Event event) {
+    return (int) phases.stream().filter(phase -> phase.event == event).count();
   }
 
   private static int removeNumber(Map<String, String> values, String name) {

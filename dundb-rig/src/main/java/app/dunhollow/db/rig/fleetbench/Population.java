@@ -70,10 +70,10 @@ final class Population implements AutoCloseable {
   private final Set<GroupId> classrooms = ConcurrentHashMap.newKeySet();
   private volatile long foundedBytesPerGroup;
 
-  Population(FleetCredential credential, PopulationOptions options) {
+  Population(FleetCredential credential, PopulationOptions options, long seed) {
     this.credential = credential;
     this.options = options;
-    random = new Random(options.seed);
+    random = new Random(seed);
     content = Bytes.generateRandom(random, options.groupBytes);
   }
 
@@ -82,8 +82,8 @@ final class Population implements AutoCloseable {
   }
 
   /** Founds groups whose founders then go offline. Returns the number of failures. */
-  int foundGroups() {
-    return runConcurrently(options.groupCount, index -> foundGroup());
+  int foundGroups(int groupCount) {
+    return runConcurrently(groupCount, index -> foundGroup());
   }
 
   /**
@@ -121,7 +121,7 @@ final class Population implements AutoCloseable {
     return classrooms.contains(group.invitation().getGroupId());
   }
 
-  boolean isServedByFirstHost(GroupId groupId) {
+  private boolean isServedByFirstHost(GroupId groupId) {
     HostList list = credential.getHostList();
     return list.selectHostIds(groupId).get(0).equals(list.getHosts().get(0).endpoint().id());
   }
@@ -217,7 +217,8 @@ final class Population implements AutoCloseable {
             new KeyRing(membership, key, List.of()).getHeadKeys(),
             InvitationOptions.DEFAULT,
             environment);
-    LoadGroup group = new LoadGroup(issued.invitation());
+    LoadGroup group =
+        new LoadGroup(issued.invitation(), isServedByFirstHost(founding.getGroupId()));
     groups.add(group);
     return runOnline(
             group,

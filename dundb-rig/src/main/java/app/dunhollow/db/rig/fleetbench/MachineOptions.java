@@ -1,0 +1,121 @@
+package app.dunhollow.db.rig.fleetbench;
+
+import static app.dunhollow.db.rig.cluster.OptionChecks.requireAtLeast;
+
+import app.dunhollow.db.error.InvalidRequestException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/**
+ * This machine's role in a benchmark. By default it has every role. In a distributed run, all
+ * machines get the same options except for the index and the output file. They exchange no control
+ * messages: each derives the fleet's keys from the seed, and the schedule from its own clock.
+ */
+final class MachineOptions {
+  @Option(
+      names = "--host-addresses",
+      split = ",",
+      paramLabel = "ADDR",
+      description =
+          "Distributes the run: one machine per address, including those of added hosts. Use a"
+              + " private network, because the keys follow from --seed.")
+  List<String> hostAddresses = new ArrayList<>();
+
+  @Option(names = "--generators", description = "Machines that share the groups and the load.")
+  int generatorCount = 1;
+
+  @Option(
+      names = "--machine-index",
+      description = "From 0: the hosts, the generators, and last a machine for event=classroom.")
+  int machineIndex;
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "SECONDS",
+      description = "Unix time of the first phase of a distributed run.")
+  long startEpochSeconds;
+
+  @Option(
+      names = "--measurements",
+      paramLabel = "FILE",
+      description = "Writes this machine's measurements for `rig bench fleet-report`.")
+  @Nullable Path measurementsFile;
+
+  boolean isDistributed() {
+    return !hostAddresses.isEmpty();
+  }
+
+  boolean runsHost(int hostIndex) {
+    return !isDistributed() || machineIndex == hostIndex;
+  }
+
+  boolean runsLoad() {
+    return getGeneratorIndex() >= 0 && getGeneratorIndex() < generatorCount;
+  }
+
+  boolean runsClassroom() {
+    return !isDistributed() || getGeneratorIndex() == generatorCount;
+  }
+
+  /** Returns a negative number on a host's machine. */
+  int getGeneratorIndex() {
+    return machineIndex - hostAddresses.size();
+  }
+
+  /** Returns this generator's part of {@code totalCount}. The parts add up to it. */
+  int computeShare(int totalCount) {
+    return runsLoad() ? (totalCount + getGeneratorIndex()) / generatorCount : 0;
+  }
+
+  /** Returns {@code --start-at} as a value of {@link System#nanoTime}. It must be in the future. */
+  long computeStartNanos() {
+    long remainingMillis =
+        TimeUnit.SECONDS.toMillis(startEpochSeconds) - System.currentTimeMillis();
+    if (remainingMillis < 0) {
+      throw new InvalidRequestException(
+          "--start-at was " + -remainingMillis + " ms ago, expected a time after the setup");
+    }
+    return System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(remainingMillis);
+  }
+
+  Measurements.Origin describeOrigin(List<Phase> phases) {
+    boolean hasClassroomMachine =
+        isDistributed() && Phase.countEvents(phases, Phase.Event.CLASSROOM) > 0;
+    return new Measurements.Origin(
+        startEpochSeconds,
+        machineIndex,
+        hostAddresses.size() + generatorCount + (hasClassroomMachine ? 1 : 0));
+  }
+
+  void checkRanges(int hostCount, int groupCount, List<Phase> phases) {
+    if (!isDistributed()) {
+      if (generatorCount != 1 || machineIndex != 0 || startEpochSeconds != 0) {
+        throw new InvalidRequestException(
+            "--generators, --machine-index and --start-at require --host-addresses");
+      }
+      return;
+    }
+    requireAtLeast("--generators", generatorCount, 1);
+    requireAtLeast("--groups", groupCount, generatorCount);
+    requireAtLeast(
+        "The number of --host-addresses",
+        hostAddresses.size(),
+        hostCount + Phase.countEvents(phases, Phase.Event.ADD));
+    int machineCount = describeOrigin(phases).machineCount();
+    if (machineIndex < 0 || machineIndex >= machineCount) {
+      throw new InvalidRequestException(
+          "--machine-index is " + machineIndex + ", expected 0 to " + (machineCount - 1));
+    }
+    phases.stream()
+        .filter(phase -> phase.commitRate() > 0)
+        .forEach(phase -> requireAtLeast("online", phase.onlineCount(), generatorCount));
+    if (measurementsFile == null) {
+      throw new InvalidRequestException("--host-addresses requires --measurements");
+    }
+    computeStartNanos();
+  }
+}
