@@ -3,12 +3,15 @@ package app.dunhollow.db.replication.membership;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.membership.wire.DeletionReceipt;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +48,51 @@ public final class Deletions {
     return listUnacknowledgedMachines().isEmpty();
   }
 
+  /** Returns whether a present admin device could remove the author of every valid deletion. */
+  public boolean hasSeniorAdmin() {
+    return !listSeniorAdminDevices().isEmpty();
+  }
+
+  /**
+   * Returns whether the machines that would know of a reason to void the deletion have acknowledged
+   * it: every admin device that could have removed its author, and the peers that would have
+   * received the author's departure or a use of the recovery key.
+   *
+   * @param holdsCommits whether a peer has all commits of {@code device}, and so needs no receipt
+   */
+  public boolean isConfirmedFor(MachineId device, Predicate<MachineId> holdsCommits) {
+    Set<MachineId> unacknowledged = listUnacknowledgedMachines();
+    return Collections.disjoint(listSeniorAdminDevices(), unacknowledged)
+        && hasPeerQuorum(device, peer -> !unacknowledged.contains(peer) || holdsCommits.test(peer));
+  }
+
+  /** A quorum is a majority of the hosts or, without hosts, any device of a third party. */
+  private boolean hasPeerQuorum(MachineId device, Predicate<MachineId> condition) {
+    Set<MachineId> deletingDevices = listDeletingDevices();
+    List<Endpoint> hosts = membership.getHosts();
+    List<Endpoint> peers = new ArrayList<>(hosts.isEmpty() ? membership.getDevices() : hosts);
+    peers.removeIf(peer -> peer.id().equals(device) || deletingDevices.contains(peer.id()));
+    return deletingDevices.contains(device)
+        || peers.isEmpty()
+        || peers.stream().map(Endpoint::id).filter(condition).count() > hosts.size() / 2;
+  }
+
+  private Set<MachineId> listSeniorAdminDevices() {
+    List<RecordNode> deletions = listValidDeletions();
+    Resolution resolution = membership.getResolution();
+    Set<MachineId> devices = new HashSet<>();
+    for (DeviceGrant grant : graph.deviceGrants.values()) {
+      if (deletions.stream()
+          .allMatch(
+              deletion -> resolution.isProtected(grant, requireNonNull(deletion.authority)))) {
+        devices.add(grant.device);
+      }
+    }
+    return devices;
+  }
+
   /** Returns the devices of the members that deleted the group. */
-  public Set<MachineId> listDeletingDevices() {
+  private Set<MachineId> listDeletingDevices() {
     Set<MachineId> devices = new HashSet<>();
     for (RecordNode deletion : listValidDeletions()) {
       requireNonNull(deletion.authority)

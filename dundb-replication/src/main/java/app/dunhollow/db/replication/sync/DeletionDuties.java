@@ -1,25 +1,17 @@
 package app.dunhollow.db.replication.sync;
 
 import app.dunhollow.db.core.id.MachineId;
-import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.membership.Deletions;
 import app.dunhollow.db.replication.proto.DeletionState;
 import app.dunhollow.db.replication.state.DeletionProgress;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.function.Predicate;
 
-/**
- * Advances or reverses this machine's {@link DeletionProgress}. The log is erased only when every
- * machine has acknowledged the deletion, or after the retention period. See
- * journal/group-deletion.md.
- */
+/** Advances or reverses this machine's {@link DeletionProgress}. See journal/group-deletion.md. */
 final class DeletionDuties {
-  /** The time in which machines with a working link converge, also over a passive session. */
-  private static final long CONVERGENCE_MILLIS = 10_000;
 
   private DeletionDuties() {}
 
@@ -44,17 +36,25 @@ final class DeletionDuties {
     if (receipt != null) {
       state.appendControl(receipt);
     }
-    if (stage != DeletionState.Stage.ERASED
-        && (deletions.isAcknowledgedByAll()
-            || (hasRetentionEnded(context) && areOwnCommitsDelivered(context, deletions)))) {
+    if (stage != DeletionState.Stage.ERASED && mayEraseLog(context, deletions)) {
       state.getEraser().requestErasure(List.of());
     }
   }
 
-  private static boolean hasConverged(SyncContext context, Session session) {
-    return session.isTrusted()
-        && (session.isCaughtUp() || !session.isActive())
-        && context.isDue(session.getStartMillis() + CONVERGENCE_MILLIS);
+  /**
+   * A device with commits of its own may hold their last copy, so for it a timeout never replaces a
+   * confirmation. A senior admin's receipt alone does not suffice either: it may be a clone's.
+   */
+  private static boolean mayEraseLog(SyncContext context, Deletions deletions) {
+    long ownPosition =
+        context.state.getAncestry().getLastPosition(new ChainId(context.self, false));
+    if (ownPosition == 0) {
+      return deletions.isAcknowledgedByAll() || hasRetentionEnded(context);
+    }
+    Predicate<MachineId> holdsCommits =
+        peer -> context.progress.getCursor(peer).getConfirmedPosition() >= ownPosition;
+    return (deletions.isAcknowledgedByAll() && !deletions.hasSeniorAdmin())
+        || (hasRetentionEnded(context) && deletions.isConfirmedFor(context.self, holdsCommits));
   }
 
   private static boolean hasRetentionEnded(SyncContext context) {
@@ -62,23 +62,5 @@ final class DeletionDuties {
         context.state.getDeletion().getRetentionEndMillis()
             - context.machine.environment().clock().getWallMillis();
     return context.isDue(context.getNowMillis() + remainingMillis);
-  }
-
-  /** A device that has reached only the deleting member may hold the last copy of its commits. */
-  private static boolean areOwnCommitsDelivered(SyncContext context, Deletions deletions) {
-    long position = context.state.getAncestry().getLastPosition(new ChainId(context.self, false));
-    Set<MachineId> deletingDevices = deletions.listDeletingDevices();
-    List<Endpoint> peers = new ArrayList<>(context.state.getMembership().getHosts());
-    peers.addAll(context.state.getMembership().getDevices());
-    peers.removeIf(peer -> deletingDevices.contains(peer.id()));
-    return position == 0
-        || deletingDevices.contains(context.self)
-        || context.sessions.stream()
-            .anyMatch(
-                session ->
-                    !deletingDevices.contains(session.getPeer()) && hasConverged(context, session))
-        || peers.stream()
-            .anyMatch(
-                peer -> context.progress.getCursor(peer.id()).getConfirmedPosition() >= position);
   }
 }

@@ -101,12 +101,14 @@ class DeletionTest {
     machines.add(second);
     deleteWhileRemoverIsOffline();
     passRetentionPeriod();
-    assertThat(List.of(writer, second)).allMatch(DeletionTest::isErased);
+    assertThat(isErased(second)).isTrue();
+    assertThat(group.hosts).allMatch(DeletionTest::isErased);
 
     group.network.healAllLinks();
     group.waitUntilQuiet();
 
-    assertRestored("catalog");
+    assertRestored("while the founder was offline");
+    group.assertConvergence(10_000, List.of(writer, second));
   }
 
   @Test
@@ -124,11 +126,24 @@ class DeletionTest {
   }
 
   @Test
-  void cloneDoesNotAcknowledgeForTheRemover() {
+  void receiptOfTheRemoversUndetectedCloneLosesNothing() {
+    group.startClone(group.founder);
+    deleteWhileRemoverIsOffline();
+
+    group.network.healAllLinks();
+    group.waitUntilQuiet();
+
+    assertRestored("while the founder was offline");
+  }
+
+  @Test
+  void detectedCloneDoesNotAcknowledgeForTheRemover() {
     TestMachine clone = group.startClone(group.founder);
+    machines.add(clone);
     group.founder.writeRow("by the original");
     group.assertConvergence(20_000, List.of(group.founder, clone));
     deleteWhileRemoverIsOffline();
+    passRetentionPeriod();
 
     group.network.healAllLinks();
     group.waitUntilQuiet();
@@ -151,6 +166,21 @@ class DeletionTest {
     writer.start();
     group.waitUntilQuiet();
     assertThat(isErased(writer)).isTrue();
+    assertThat(machines).allMatch(DeletionTest::isErased);
+  }
+
+  @Test
+  void everyWriterOfALargeGroupErasesItsLogAfterTheRetentionPeriod() {
+    List<TestMachine> members = group.addMembers(9);
+    machines.addAll(members);
+    members.forEach(member -> member.writeRow("by " + member.identity.getId()));
+    machines.remove(writer);
+    writer.powerOff();
+    applyEdit(group.founder, MembershipEditor::createDeletion);
+    group.waitUntilQuiet();
+
+    passRetentionPeriod();
+
     assertThat(machines).allMatch(DeletionTest::isErased);
   }
 

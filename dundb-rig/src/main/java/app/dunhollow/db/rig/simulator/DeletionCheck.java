@@ -1,12 +1,8 @@
 package app.dunhollow.db.rig.simulator;
 
-import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.JoinState;
-import app.dunhollow.db.replication.log.Entry;
-import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.Deletions;
 import app.dunhollow.db.replication.membership.MembershipEditor;
-import app.dunhollow.db.replication.membership.wire.ControlRecord;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.state.DeletionProgress;
 import app.dunhollow.db.replication.store.RecordStore;
@@ -15,7 +11,6 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /** Deletes a converged group under faults, and requires that no stale disk brings it back. */
 final class DeletionCheck {
@@ -89,17 +84,12 @@ final class DeletionCheck {
     }
     healAndWait();
     List<SimulatedReplica> replicas = listReplicas(machines);
-    Set<MachineId> deletingDevices =
-        new Deletions(group.readMembership(replicas)).listDeletingDevices();
+    Deletions deletions = new Deletions(group.readMembership(replicas));
     for (SimulatedReplica replica : replicas) {
-      // A device keeps its log while only the deleting member may have accepted its commits.
+      // A device keeps its commits while a machine that could void the deletion has not confirmed.
       if (!group.findRestrictedDevices().contains(replica.getId())
           && (replica instanceof HostReplica
-              || deletingDevices.contains(replica.getId())
-              || replicas.stream()
-                  .map(SimulatedReplica::getId)
-                  .anyMatch(
-                      peer -> !peer.equals(replica.getId()) && !deletingDevices.contains(peer)))) {
+              || deletions.isConfirmedFor(replica.getId(), peer -> false))) {
         checkLogErased(replica);
       }
     }
@@ -121,30 +111,12 @@ final class DeletionCheck {
     }
   }
 
-  /**
-   * A clone of {@code remover} can confirm the deletion in its name, and the others then erase
-   * their logs.
-   */
   private void checkDeletionIsVoid(DeviceReplica remover) {
-    if (!hasConfirmedDeletion(remover)) {
-      Invariant.DELETION_IS_FINAL.check(
-          !remover.reportsDeletion(),
-          () -> "An admin whom " + remover + " had removed has deleted the group");
-      world.trace.countState(RareState.DELETION_VOIDED);
-      FinalCheck.confirmDevicesAndCheck(group);
-    }
-  }
-
-  private boolean hasConfirmedDeletion(DeviceReplica device) {
-    return world.trace.hasReached(RareState.DEVICE_CLONED)
-        && device.readRecords(RecordType.CONTROL, LogItem.parser()).stream()
-            .map(item -> Entry.parse(group.getId(), item.getEntry()))
-            .anyMatch(
-                entry ->
-                    entry.getAuthor().equals(device.getId())
-                        && RefusedInputException.parseInput(
-                                ControlRecord.parser(), entry.getPayload())
-                            .hasDeletionReceipt());
+    Invariant.DELETION_IS_FINAL.check(
+        !remover.reportsDeletion(),
+        () -> "An admin whom " + remover + " had removed has deleted the group");
+    world.trace.countState(RareState.DELETION_VOIDED);
+    FinalCheck.confirmDevicesAndCheck(group);
   }
 
   private void healAndWait() {
@@ -166,7 +138,7 @@ final class DeletionCheck {
               || (replica instanceof DeviceReplica && world.hasReplacedDisks),
           () -> replica + " has not confirmed the deletion");
     }
-    if (deletions.isAcknowledgedByAll()) {
+    if (deletions.isAcknowledgedByAll() && !deletions.hasSeniorAdmin()) {
       replicas.forEach(DeletionCheck::checkLogErased);
     }
   }
