@@ -15,6 +15,7 @@ import app.dunhollow.db.replication.sync.OpeningMessage;
 import app.dunhollow.db.replication.sync.SyncEngine;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +45,10 @@ final class CommitLoop {
   private @Nullable CompletableFuture<Void> nextFlush;
   private @Nullable CompletableFuture<Void> revocationsSent;
   private @Nullable ReplicaError storageError;
+
+  /** Set until the changes that an Error interrupted are discarded, which can fail in turn. */
+  private @Nullable Error pendingError;
+
   private Cancellable reloadTimer = () -> {};
   private boolean flushQueued;
   private long publishedMembershipVersion;
@@ -94,6 +99,8 @@ final class CommitLoop {
       }
     } catch (RuntimeException e) {
       throw discardUnflushed(e);
+    } catch (Error e) {
+      throw discardAfterError(e);
     }
     CompletableFuture<Void> flushed = nextFlush;
     nextFlush = null;
@@ -102,6 +109,8 @@ final class CommitLoop {
       publishChanges(currentEngine);
     } catch (StorageException | CorruptRecordException e) {
       discardUnflushed(e);
+    } catch (Error e) {
+      throw discardAfterError(e);
     } finally {
       if (flushed != null) {
         flushed.complete(null);
@@ -124,7 +133,17 @@ final class CommitLoop {
     reloadTimer.cancel();
     reloadTimer = executor.schedule(RELOAD_DELAY_MILLIS, this::queueFlush);
     store.rollback();
+    pendingError = null;
     return failure;
+  }
+
+  /** Calls {@code change}, which must leave the engine consistent unless it throws an Error. */
+  <T> T changeEngine(Function<SyncEngine, T> change) {
+    try {
+      return change.apply(getEngine());
+    } catch (Error e) {
+      throw discardAfterError(e);
+    }
   }
 
   CompletableFuture<Void> whenRevocationsSent() {
@@ -177,6 +196,9 @@ final class CommitLoop {
   SyncEngine getEngine() {
     if (isClosed()) {
       throw createClosedException();
+    }
+    if (pendingError != null) {
+      discardAfterError(pendingError);
     }
     if (engine == null) {
       try {
@@ -266,7 +288,19 @@ final class CommitLoop {
       if (!(failure instanceof StorageException)) {
         throw failure;
       }
+    } catch (Error e) {
+      throw wasLoaded && engine == null ? e : discardAfterError(e);
     }
+  }
+
+  /**
+   * An Error, such as OutOfMemoryError, can end a change at any point. Committing its first part
+   * would record an entry as stored without its content or its rows.
+   */
+  private Error discardAfterError(Error error) {
+    pendingError = error;
+    discardUnflushed(StorageException.forFailure("A change was not stored: " + error, error));
+    return error;
   }
 
   private void stopEngine(RuntimeException failure) {

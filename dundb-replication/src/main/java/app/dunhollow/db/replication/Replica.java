@@ -145,10 +145,12 @@ public final class Replica {
   /** Appends a control record. It is not durable until the next flush. */
   public LocalCommit appendControl(ByteString record) {
     createPermissions().checkMember();
-    ReplicaState state = loop.getEngine().getState();
-    LocalCommit appended = state.appendControl(record);
-    state.rotateKeyEarly();
-    return appended;
+    return loop.changeEngine(
+        engine -> {
+          LocalCommit appended = engine.getState().appendControl(record);
+          engine.getState().rotateKeyEarly();
+          return appended;
+        });
   }
 
   /** Queues a flush, and returns the outcome of the one that covers all changes so far. */

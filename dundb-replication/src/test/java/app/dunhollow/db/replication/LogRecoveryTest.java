@@ -158,6 +158,22 @@ class LogRecoveryTest {
   }
 
   @Test
+  void commitThatExhaustsTheHeapIsReceivedAgain() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine member = group.addMember();
+    member.disk.nextApplyError = new OutOfMemoryError("Injected by the test");
+    group.founder.writeRow("large");
+
+    assertThatThrownBy(group::waitUntilQuiet).isInstanceOf(OutOfMemoryError.class);
+    ReplicaStatus statusAfterError = member.getStatus();
+
+    group.assertConvergence(3_000, List.of(group.founder, member));
+    assertThat(member.disk.getRows()).containsExactly("catalog", "large");
+    assertThat(statusAfterError.caughtUp()).isFalse();
+    assertThat(statusAfterError.lastError().message()).contains("OutOfMemoryError");
+  }
+
+  @Test
   void corruptEntryAndChunkAreFetchedAgain() {
     TestGroup group = new TestGroup(1, 50);
     Invitation invitation = group.founder.createInvitation();

@@ -29,6 +29,10 @@ public final class TestDisk implements GroupStore, ReplicatedState {
   private Set<String> committedRows = new TreeSet<>();
   private Set<String> rows = new TreeSet<>();
   public boolean full;
+
+  /** Thrown once, by the next call of {@link #applyCommit}. */
+  public Error nextApplyError;
+
   public long createdAtMillis = Long.MAX_VALUE;
   public boolean buildsInvalidSnapshots;
   public int commitCount;
@@ -84,6 +88,11 @@ public final class TestDisk implements GroupStore, ReplicatedState {
 
   @Override
   public void applyCommit(MachineId author, ByteString payload, boolean byAdmin) {
+    Error error = nextApplyError;
+    nextApplyError = null;
+    if (error != null) {
+      throw error;
+    }
     rows.add(payload.toStringUtf8());
   }
 
