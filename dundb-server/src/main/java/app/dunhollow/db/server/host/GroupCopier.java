@@ -27,7 +27,7 @@ final class GroupCopier {
   private static final Logger LOG = LoggerFactory.getLogger(GroupCopier.class);
 
   /** A batch ends with the group that takes it past this size. */
-  private static final int BATCH_BYTES = 8 << 20;
+  private static final int BATCH_BYTES = 2 << 20;
 
   /** A larger group is streamed in a session. With a full batch, it still fits one message. */
   private static final int MAX_GROUP_BYTES = 16 << 20;
@@ -35,11 +35,18 @@ final class GroupCopier {
   private final Machine machine;
   private final MaintenanceContext context;
   private final Executor background;
+  private final ImportFlusher flusher;
 
   GroupCopier(Machine machine, MaintenanceContext context) {
     this.machine = machine;
     this.context = context;
     background = machine.environment().scheduler()::executeInBackground;
+    flusher = new ImportFlusher(machine.environment().scheduler(), context.storage()::flushImports);
+  }
+
+  /** See {@link ImportFlusher#isBacklogFull}. */
+  boolean isBacklogFull() {
+    return flusher.isBacklogFull();
   }
 
   /** On the source: returns copies of a prefix of the requested groups. */
@@ -63,38 +70,63 @@ final class GroupCopier {
 
   /**
    * Stores the valid {@code copies}, which belong to a prefix of {@code groupIds}, unless their
-   * groups are stored or loaded by now.
+   * groups are stored or loaded by now. The result completes when they are durable.
+   *
+   * @param onProcessed runs before that, when only the flush remains or the batch has failed
    */
   CompletableFuture<Void> storeCopies(
+      MachineId source, List<GroupId> groupIds, List<GroupCopy> copies, Runnable onProcessed) {
+    List<Runnable> unlockActions = new ArrayList<>();
+    CompletableFuture<Long> imported =
+        CompletableFuture.supplyAsync(
+            () -> importRecords(validateCopies(source, groupIds, copies), unlockActions),
+            background);
+    return imported
+        // A failed import may have stored some of its groups, so it needs the flush too.
+        .exceptionally(failure -> 0L)
+        .thenCompose(
+            byteCount -> {
+              CompletableFuture<Void> flushed = flusher.addImport(byteCount);
+              onProcessed.run();
+              return flushed;
+            })
+        .whenComplete((result, failure) -> unlockActions.forEach(Runnable::run))
+        .runAfterBoth(imported, () -> {});
+  }
+
+  private Map<GroupId, SortedMap<ByteString, ByteString>> validateCopies(
       MachineId source, List<GroupId> groupIds, List<GroupCopy> copies) {
-    return CompletableFuture.runAsync(
-        () -> {
-          Map<GroupId, SortedMap<ByteString, ByteString>> records = new LinkedHashMap<>();
-          for (int index = 0; index < copies.size(); index++) {
-            GroupId groupId = groupIds.get(index);
-            try {
-              records.put(
-                  groupId,
-                  GroupCopies.buildRecords(
-                      machine, context.policy(), source, groupId, copies.get(index)));
-            } catch (RefusedInputException e) {
-              LOG.debug("A group needs a session: groupId={}, reason={}", groupId, e.getMessage());
-            }
-          }
-          context
-              .groups()
-              .runWhileUnloaded(
-                  records.keySet(),
-                  unloadedIds -> {
-                    records
-                        .keySet()
-                        .removeIf(
-                            id ->
-                                !unloadedIds.contains(id)
-                                    || context.storage().findDigest(id) != null);
-                    context.storage().importGroups(records);
-                  });
-        },
-        background);
+    Map<GroupId, SortedMap<ByteString, ByteString>> records = new LinkedHashMap<>();
+    for (int index = 0; index < copies.size(); index++) {
+      GroupId groupId = groupIds.get(index);
+      try {
+        records.put(
+            groupId,
+            GroupCopies.buildRecords(
+                machine, context.policy(), source, groupId, copies.get(index)));
+      } catch (RefusedInputException e) {
+        LOG.debug("A group needs a session: groupId={}, reason={}", groupId, e.getMessage());
+      }
+    }
+    return records;
+  }
+
+  /** Locks and imports the groups that are neither loaded nor stored, and returns their bytes. */
+  private long importRecords(
+      Map<GroupId, SortedMap<ByteString, ByteString>> records, List<Runnable> unlockActions) {
+    for (GroupId groupId : List.copyOf(records.keySet())) {
+      Runnable unlock = context.groups().tryLockUnloaded(groupId);
+      if (unlock != null) {
+        unlockActions.add(unlock);
+      }
+      if (unlock == null || context.storage().findDigest(groupId) != null) {
+        records.remove(groupId);
+      }
+    }
+    context.storage().importGroups(records);
+    return records.values().stream()
+        .flatMap(group -> group.values().stream())
+        .mapToLong(ByteString::size)
+        .sum();
   }
 }

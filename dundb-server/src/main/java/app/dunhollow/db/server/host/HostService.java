@@ -38,7 +38,7 @@ public final class HostService implements MeterBinder {
     policy = new FleetPolicy(hostList);
     SerialExecutor executor = new SerialExecutor(machine.environment().scheduler());
     groups = new HostedGroups(machine, policy, storage::getStore);
-    shedder = new LoadShedder(machine.environment(), groups);
+    shedder = new LoadShedder(machine.environment(), groups, policy::isAwaitingRepair);
     peers = new FleetPeers(machine, policy, executor, saveHostList);
     maintenance =
         new Maintenance(

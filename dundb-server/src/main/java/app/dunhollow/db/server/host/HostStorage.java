@@ -22,10 +22,16 @@ public interface HostStorage extends StorageEngine {
   /** Durably deletes every key of {@code groupId}. Its earlier stores must not be used again. */
   void eraseGroup(GroupId groupId);
 
-  /** Durably stores the records of new groups, each group atomically. None may be in use. */
+  /**
+   * Stores the records of new groups, each group atomically. None may be used until {@link
+   * #flushImports} has returned.
+   */
   default void importGroups(Map<GroupId, SortedMap<ByteString, ByteString>> records) {
     records.forEach((groupId, changes) -> getStore(groupId).commit(changes));
   }
+
+  /** Makes all completed imports durable. */
+  default void flushImports() {}
 
   /** While {@code importing}, the engine may defer work that would compete for the disk. */
   default void setImporting(boolean importing) {}

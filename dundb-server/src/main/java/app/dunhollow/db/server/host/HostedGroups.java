@@ -12,17 +12,16 @@ import app.dunhollow.db.replication.link.PeerNetwork;
 import app.dunhollow.db.replication.link.PeerStream;
 import app.dunhollow.db.replication.link.StreamListener;
 import com.google.protobuf.ByteString;
-import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicas that a host holds in memory. A stream loads its group, and an idle group is
@@ -95,9 +94,14 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
     return listener;
   }
 
-  /** Makes the loaded groups act on a change of the policy. The others do so when they load. */
-  void refreshPolicy() {
-    for (HostedGroup group : groups.values()) {
+  Set<GroupId> getLoadedGroupIds() {
+    return Collections.unmodifiableSet(groups.keySet());
+  }
+
+  /** Makes a loaded group act on a change of the policy. Any other does so when it loads. */
+  void refreshPolicy(GroupId groupId) {
+    HostedGroup group = groups.get(groupId);
+    if (group != null) {
       group.getReplica().getExecutor().execute(group.getReplica()::refreshHostPolicy);
     }
   }
@@ -105,6 +109,7 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
   /** Loads the group and calls {@link Replica#syncWithHosts}. */
   CompletableFuture<HostSyncResult> syncGroup(
       GroupId groupId, Predicate<MachineId> targets, List<ByteString> corruptKeys) {
+    refreshPolicy(groupId);
     Replica replica = getGroup(groupId).getReplica();
     return CompletableFuture.completedFuture(corruptKeys)
         .thenComposeAsync(keys -> replica.syncWithHosts(targets, keys), replica.getExecutor());
@@ -115,6 +120,7 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
    * stored it. Returns false if that has to be tried again.
    */
   CompletableFuture<Boolean> handOverGroup(GroupId groupId, Runnable eraseStore) {
+    refreshPolicy(groupId);
     HostedGroup group = getGroup(groupId);
     Replica replica = group.getReplica();
     // The result is handled inside the replica's pass, so no entry can arrive before the digest.
@@ -134,30 +140,23 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
   }
 
   /**
-   * Passes those of {@code groupIds} that are not loaded to {@code action}. Their streams wait for
-   * its end.
+   * Keeps a group from loading: its streams wait until the result is run, on any thread. Returns
+   * null if the group is loaded.
    */
-  void runWhileUnloaded(Collection<GroupId> groupIds, Consumer<Set<GroupId>> action) {
-    Map<GroupId, HostedGroup> lockedGroups = new LinkedHashMap<>();
-    for (GroupId groupId : groupIds) {
-      HostedGroup group = createGroup(groupId);
-      // Cannot block, because no other thread knows this executor yet.
-      group.getReplica().getExecutor().acquire();
-      if (groups.putIfAbsent(groupId, group) == null) {
-        lockedGroups.put(groupId, group);
+  @Nullable Runnable tryLockUnloaded(GroupId groupId) {
+    HostedGroup group = createGroup(groupId);
+    Replica replica = group.getReplica();
+    // Cannot block, because no other thread knows this executor yet.
+    replica.getExecutor().acquire();
+    if (groups.putIfAbsent(groupId, group) != null) {
+      return null;
+    }
+    return () -> {
+      if (replica.closeIfIdle()) {
+        removeGroup(groupId, group);
       }
-    }
-    try {
-      action.accept(lockedGroups.keySet());
-    } finally {
-      lockedGroups.forEach(
-          (groupId, group) -> {
-            if (group.getReplica().closeIfIdle()) {
-              removeGroup(groupId, group);
-            }
-            group.getReplica().getExecutor().release();
-          });
-    }
+      replica.getExecutor().release();
+    };
   }
 
   long getIdleTimeoutMillis() {

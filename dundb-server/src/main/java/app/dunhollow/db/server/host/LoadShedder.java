@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 
 /**
  * Limits the requests, which are the device streams that the host has accepted and not answered.
@@ -46,6 +47,7 @@ final class LoadShedder implements PeerNetwork.StreamAcceptor, MeterBinder {
 
   private final Environment environment;
   private final PeerNetwork.StreamAcceptor acceptor;
+  private final Predicate<GroupId> isAwaitingRepair;
   private final AtomicInteger requestCount = new AtomicInteger();
   private final Map<GroupId, Integer> groupRequestCounts = new ConcurrentHashMap<>();
 
@@ -53,7 +55,12 @@ final class LoadShedder implements PeerNetwork.StreamAcceptor, MeterBinder {
   private volatile long loadExpiryMillis = Long.MIN_VALUE;
   private volatile long sheddingExpiryMillis = Long.MIN_VALUE;
 
-  LoadShedder(Environment environment, PeerNetwork.StreamAcceptor acceptor) {
+  /** A group that {@code isAwaitingRepair} waits for its own copy, which is no sign of load. */
+  LoadShedder(
+      Environment environment,
+      PeerNetwork.StreamAcceptor acceptor,
+      Predicate<GroupId> isAwaitingRepair) {
+    this.isAwaitingRepair = isAwaitingRepair;
     this.environment = environment;
     this.acceptor = acceptor;
   }
@@ -112,11 +119,13 @@ final class LoadShedder implements PeerNetwork.StreamAcceptor, MeterBinder {
     private final GroupId groupId;
     private final long startMillis = getNowMillis();
     private final AtomicBoolean counted = new AtomicBoolean(true);
+    private final boolean awaitingRepair;
     private volatile boolean established;
 
     Request(PeerStream stream, GroupId groupId) {
       this.stream = stream;
       this.groupId = groupId;
+      awaitingRepair = isAwaitingRepair.test(groupId);
     }
 
     StreamListener start(ByteString openingMessage) {
@@ -138,7 +147,7 @@ final class LoadShedder implements PeerNetwork.StreamAcceptor, MeterBinder {
     @Override
     public void sendMessage(ByteString message) {
       if (!established) {
-        if (counted.get() && getNowMillis() - startMillis > SLOW_ANSWER_MILLIS) {
+        if (counted.get() && !awaitingRepair && getNowMillis() - startMillis > SLOW_ANSWER_MILLIS) {
           loadExpiryMillis = getNowMillis() + SLOW_ANSWER_EXPIRY_MILLIS;
         }
         releaseCount();

@@ -15,6 +15,7 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
   final RepairQueue repairQueue;
   final SummaryPublisher publisher;
   final Scrubber scrubber;
+  private final PolicyRefresher refresher;
 
   Maintenance(Machine machine, MaintenanceContext context) {
     this.context = context;
@@ -22,6 +23,7 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
     repairQueue = new RepairQueue(context, copier);
     publisher = new SummaryPublisher(context, repairQueue);
     scrubber = new Scrubber(context);
+    refresher = new PolicyRefresher(context);
   }
 
   void startTasks() {
@@ -43,20 +45,21 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
 
   @Override
   public void onPeerReturned(MachineId peer) {
-    context.groups().refreshPolicy();
+    refresher.refreshGradually();
     publisher.requestScan(List.of(peer));
   }
 
   @Override
   public void onPeerLost() {
-    context.groups().refreshPolicy();
+    // At once, because joins can be waiting for that peer.
+    context.groups().getLoadedGroupIds().forEach(context.groups()::refreshPolicy);
     // Updates the count of under-replicated groups.
     publisher.requestScan(List.of());
   }
 
   @Override
   public void onHostListChanged() {
-    context.groups().refreshPolicy();
+    refresher.refreshGradually();
     publisher.requestScan(context.peers().listReachablePeers());
   }
 

@@ -1,6 +1,7 @@
 package app.dunhollow.db.server.host;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
@@ -32,10 +33,11 @@ final class RepairQueue {
 
   private static final int MIN_SESSION_LIMIT = 2;
 
-  /** Each batch is validated on one core. */
-  private static final int MAX_BATCH_COUNT = 10;
+  /**
+   * Under load, a slot stays unused this long after each transfer, so even a single core is shared.
+   */
+  private static final long YIELD_MILLIS = 25;
 
-  private static final int MIN_BATCH_SIZE = 16;
   private static final long RETRY_DELAY_MILLIS = 3_000;
 
   /** Fetches the group from {@code source}, or hands it over if that is null. */
@@ -59,9 +61,10 @@ final class RepairQueue {
 
   private int sessionCount;
   private double sessionLimit = MIN_SESSION_LIMIT;
+  private final BatchWindow batchWindow = new BatchWindow();
+
+  /** Includes the batches that only await their flush. */
   private int batchCount;
-  private int batchLimit = 1;
-  private int batchSize = MIN_BATCH_SIZE;
 
   RepairQueue(MaintenanceContext context, GroupCopier copier) {
     this.context = context;
@@ -119,7 +122,7 @@ final class RepairQueue {
   }
 
   private void startTasks() {
-    while (batchCount < batchLimit && !copyTasks.isEmpty()) {
+    while (batchWindow.hasFreeSlot() && !copier.isBacklogFull() && !copyTasks.isEmpty()) {
       startBatch(copyTasks.keySet().iterator().next());
     }
     while (sessionCount < sessionLimit && !sessionTasks.isEmpty()) {
@@ -145,7 +148,7 @@ final class RepairQueue {
   private void startBatch(MachineId source) {
     Queue<Task> queue = requireNonNull(copyTasks.remove(source));
     List<Task> batch = new ArrayList<>();
-    while (batch.size() < batchSize && !queue.isEmpty()) {
+    while (batch.size() < batchWindow.getBatchSize() && !queue.isEmpty()) {
       Task task = queue.remove();
       if (tryMarkRunning(task)) {
         batch.add(task);
@@ -158,43 +161,58 @@ final class RepairQueue {
       return;
     }
     batchCount++;
-    List<GroupId> groupIds = batch.stream().map(Task::groupId).toList();
+    long batchNumber = batchWindow.acquireSlot();
     CopyRequest.Builder request = CopyRequest.newBuilder();
-    groupIds.forEach(groupId -> request.addGroupIds(groupId.bytes()));
+    batch.forEach(task -> request.addGroupIds(task.groupId().bytes()));
     context
         .peers()
         .callPeer(
             source,
             FleetRequest.newBuilder().setCopy(request),
-            response -> {
-              if (response == null) {
-                finishBatch(batch, FleetResponse.getDefaultInstance());
-              } else {
-                var unused =
-                    copier
-                        .storeCopies(source, groupIds, response.getCopiesList())
-                        .whenCompleteAsync(
-                            (result, failure) ->
-                                finishBatch(
-                                    batch,
-                                    failure == null
-                                        ? response
-                                        : FleetResponse.getDefaultInstance()),
-                            context.executor());
-              }
+            response ->
+                storeBatch(
+                    source,
+                    batch,
+                    batchNumber,
+                    requireNonNullElse(response, FleetResponse.getDefaultInstance())));
+  }
+
+  private void storeBatch(
+      MachineId source, List<Task> batch, long batchNumber, FleetResponse response) {
+    // The callbacks must not keep the response in memory until the flush.
+    int copyCount = response.getCopiesCount();
+    boolean sourceUnderLoad = response.getStatus().getUnderLoad();
+    Runnable releaseSlot =
+        () -> {
+          boolean underLoad = sourceUnderLoad || context.underLoad().getAsBoolean();
+          batchWindow.recordBatch(batchNumber, copyCount, underLoad);
+          scheduleRelease(underLoad, batchWindow::releaseSlot);
+        };
+    var unused =
+        copier
+            .storeCopies(
+                source,
+                batch.stream().map(Task::groupId).toList(),
+                response.getCopiesList(),
+                () -> context.executor().execute(releaseSlot))
+            .whenCompleteAsync(
+                (result, failure) -> finishBatch(batch, failure == null ? copyCount : 0),
+                context.executor());
+  }
+
+  private void scheduleRelease(boolean underLoad, Runnable releaseSlot) {
+    context
+        .executor()
+        .schedule(
+            underLoad ? YIELD_MILLIS : 0,
+            () -> {
+              releaseSlot.run();
+              startTasks();
             });
   }
 
-  private void finishBatch(List<Task> batch, FleetResponse response) {
+  private void finishBatch(List<Task> batch, int copyCount) {
     batchCount--;
-    int copyCount = response.getCopiesCount();
-    boolean underLoad = isUnderLoad(response);
-    batchLimit =
-        underLoad ? Math.max(1, batchLimit / 2) : Math.min(MAX_BATCH_COUNT, batchLimit + 1);
-    batchSize =
-        Math.max(
-            MIN_BATCH_SIZE,
-            Math.min(GroupCopier.MAX_GROUP_COUNT, underLoad ? copyCount / 2 : copyCount * 2));
     for (int index = 0; index < batch.size(); index++) {
       Task task = batch.get(index);
       if (copyCount == 0) {
@@ -239,7 +257,7 @@ final class RepairQueue {
   }
 
   private void finishSession(Task task, boolean done, boolean underLoad) {
-    sessionCount--;
+    scheduleRelease(underLoad, () -> sessionCount--);
     sessionLimit =
         underLoad
             ? Math.max(MIN_SESSION_LIMIT, sessionLimit - 1)

@@ -62,7 +62,8 @@ public final class RocksDbEngine implements HostStorage {
   /** With the default of two, a refill stalls every commit until a flush has ended. */
   private static final int MEMTABLE_COUNT = 4;
 
-  private static final int BACKGROUND_JOB_COUNT = 4;
+  /** RocksDB uses a quarter of them for flushes, and a refill needs two. */
+  private static final int BACKGROUND_JOB_COUNT = 8;
 
   /** Flushes reach the disk in steps of this size, so that no commit waits behind a whole file. */
   private static final long BYTES_PER_SYNC = 1024 * 1024;
@@ -78,10 +79,9 @@ public final class RocksDbEngine implements HostStorage {
   private final RocksDB database;
   private final WriteOptions syncedWrite;
   private final WriteOptions unsyncedWrite;
+  private final WriteOptions unloggedWrite;
   private final AtomicLong groupCount = new AtomicLong();
   private final AtomicBoolean importing = new AtomicBoolean();
-  private final AtomicLong importCount = new AtomicLong();
-  private long flushedImportCount;
 
   /** A native call on a closed database would crash the process. */
   private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
@@ -92,6 +92,7 @@ public final class RocksDbEngine implements HostStorage {
     loadNativeLibrary(directory);
     syncedWrite = registerResource(new WriteOptions()).setSync(true);
     unsyncedWrite = registerResource(new WriteOptions());
+    unloggedWrite = registerResource(new WriteOptions()).setDisableWAL(true);
     try {
       database = registerResource(RocksDB.open(createOptions(), directory.toString()));
       groupCount.set(scanRange(GROUP_PREFIX, DATA_PREFIX, (key, value) -> true));
@@ -140,16 +141,18 @@ public final class RocksDbEngine implements HostStorage {
   /** Bypasses the write-ahead log, so that each byte reaches the disk once. */
   @Override
   public void importGroups(Map<GroupId, SortedMap<ByteString, ByteString>> records) {
-    long importNumber =
-        callDatabase(
-            () -> {
-              try (WriteOptions options = new WriteOptions().setDisableWAL(true)) {
-                records.forEach(
-                    (groupId, changes) -> new Store(groupId).commitChanges(changes, options));
-              }
-              return importCount.incrementAndGet();
-            });
-    flushImports(importNumber);
+    records.forEach((groupId, changes) -> new Store(groupId).commitChanges(changes, unloggedWrite));
+  }
+
+  @Override
+  public void flushImports() {
+    callDatabase(
+        () -> {
+          try (FlushOptions options = new FlushOptions().setWaitForFlush(true)) {
+            database.flush(options);
+          }
+          return true;
+        });
   }
 
   /** Garbage collection would rewrite the oldest quarter of all blobs in each compaction. */
@@ -164,21 +167,6 @@ public final class RocksDbEngine implements HostStorage {
                     .build());
             return newImporting;
           });
-    }
-  }
-
-  /** Imports that end during one flush share the next. */
-  private synchronized void flushImports(long importNumber) {
-    if (flushedImportCount < importNumber) {
-      flushedImportCount =
-          callDatabase(
-              () -> {
-                long writtenCount = importCount.get();
-                try (FlushOptions options = new FlushOptions().setWaitForFlush(true)) {
-                  database.flush(options);
-                }
-                return writtenCount;
-              });
     }
   }
 

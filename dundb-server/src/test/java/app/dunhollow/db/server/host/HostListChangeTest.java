@@ -7,6 +7,7 @@ import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.server.proto.FleetResponse;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 class HostListChangeTest {
@@ -40,6 +41,27 @@ class HostListChangeTest {
       assertThat(founder.startJoiner().awaitWritable().texts)
           .containsExactlyInAnyOrderElementsOf(founder.texts);
     }
+  }
+
+  @Test
+  void groupsWithConnectedDevicesFollowANewListGradually() {
+    List<VirtualDevice> founders = fleet.foundOfflineGroups(6 * PolicyRefresher.GROUPS_PER_STEP);
+    founders.forEach(VirtualDevice::start);
+    fleet.hosts.get(0).kill();
+    fleet.scheduler.advanceTime(5_000);
+    VirtualFleet.VirtualHost successor = fleet.createHost("host-0");
+    fleet.signHostList(fleet.hosts.subList(1, 4));
+    Predicate<VirtualDevice> hasMoved =
+        founder -> founder.replica.getMembership().isHost(successor.key.getId());
+
+    successor.start();
+
+    fleet.waitUntil(() -> founders.stream().anyMatch(hasMoved));
+    fleet.scheduler.advanceTime(PolicyRefresher.STEP_INTERVAL_MILLIS);
+    assertThat(founders)
+        .filteredOn(hasMoved)
+        .hasSizeLessThanOrEqualTo(4 * PolicyRefresher.GROUPS_PER_STEP);
+    fleet.waitUntil(() -> founders.stream().allMatch(hasMoved));
   }
 
   @Test

@@ -6,13 +6,20 @@ import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.core.storage.MemoryGroupStore;
 import app.dunhollow.db.server.proto.GroupSummary;
 import com.google.protobuf.ByteString;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** A host's disk on the heap. */
 final class MemoryHostStorage implements HostStorage {
   private final NavigableMap<ByteString, GroupStore> stores = new TreeMap<>(Bytes.ORDER);
+
+  final Set<GroupId> unflushedGroupIds = new HashSet<>();
+  int flushCount;
 
   @Override
   public GroupStore getStore(GroupId groupId) {
@@ -41,6 +48,18 @@ final class MemoryHostStorage implements HostStorage {
   @Override
   public void eraseGroup(GroupId groupId) {
     stores.remove(groupId.bytes());
+  }
+
+  @Override
+  public void importGroups(Map<GroupId, SortedMap<ByteString, ByteString>> records) {
+    HostStorage.super.importGroups(records);
+    unflushedGroupIds.addAll(records.keySet());
+  }
+
+  @Override
+  public void flushImports() {
+    unflushedGroupIds.clear();
+    flushCount++;
   }
 
   @Override

@@ -36,6 +36,35 @@ class RepairTest {
   }
 
   @Test
+  void batchesShareFlushesAndAGroupAdmitsNobodyBeforeItsFlush() {
+    List<VirtualDevice> founders = fleet.foundOfflineGroups(4 * BatchWindow.MIN_BATCH_SIZE);
+    fleet.waitUntil(() -> fleet.hosts.get(1).readGauge("dundb.loaded.groups") == 0);
+    host.kill();
+    host.storage = new MemoryHostStorage();
+    host.start();
+    fleet.waitUntil(() -> !host.storage.unflushedGroupIds.isEmpty());
+    VirtualDevice founder =
+        founders.stream()
+            .filter(each -> host.storage.unflushedGroupIds.contains(each.groupId))
+            .filter(
+                each -> fleet.hostList.selectHostIds(each.groupId).get(0).equals(host.key.getId()))
+            .findFirst()
+            .orElseThrow();
+
+    VirtualDevice joiner = founder.startJoiner();
+    fleet.scheduler.advanceTime(ImportFlusher.FLUSH_DELAY_MILLIS - 1);
+
+    assertThat(host.storage.unflushedGroupIds).contains(founder.groupId);
+    assertThat(host.readGauge("dundb.pending.requests")).isOne();
+    assertThat(host.service.getPendingRepairCount()).isEqualTo(founders.size());
+    assertThat(joiner.awaitWritable().texts).containsExactly("first");
+    assertThat(host.meters.get("dundb.join.latency").timer().count()).isOne();
+    fleet.awaitSettled(founders);
+    assertThat(host.storage.unflushedGroupIds).isEmpty();
+    assertThat(host.storage.flushCount).isOne();
+  }
+
+  @Test
   void refillYieldsWhileItsSourcesAnswerDevicesSlowly() {
     List<VirtualDevice> devices =
         fleet.foundOfflineGroups(500).stream()

@@ -96,12 +96,13 @@ class RocksDbEngineTest {
   }
 
   @Test
-  void importedGroupIsOnDiskWhenTheCallReturns(@TempDir Path crashImage) throws IOException {
+  void importedGroupIsOnDiskAfterTheFlush(@TempDir Path crashImage) throws IOException {
     SortedMap<ByteString, ByteString> records = new TreeMap<>(Bytes.ORDER);
     records.put(RecordType.LOG.createKey(1), Bytes.generateRandom(random, 5_000));
     try (HostStorage engine = new RocksDbEngine(directory)) {
       engine.setImporting(true);
       engine.importGroups(Map.of(createGroupId(0), records));
+      engine.flushImports();
       assertThat(engine.getGroupCount()).isOne();
       try (Stream<Path> files = Files.list(directory)) {
         for (Path file : files.toList()) {

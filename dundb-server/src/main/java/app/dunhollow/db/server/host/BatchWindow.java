@@ -1,0 +1,50 @@
+package app.dunhollow.db.server.host;
+
+/**
+ * The congestion window of a refill: how many batches may be fetched and validated at once, and how
+ * many groups each requests. It halves when devices get slow answers, and otherwise grows.
+ */
+final class BatchWindow {
+  /** Each batch is validated on one core, while as many others are on the network. */
+  static final int MAX_BATCH_COUNT = 16;
+
+  static final int MIN_BATCH_SIZE = 16;
+
+  private int runningCount;
+  private double batchLimit = 1;
+  private int batchSize = MIN_BATCH_SIZE;
+  private long startedCount;
+
+  /** The batches up to this number started under a larger limit, and do not halve it again. */
+  private long lastNumberBeforeDecrease;
+
+  boolean hasFreeSlot() {
+    return runningCount < (int) batchLimit;
+  }
+
+  int getBatchSize() {
+    return batchSize;
+  }
+
+  /** Returns the number of the new batch. */
+  long acquireSlot() {
+    runningCount++;
+    return ++startedCount;
+  }
+
+  void releaseSlot() {
+    runningCount--;
+  }
+
+  /** {@code copyCount} is below the requested number if the groups are large. */
+  void recordBatch(long batchNumber, int copyCount, boolean underLoad) {
+    int targetSize = underLoad && batchLimit < 2 ? copyCount / 2 : copyCount * 5 / 4 + 1;
+    batchSize = Math.max(MIN_BATCH_SIZE, Math.min(GroupCopier.MAX_GROUP_COUNT, targetSize));
+    if (!underLoad) {
+      batchLimit = Math.min(MAX_BATCH_COUNT, batchLimit + 1 / batchLimit);
+    } else if (batchNumber > lastNumberBeforeDecrease) {
+      batchLimit = Math.max(1, batchLimit / 2);
+      lastNumberBeforeDecrease = startedCount;
+    }
+  }
+}
