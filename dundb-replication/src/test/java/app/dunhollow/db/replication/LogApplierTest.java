@@ -29,6 +29,35 @@ class LogApplierTest {
   void snapshotMergeGetsExactlyTheCommitsOutsideItsFrontier() {
     TestMachine member = group.addMember();
     member.writeRow("covered");
+    mergeSnapshotAfterConcurrentWrite(member);
+
+    assertThat(member.disk.concurrentRows).containsExactly("concurrent");
+  }
+
+  /**
+   * The author of the snapshot may have presumed that the longer branch includes the shorter one.
+   */
+  @Test
+  void snapshotMergeGetsTheOwnCommitsThatALongerCloneBranchLacks() {
+    TestMachine member = group.addMember();
+    member.writeRow("before the fork");
+    member.powerOff();
+    TestMachine clone = group.startClone(member);
+    group.network.isolateMachine(clone.transport);
+    clone.writeRows("clone", 3, 0);
+    member.start();
+    member.writeRow("shorter branch");
+    group.waitUntilQuiet();
+    group.network.healAllLinks();
+    group.assertConvergence(30_000, List.of(member, clone));
+    clone.powerOff();
+
+    mergeSnapshotAfterConcurrentWrite(member);
+
+    assertThat(member.disk.concurrentRows).containsExactly("shorter branch", "concurrent");
+  }
+
+  private void mergeSnapshotAfterConcurrentWrite(TestMachine member) {
     group.waitUntilQuiet();
     TestMachine firstHost = group.hosts.get(0);
     List<TestMachine> others = List.of(member, group.hosts.get(1), group.hosts.get(2));
@@ -46,6 +75,5 @@ class LogApplierTest {
     group.network.healAllLinks();
 
     group.assertConvergence(30_000, List.of(joiner, member));
-    assertThat(member.disk.concurrentRows).containsExactly("concurrent");
   }
 }

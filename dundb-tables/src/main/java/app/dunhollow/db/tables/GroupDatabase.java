@@ -15,11 +15,13 @@ import app.dunhollow.db.tables.capture.ChangeRecorder;
 import app.dunhollow.db.tables.capture.LocalTransaction;
 import app.dunhollow.db.tables.capture.VersionSource;
 import app.dunhollow.db.tables.merge.ConflictLog;
+import app.dunhollow.db.tables.merge.DropRetention;
 import app.dunhollow.db.tables.merge.Merger;
 import app.dunhollow.db.tables.merge.PayloadDecoder;
 import app.dunhollow.db.tables.merge.TableChanges;
 import app.dunhollow.db.tables.merge.TableConflict;
 import app.dunhollow.db.tables.query.ReaderPool;
+import app.dunhollow.db.tables.row.DropMarks;
 import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
@@ -160,7 +162,9 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
           RowState state = view.getRows(table.getId()).readState(RowKeys.encodeKey(key));
           return state.isEmpty()
               ? null
-              : state.isVisible() ? state.getHighestVersion() : state.base().version();
+              : state.isVisible()
+                  ? DropMarks.removeMarks(state).getHighestVersion()
+                  : state.base().version();
         });
   }
 
@@ -190,6 +194,10 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     if (!results.isEmpty()) {
       store.writeProperty(RESULTS_PREFIX + idempotencyKey, results);
     }
+  }
+
+  public DropRetention getDropRetention() {
+    return new DropRetention(store, environment.clock());
   }
 
   public void dismissConflict(long conflictId) {
@@ -286,6 +294,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
 
   @Override
   public void commit(SortedMap<ByteString, ByteString> changes) {
+    merger.applyDrops();
     keyValues.writeChanges(changes);
     String groupName =
         merger.hasMergedGroupName() || eraser.isErasurePending()

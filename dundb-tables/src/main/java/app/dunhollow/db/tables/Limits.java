@@ -16,6 +16,11 @@ public final class Limits {
   public static final int MAX_COLUMNS = 400;
   public static final int MAX_SCHEMA_OBJECTS = 1_000;
 
+  /** For the source of an INSERT with OR IGNORE or ON CONFLICT, which can skip most rows. */
+  public static final int MAX_SOURCE_ROWS = 2_000_000;
+
+  public static final int MAX_SOURCE_BYTES = 256 * 1024 * 1024;
+
   /** For a result that is held in memory; a cursor has no limit. */
   public static final int MAX_RESULT_BYTES = 64 * 1024 * 1024;
 

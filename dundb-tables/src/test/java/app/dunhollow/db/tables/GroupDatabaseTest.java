@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.error.ConstraintViolationException;
-import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.merge.TableConflict;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.sql.ParsedStatement;
@@ -126,18 +125,6 @@ class GroupDatabaseTest extends TwoDeviceFixture {
         });
 
     assertSyncedRows("SELECT * FROM chores", "[[a, new, 7, hall], [c, s, 0, hall]]");
-  }
-
-  @Test
-  void dropHidesOnlyTheRowsThatItsAuthorSaw() {
-    second.execute(CHORES, "INSERT INTO chores VALUES ('b', 'concurrent', 1)");
-    first.execute(CHORES, "INSERT INTO chores VALUES ('a', 'seen', 1)");
-    first.execute("DROP TABLE chores");
-    assertThatThrownBy(() -> first.query("SELECT * FROM chores"))
-        .isInstanceOf(InvalidSqlException.class)
-        .hasMessage("no such table: chores");
-
-    assertSyncedRows("SELECT title FROM chores", "[[concurrent]]");
   }
 
   @Test

@@ -48,13 +48,16 @@ class LimitsTest extends TwoDeviceFixture {
     assertRefused(
         "INSERT INTO items (id, a, b) VALUES ('a', zeroblob(5e6), zeroblob(5e6))",
         Limits.MAX_ROW_BYTES);
+  }
+
+  @Test
+  void endlessSourceOfAnInsertIsRefusedAtItsLimit() {
+    String largeRows = " INTO items (id, a) SELECT n, zeroblob(1e6) FROM numbers";
+    assertRefused(withNumbers(-1) + "INSERT" + largeRows, Limits.MAX_COMMIT_BYTES);
+    assertRefused(withNumbers(-1) + "REPLACE" + largeRows, Limits.MAX_COMMIT_BYTES);
+    assertRefused(withNumbers(-1) + "INSERT OR IGNORE" + largeRows, Limits.MAX_SOURCE_BYTES);
     assertRefused(
-        withNumbers(-1)
-            + "INSERT INTO items (id, a) SELECT n, zeroblob(1e6) FROM numbers LIMIT 400",
-        Limits.MAX_COMMIT_BYTES);
-    assertRefused(
-        withNumbers(-1) + "INSERT INTO items (id) SELECT n FROM numbers LIMIT 1000000",
-        Limits.MAX_COMMIT_ROWS);
+        withNumbers(-1) + "INSERT INTO items (id) SELECT n FROM numbers", Limits.MAX_COMMIT_ROWS);
   }
 
   @Test

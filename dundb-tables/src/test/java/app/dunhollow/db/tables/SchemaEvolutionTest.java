@@ -6,11 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.error.ConstraintViolationException;
-import app.dunhollow.db.tables.capture.LocalTransaction;
 import app.dunhollow.db.tables.merge.TableConflict;
 import app.dunhollow.db.tables.storage.RowCursor;
 import app.dunhollow.db.tables.storage.SqlConnection;
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -107,33 +105,6 @@ class SchemaEvolutionTest extends TwoDeviceFixture {
     assertThat(first.commits).hasSize(2);
     first.execute(CHORES, "INSERT OR IGNORE INTO chores VALUES ('a', 'recreated', 1)");
     assertSyncedRows("SELECT title FROM chores", "[[recreated]]");
-  }
-
-  @Test
-  void tableLargerThanACommitIsDroppedAtOnce() {
-    first.execute("CREATE TABLE items (id TEXT PRIMARY KEY, a)");
-    for (String prefix : List.of("a", "b")) {
-      first.execute(
-          withNumbers(Limits.MAX_COMMIT_ROWS / 2 + 1)
-              + "INSERT INTO items SELECT '"
-              + prefix
-              + "' || n, n FROM numbers");
-    }
-    second.receiveFrom(first);
-    first.commits.clear();
-    second.execute("INSERT INTO items VALUES ('concurrent', 1)");
-
-    first.execute("DROP TABLE items");
-
-    assertThat(first.database.getCatalog().getVisibleTables()).isEmpty();
-    LocalTransaction.Output drop = first.commits.get(0);
-    for (ByteString payload : List.of(drop.payload(), drop.continuations().get(0))) {
-      second.database.applyCommit(first.id, payload, true);
-      second.execute();
-      second.database.rollback();
-      assertThat(second.database.getCatalog().getVisibleTables()).isEmpty();
-    }
-    assertSyncedRows("SELECT id FROM items", "[[concurrent]]");
   }
 
   @Test

@@ -53,8 +53,8 @@ public final class TestDevice implements AutoCloseable {
 
   public void receiveFrom(TestDevice author) {
     for (LocalTransaction.Output commit : author.commits) {
+      commit.precedingPayloads().forEach(payload -> database.applyCommit(author.id, payload, true));
       database.applyCommit(author.id, commit.payload(), commit.needsAdmin());
-      commit.continuations().forEach(payload -> database.applyCommit(author.id, payload, true));
     }
     database.commit(new TreeMap<>(Bytes.ORDER));
   }

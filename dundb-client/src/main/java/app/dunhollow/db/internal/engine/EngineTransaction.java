@@ -123,6 +123,10 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
     }
   }
 
+  synchronized void purgeDroppedRows() {
+    transaction.purgeDroppedRows(database.getDropRetention());
+  }
+
   /**
    * Returns false if an earlier commit has {@code key}; this transaction then repeats its result.
    * Throws if that commit had other {@code statements}, because these would be acknowledged without
@@ -198,11 +202,10 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
   }
 
   private LocalCommit appendEntries(LocalTransaction.Output output) {
-    LocalCommit commit = replica.appendCommit(output.payload(), output.needsAdmin());
-    for (ByteString continuation : output.continuations()) {
-      commit = replica.appendCommit(continuation, output.needsAdmin());
-    }
-    return commit;
+    output
+        .precedingPayloads()
+        .forEach(payload -> replica.appendCommit(payload, output.needsAdmin()));
+    return replica.appendCommit(output.payload(), output.needsAdmin());
   }
 
   private void checkNotEnded() {

@@ -76,11 +76,13 @@ public final class GroupEngine {
             machine.identity().getId(),
             machine.environment(),
             changes -> listener.onChange().accept(toChangeEvent(changes)));
+    DropPurger purger = new DropPurger(this, database, machine);
     ReplicaListener replicaListener =
         new ReplicaListener() {
           @Override
           public void onStatusChanged(ReplicaStatus status) {
             listener.onStatusChanged().run();
+            purger.handleStatus(status);
           }
 
           @Override

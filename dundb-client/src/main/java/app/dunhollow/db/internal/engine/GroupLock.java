@@ -84,6 +84,16 @@ public final class GroupLock {
     executor.release();
   }
 
+  /** Queues {@code task} on the executor; it is skipped if the group has closed by then. */
+  void executeIfOpen(Runnable task) {
+    executor.execute(
+        () -> {
+          if (!closed) {
+            task.run();
+          }
+        });
+  }
+
   void runExclusively(Runnable action) {
     acquire();
     try {

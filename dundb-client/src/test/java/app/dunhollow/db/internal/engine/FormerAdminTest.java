@@ -12,6 +12,7 @@ import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.VirtualNetwork;
 import app.dunhollow.db.core.net.VirtualTransport;
+import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.error.PermissionDeniedException;
@@ -23,10 +24,12 @@ import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,7 +50,20 @@ class FormerAdminTest {
   @TempDir Path directory;
 
   private final VirtualScheduler scheduler = new VirtualScheduler();
-  private final Environment environment = new Environment(scheduler, new Random(1), scheduler);
+  private long wallOffsetMillis;
+  private final Clock clock =
+      new Clock() {
+        @Override
+        public long getWallMillis() {
+          return scheduler.getWallMillis() + wallOffsetMillis;
+        }
+
+        @Override
+        public long getMonotonicMillis() {
+          return scheduler.getMonotonicMillis();
+        }
+      };
+  private final Environment environment = new Environment(clock, new Random(1), scheduler);
   private final VirtualNetwork network = new VirtualNetwork(scheduler, environment.random());
   private final Map<GroupEngine, VirtualTransport> transports = new LinkedHashMap<>();
   private Founding founding;
@@ -94,6 +110,45 @@ class FormerAdminTest {
       assertThat(queryIds(device, "note_ids")).containsExactly("first", "later", "second");
       assertThat(queryIds(device, "chores")).containsExactly("cook");
       assertThat(device.getReader().getConflicts()).isEmpty();
+    }
+  }
+
+  @Test
+  void voidDropRestoresRows() {
+    execute(writer, null, "INSERT INTO chores (id) VALUES ('cook')");
+    network.isolateMachine(transports.get(founder));
+    demoteAdmin();
+    execute(admin, null, "INSERT INTO chores (id) VALUES ('shop')");
+    execute(admin, null, "DROP TABLE chores");
+    assertThat(writer.getReader().getTableNames()).containsExactly("notes");
+
+    network.healAllLinks();
+    scheduler.advanceTime(30_000);
+
+    for (GroupEngine device : transports.keySet()) {
+      assertThat(queryIds(device, "chores")).containsExactly("cook", "shop");
+    }
+  }
+
+  @Test
+  void droppedRowsReachAJoinerAndArePurgedAfterTheirRetention() {
+    execute(
+        writer,
+        null,
+        "WITH numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers LIMIT 1500) INSERT INTO chores SELECT n, 'title' FROM numbers");
+    ByteString tableId = writer.getReader().getCatalog().getTable("chores").getId();
+    execute(admin, null, "DROP TABLE chores");
+    execute(founder, null, "INSERT INTO notes VALUES ('second', randomblob(200000))");
+    joinGroup(Role.READER);
+
+    for (int expectedRowCount : List.of(1500, 0)) {
+      wallOffsetMillis += Duration.ofDays(16).toMillis();
+      execute(founder, null, "INSERT INTO notes (id) VALUES (uuid())");
+      for (GroupEngine device : transports.keySet()) {
+        assertThat(countRetainedRows(device, tableId)).isEqualTo(expectedRowCount);
+        assertThat(device.getReader().getTableNames()).containsExactly("notes");
+        assertThat(device.getReader().getConflicts()).isEmpty();
+      }
     }
   }
 
@@ -156,6 +211,19 @@ class FormerAdminTest {
     assertThat(queryIds(writer, "chores")).containsExactly("cook");
     assertThatThrownBy(admin.getMembership()::rotateKey)
         .isInstanceOf(PermissionDeniedException.class);
+  }
+
+  private static int countRetainedRows(GroupEngine device, ByteString tableId) {
+    return device
+        .getReader()
+        .readCommitted(
+            store -> {
+              AtomicInteger rowCount = new AtomicInteger();
+              store
+                  .getRows(tableId)
+                  .scanStates((key, state) -> rowCount.addAndGet(state.isVisible() ? 1 : 0));
+              return rowCount.get();
+            });
   }
 
   private void demoteAdmin() {

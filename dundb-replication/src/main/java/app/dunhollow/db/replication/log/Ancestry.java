@@ -116,6 +116,13 @@ public final class Ancestry {
     return tips;
   }
 
+  /** Returns the last id of each branch of {@code chain}, whether or not it is a tip. */
+  public List<EntryId> getBranchEnds(ChainId chain) {
+    List<EntryId> ends = new ArrayList<>(1);
+    getBranches(chain).forEach(branch -> ends.add(getLastId(branch)));
+    return ends;
+  }
+
   /** Returns ids of {@code chain} at doubling distances, from which a peer can locate a fork. */
   public List<EntryId> sampleChain(ChainId chain) {
     List<EntryId> samples = new ArrayList<>();

@@ -1,9 +1,6 @@
 package app.dunhollow.db.replication.state;
 
-import app.dunhollow.db.core.id.MachineId;
-import app.dunhollow.db.replication.log.Ancestry;
 import app.dunhollow.db.replication.log.ChainId;
-import app.dunhollow.db.replication.log.Coverage;
 import app.dunhollow.db.replication.log.EntryId;
 import java.math.BigInteger;
 import java.util.HashMap;
@@ -28,23 +25,5 @@ final class Frontiers {
     return sequences.values().stream()
         .map(BigInteger::valueOf)
         .reduce(BigInteger.ZERO, BigInteger::add);
-  }
-
-  /**
-   * Returns the part of a log that a snapshot's {@code frontier} covers. A snapshot omits the
-   * ancestors of its tips, so another author's chain is presumed not to have forked. A device holds
-   * every entry of its own branch, so the result is exact for {@code self}.
-   */
-  static Coverage estimateCoverage(Ancestry ancestry, List<EntryId> frontier, MachineId self) {
-    Coverage coverage = new Coverage(ancestry);
-    for (EntryId tip : frontier) {
-      coverage.addEntry(tip);
-      if (!tip.chain().author().equals(self)) {
-        ancestry.getTips(tip.chain()).stream()
-            .filter(held -> held.sequence() < tip.sequence())
-            .forEach(coverage::addEntry);
-      }
-    }
-    return coverage;
   }
 }

@@ -9,7 +9,6 @@ import app.dunhollow.db.core.state.SnapshotInstaller;
 import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.keys.KeyRing;
-import app.dunhollow.db.replication.log.Coverage;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.membership.Membership;
@@ -157,7 +156,10 @@ public final class LogApplier {
   }
 
   void authorizeDrops(Membership membership, KeyRing keyRing) {
-    drops.readRecords(membership, keyRing);
+    // The records that authorize the drops of a snapshot enter the log only together with it.
+    if (snapshots.getPartlyInstalled() == null) {
+      drops.readRecords(membership, keyRing);
+    }
   }
 
   void clearTables() {
@@ -305,9 +307,9 @@ public final class LogApplier {
 
   private void addConcurrentCommits(
       StoredSnapshot snapshot, SnapshotInstaller installer, KeyRing keyRing) {
-    Coverage coverage =
-        Frontiers.estimateCoverage(log.getAncestry(), snapshot.getManifest().getFrontier(), self);
-    for (long position = coverage.extendPrefix(0, log.getEnd()) + 1;
+    SnapshotCoverage coverage =
+        new SnapshotCoverage(log.getAncestry(), snapshot.getManifest().getFrontier(), self);
+    for (long position = coverage.findPrefixEnd(log.getEnd()) + 1;
         position <= log.getEnd();
         position++) {
       LogItem item = log.getItem(position);

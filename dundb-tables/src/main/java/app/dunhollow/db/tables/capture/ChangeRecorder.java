@@ -4,6 +4,7 @@ import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.sql.InsertSource;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import app.dunhollow.db.tables.storage.TableStore;
@@ -43,6 +44,7 @@ public final class ChangeRecorder {
   private @Nullable CaptureTriggers triggers;
   private List<@Nullable Object> values = new ArrayList<>();
   private @Nullable DunDbException failure;
+  private SourceLimits sourceLimits = new SourceLimits(false);
   private long byteCount;
   private long valueCount;
 
@@ -57,6 +59,7 @@ public final class ChangeRecorder {
           }
         });
     connection.createFunction(RECORD_FUNCTION, new RecordFunction());
+    connection.createFunction(InsertSource.COUNT_FUNCTION, new CountFunction());
   }
 
   /** Returns the triggers for the present catalog of {@code store}. */
@@ -70,12 +73,15 @@ public final class ChangeRecorder {
   /**
    * Runs {@code statement} with the triggers in {@code newMode}. If {@code newListener} throws a
    * {@link DunDbException}, SQLite undoes the statement.
+   *
+   * @param skipsRows whether an INSERT can skip rows of its source
    */
-  <T> T recordStatement(int newMode, Consumer<Event> newListener, Supplier<T> statement) {
+  <T> T recordStatement(
+      int newMode, boolean skipsRows, Consumer<Event> newListener, Supplier<T> statement) {
     mode = newMode;
     listener = newListener;
-    byteCount = 0;
-    valueCount = 0;
+    sourceLimits = new SourceLimits(skipsRows);
+    resetCounts();
     try {
       return statement.get();
     } catch (InvalidSqlException e) {
@@ -85,6 +91,27 @@ public final class ChangeRecorder {
       failure = null;
       listener = event -> {};
       values.clear();
+    }
+  }
+
+  /** Forgets the rows of the present statement, which SQLite has undone. */
+  void resetCounts() {
+    byteCount = 0;
+    valueCount = 0;
+    values.clear();
+    sourceLimits.resetCounts();
+  }
+
+  private final class CountFunction extends Function {
+    @Override
+    protected void xFunc() throws SQLException {
+      try {
+        sourceLimits.addRow(value_long(0));
+        result(1);
+      } catch (DunDbException e) {
+        failure = e;
+        error(e.getMessage());
+      }
     }
   }
 

@@ -7,6 +7,7 @@ import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.merge.CommitPayload;
+import app.dunhollow.db.tables.merge.DropRetention;
 import app.dunhollow.db.tables.merge.Merger;
 import app.dunhollow.db.tables.merge.PayloadEncoder;
 import app.dunhollow.db.tables.merge.RowUpdate;
@@ -26,6 +27,7 @@ import app.dunhollow.db.tables.storage.SqlConnection;
 import app.dunhollow.db.tables.storage.StoredRow;
 import app.dunhollow.db.tables.storage.TableRows;
 import app.dunhollow.db.tables.storage.TableStore;
+import app.dunhollow.db.tables.storage.UserExecution;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,10 +48,11 @@ public final class LocalTransaction {
    * The commit of a finished transaction.
    *
    * @param needsAdmin whether only an admin may commit it
-   * @param continuations the payloads that must follow {@code payload} in the log: the tombstones
+   * @param precedingPayloads the payloads that must precede {@code payload} in the log: the marks
    *     of large dropped tables
    */
-  public record Output(ByteString payload, boolean needsAdmin, List<ByteString> continuations) {}
+  public record Output(
+      ByteString payload, boolean needsAdmin, List<ByteString> precedingPayloads) {}
 
   private final TableStore store;
   private final SqlConnection connection;
@@ -59,7 +62,7 @@ public final class LocalTransaction {
   private final TableStore.Savepoint savepoint;
   private final PendingChanges pendingChanges = new PendingChanges();
   private final List<SchemaChange> schemaChanges = new ArrayList<>();
-  private final List<ByteString> continuations = new ArrayList<>();
+  private final List<ByteString> precedingPayloads = new ArrayList<>();
   private final PayloadEncoder encoder;
   private final ReferenceChecks references;
   private final SavepointStack savepoints;
@@ -76,6 +79,7 @@ public final class LocalTransaction {
     encoder = new PayloadEncoder(versions.getAuthor());
     references = new ReferenceChecks(connection);
     savepoints = new SavepointStack(store, this::markState);
+    merger.applyDrops();
     store.prepareForLocalWrites();
     savepoint = store.createOutermostSavepoint();
   }
@@ -98,7 +102,7 @@ public final class LocalTransaction {
       List<? extends @Nullable Object> parameters,
       MemoryBudget.Reservation memory) {
     if (statement.isQuery()) {
-      return runStatement(statement, parameters, memory);
+      return runStatement(statement, parameters, memory, () -> {});
     }
     if (statement.kind() != ParsedStatement.Kind.SCHEMA_CHANGE) {
       return changeRows(statement, parameters, memory);
@@ -140,7 +144,10 @@ public final class LocalTransaction {
     TableStore.Savepoint trial = store.createSavepoint();
     try (MemoryBudget.Reservation memory = MemoryBudget.RESULTS.createReservation()) {
       recorder.recordStatement(
-          ChangeRecorder.MODE_SEED, events::add, () -> runStatement(statement, parameters, memory));
+          ChangeRecorder.MODE_SEED,
+          true,
+          events::add,
+          () -> runStatement(statement, parameters, memory, events::clear));
     } finally {
       trial.rollback();
     }
@@ -154,6 +161,28 @@ public final class LocalTransaction {
         (long) encoder.getRowCount() + events.size(),
         Limits.MAX_COMMIT_ROWS);
     runAtomically(() -> writeSeedRows(statement, table, events)).forEach(encoder::addRow);
+  }
+
+  /** Deletes a batch of the dropped rows whose {@code retention} has ended, if there are any. */
+  public void purgeDroppedRows(DropRetention retention) {
+    ByteString tableId = retention.findExpiredTable();
+    if (tableId == null) {
+      return;
+    }
+    savePendingRows();
+    List<KeyedRow> rows = retention.takeExpiredRows(tableId);
+    Version highest =
+        rows.stream()
+            .map(row -> row.state().getHighestVersion())
+            .reduce(Version.ZERO, Version::max);
+    RowState tombstone = new RowState(Base.forDelete(versions.createVersion(highest)), Map.of());
+    store
+        .getRows(tableId)
+        .writeRows(writer -> rows.forEach(row -> writer.writeMetadata(row.key(), null, tombstone)));
+    for (KeyedRow row : rows) {
+      Set<Integer> overwritten = PendingRow.listOverwritten(row.state(), row.state().listColumns());
+      encoder.addRow(new RowUpdate(tableId, row.key(), tombstone, overwritten));
+    }
   }
 
   /** Sets the name of a new group, in the founder's first transaction. */
@@ -175,7 +204,7 @@ public final class LocalTransaction {
     return new Output(
         encoder.finishPayload(groupName, schemaChanges),
         CommitPayload.needsAdmin(groupName, schemaChanges),
-        continuations);
+        precedingPayloads);
   }
 
   /** Keeps the changes for the store's next commit, once the payload is in the log. */
@@ -197,12 +226,12 @@ public final class LocalTransaction {
   /** Returns an action that restores all that this transaction now holds outside of SQLite. */
   private Runnable markState() {
     int schemaChangeCount = schemaChanges.size();
-    int continuationCount = continuations.size();
+    int payloadCount = precedingPayloads.size();
     List<Runnable> parts =
         List.of(pendingChanges.markState(), encoder.markState(), references.markState());
     return () -> {
       schemaChanges.subList(schemaChangeCount, schemaChanges.size()).clear();
-      continuations.subList(continuationCount, continuations.size()).clear();
+      precedingPayloads.subList(payloadCount, precedingPayloads.size()).clear();
       parts.forEach(Runnable::run);
     };
   }
@@ -257,8 +286,9 @@ public final class LocalTransaction {
           StatementResult result =
               recorder.recordStatement(
                   ChangeRecorder.MODE_WRITE,
+                  statement.insertsIfAbsent(),
                   event -> stageEvent(statement, triggers, event),
-                  () -> runStatement(statement, parameters, memory));
+                  () -> runStatement(statement, parameters, memory, this::discardStagedChanges));
           references.runStatementChecks();
           return result;
         };
@@ -271,9 +301,13 @@ public final class LocalTransaction {
       pendingChanges.addStagedEvents();
       return result;
     } finally {
-      pendingChanges.discardStagedEvents();
-      references.discardStagedChecks();
+      discardStagedChanges();
     }
+  }
+
+  private void discardStagedChanges() {
+    pendingChanges.discardStagedEvents();
+    references.discardStagedChecks();
   }
 
   private void stageEvent(
@@ -288,14 +322,18 @@ public final class LocalTransaction {
   private StatementResult runStatement(
       ParsedStatement statement,
       List<? extends @Nullable Object> parameters,
-      MemoryBudget.Reservation memory) {
-    boolean changesRows = !statement.isQuery();
-    // Concurrent updates can merge into a larger row, so the limit applies to local writes only.
-    int maxValueBytes = changesRows ? Limits.MAX_ROW_BYTES : Limits.MAX_RESULT_ROW_BYTES;
+      MemoryBudget.Reservation memory,
+      Runnable discardEvents) {
+    Runnable prepareRestart =
+        () -> {
+          recorder.resetCounts();
+          discardEvents.run();
+        };
     try {
       return StatementResult.readFrom(
-          connection.startUserStatement(statement, parameters, store.getCatalog(), maxValueBytes),
-          changesRows,
+          UserExecution.startStatement(
+              connection, statement, parameters, store.getCatalog(), prepareRestart),
+          !statement.isQuery(),
           memory);
     } finally {
       connection.setLengthLimit(Integer.MAX_VALUE);
@@ -310,10 +348,11 @@ public final class LocalTransaction {
         runAtomically(
             () -> {
               edit.accept(editor);
+              merger.applyDrops();
               return editor.getChanges();
             }));
-    editor.getDeletedRows().forEach(encoder::addRow);
-    continuations.addAll(editor.getContinuations());
+    editor.getMarkedRows().forEach(encoder::addRow);
+    precedingPayloads.addAll(editor.getPrecedingPayloads());
   }
 
   /** Brings the row metadata up to date, which a migration and a seed rely on. */

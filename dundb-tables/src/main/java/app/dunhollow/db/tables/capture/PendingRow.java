@@ -103,6 +103,10 @@ final class PendingRow {
   /** Stores the metadata of the change at {@code version}, and returns that change. */
   RowUpdate saveChange(TableRows rows, Version version, RowWriter writer) {
     RowState held = decodeHeldState(rows);
+    if (kind == Base.Kind.INSERT_IF_ABSENT && held.isVisible()) {
+      // A drop hides the held row, to which an insert-if-absent could yield.
+      kind = Base.Kind.INSERT;
+    }
     Map<String, @Nullable Object> values = new LinkedHashMap<>();
     Map<String, Cell> cells = new LinkedHashMap<>();
     for (int index = 0; kind != Base.Kind.DELETE && index < row.size(); index++) {

@@ -27,11 +27,8 @@ final class SchemaEditor {
   private final TableStore store;
   private final VersionSource versions;
   private final List<SchemaChange> changes = new ArrayList<>();
-  private final List<RowUpdate> deletedRows = new ArrayList<>();
-  private final List<ByteString> continuations = new ArrayList<>();
-
-  /** The changes that only {@link #continuations} contain. */
-  private final List<SchemaChange> continuedChanges = new ArrayList<>();
+  private final List<RowUpdate> markedRows = new ArrayList<>();
+  private final List<ByteString> precedingPayloads = new ArrayList<>();
 
   private Version lastVersion;
 
@@ -45,13 +42,13 @@ final class SchemaEditor {
     return changes;
   }
 
-  List<RowUpdate> getDeletedRows() {
-    return deletedRows;
+  List<RowUpdate> getMarkedRows() {
+    return markedRows;
   }
 
-  /** Returns the payloads that must follow the transaction's. */
-  List<ByteString> getContinuations() {
-    return continuations;
+  /** Returns the payloads that must precede the transaction's. */
+  List<ByteString> getPrecedingPayloads() {
+    return precedingPayloads;
   }
 
   void executeStatement(SchemaStatement statement) {
@@ -161,7 +158,7 @@ final class SchemaEditor {
     }
     refuseIfReferenced(table);
     Definition.Table present = table.getDefinition();
-    deleteSeenRows(
+    dropTable(
         table,
         createChange(
             new Definition.Table(
@@ -191,18 +188,13 @@ final class SchemaEditor {
     }
   }
 
-  private void deleteSeenRows(CatalogTable table, SchemaChange drop) {
+  private void dropTable(CatalogTable table, SchemaChange drop) {
     store.getConnection().prepareForLargeTransaction();
-    DropTombstones tombstones = new DropTombstones(table.getId(), drop);
-    tombstones.deleteRows(store.getRows(table.getId()));
-    deletedRows.addAll(tombstones.getInlineRows());
-    continuations.addAll(tombstones.getContinuations());
-    if (tombstones.getContinuations().isEmpty()) {
-      changes.add(drop);
-    } else {
-      changes.add(drop.withAction(SchemaChange.Action.BEGIN_DROP));
-      continuedChanges.add(drop);
-    }
+    DropMarker marker = new DropMarker(table.getId(), drop, versions);
+    marker.markRows(store.getRows(table.getId()));
+    markedRows.addAll(marker.getInlineRows());
+    precedingPayloads.addAll(marker.getPrecedingPayloads());
+    changes.add(drop);
   }
 
   private void addChange(Definition definition, int generation, SchemaChange.Action action) {
@@ -222,7 +214,7 @@ final class SchemaEditor {
 
   private void applyChanges() {
     store.mergeSchema(changes);
-    store.mergeSchema(continuedChanges);
+
     Catalog catalog = store.getCatalog();
     for (SchemaChange change : changes) {
       Definition definition = change.definition();

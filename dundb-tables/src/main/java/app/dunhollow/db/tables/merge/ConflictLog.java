@@ -1,16 +1,24 @@
 package app.dunhollow.db.tables.merge;
 
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.tables.row.BinaryReader;
 import app.dunhollow.db.tables.row.BinaryWriter;
+import app.dunhollow.db.tables.row.Cell;
+import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.schema.Relation;
 import app.dunhollow.db.tables.storage.SqlConnection;
+import app.dunhollow.db.tables.storage.TableRows;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -90,6 +98,25 @@ public final class ConflictLog {
         key,
         writer.toByteString(),
         clock.getWallMillis());
+  }
+
+  /**
+   * Records the values of {@code self} in {@code row} that a drop hides without having seen them.
+   */
+  void recordDroppedValues(TableRows rows, KeyedRow row, MachineId self) {
+    CatalogTable table = requireNonNull(rows.getTable());
+    Map<String, @Nullable Object> values = new LinkedHashMap<>();
+    for (Column column : table.getValueColumns()) {
+      Cell cell = row.state().findVisibleCell(column.id());
+      if (cell != null
+          && cell.version().author().equals(self)
+          && !rows.getDropMarks().coversVersion(row.state(), cell.version())) {
+        values.put(column.name(), cell.value());
+      }
+    }
+    if (!values.isEmpty()) {
+      recordConflict(TableConflict.Kind.DELETED, table.getDefinition().name(), row.key(), values);
+    }
   }
 
   private void addCondition(

@@ -38,6 +38,7 @@ public final class Merger {
   private final ConflictLog conflicts;
   private final Set<ByteString> changedTableIds = new HashSet<>();
   private final LostWrites lostWrites;
+  private final DropApplier drops;
   private boolean hasLargeMerge;
   private boolean hasMergedGroupName;
 
@@ -46,6 +47,7 @@ public final class Merger {
     this.self = self;
     this.lostWrites = new LostWrites(store.getConnection());
     this.conflicts = new ConflictLog(store.getConnection(), clock);
+    this.drops = new DropApplier(store, self, conflicts, clock);
   }
 
   /** Applies a whole commit, or records it as invalid and changes nothing else. */
@@ -83,6 +85,14 @@ public final class Merger {
     }
     mergeBatch(tableId, batch);
     store.updateDroppedTables();
+  }
+
+  /**
+   * Makes the rows follow the drops of the catalog. Call it before a local statement or a commit
+   * exposes them; until then, a drop can be voided and authorized without moving a row.
+   */
+  public void applyDrops() {
+    changedTableIds.addAll(drops.applyDrops());
   }
 
   /** Returns whether a large batch was merged since {@link #takeChanges}. */

@@ -36,7 +36,7 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
   private static final int MAX_COMMIT_COUNT_BYTES = 16;
 
   private final BinaryReader reader;
-  private final boolean dropsTables;
+
   private final MachineId author;
   private final BigInteger commitCount;
   private final List<ByteString> tableIds = new ArrayList<>();
@@ -45,11 +45,10 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
   private int rowCount;
   private int valueCount;
 
-  private PayloadDecoder(
-      ByteString encodedRows, MachineId author, boolean dropsTables, BigInteger commitCount) {
+  private PayloadDecoder(ByteString encodedRows, MachineId author, BigInteger commitCount) {
     this.commitCount = commitCount;
     this.reader = new BinaryReader(encodedRows);
-    this.dropsTables = dropsTables;
+
     this.author = author;
   }
 
@@ -98,10 +97,10 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
       schemaChanges.add(SchemaChange.readFrom(reader, author));
     }
     schemaChanges.forEach(change -> change.version().checkCommitCount(commitCount));
-    boolean dropsTables = CommitPayload.needsAdmin(groupName, schemaChanges);
+
     ByteString encodedRows = reader.readRemainder();
     Supplier<PayloadDecoder> createDecoder =
-        () -> new PayloadDecoder(encodedRows, author, dropsTables, commitCount);
+        () -> new PayloadDecoder(encodedRows, author, commitCount);
     PayloadDecoder decoder = createDecoder.get();
     List<RowUpdate> rows = new ArrayList<>();
     while (decoder.hasNext()) {
@@ -151,8 +150,7 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
     if (kind == Base.Kind.NONE) {
       return Base.NONE;
     }
-    Version version =
-        kind == Base.Kind.DELETE && dropsTables ? readVersion() : checkOwnVersion(readVersion());
+    Version version = checkOwnVersion(readVersion());
     Map<String, @Nullable Object> values = new HashMap<>();
     Base base = new Base(kind, version, version, version, values);
     if (base.hasOwnAnchor()) {

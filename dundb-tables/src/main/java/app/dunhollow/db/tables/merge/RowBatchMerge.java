@@ -83,6 +83,9 @@ final class RowBatchMerge {
     if (!merged.equals(stored.state())) {
       writer.writeRow(row.withState(merged), stored);
       changed = true;
+      if (stored.rowNumber() != null && table.getDropMarks().hidesRow(merged)) {
+        conflicts.recordDroppedValues(table, row.withState(merged), self);
+      }
     }
     CatalogTable definition = table.getTable();
     if (definition != null) {

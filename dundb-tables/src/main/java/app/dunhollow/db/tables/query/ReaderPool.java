@@ -7,6 +7,7 @@ import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.storage.RowCursor;
 import app.dunhollow.db.tables.storage.SqlConnection;
+import app.dunhollow.db.tables.storage.UserExecution;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -38,7 +39,7 @@ public final class ReaderPool implements AutoCloseable {
     SqlConnection connection = borrowConnection();
     try {
       RowCursor cursor =
-          connection.startUserStatement(statement, parameters, schema, Limits.MAX_RESULT_ROW_BYTES);
+          UserExecution.startStatement(connection, statement, parameters, schema, () -> {});
       cursor.setCloseAction(() -> returnConnection(connection));
       return cursor;
     } catch (RuntimeException e) {
@@ -52,8 +53,7 @@ public final class ReaderPool implements AutoCloseable {
     SqlConnection connection = borrowConnection();
     try {
       connection.setLengthLimit(Integer.MAX_VALUE);
-      // SQLite keeps its read transaction while any statement of the connection is unfinished.
-      RowCursor pin = connection.query("SELECT 1 FROM sqlite_master");
+      RowCursor pin = connection.pinReadTransaction();
       // A scan in key order reads rows and their metadata at random.
       connection.prepareForLargeTransaction();
       pin.setCloseAction(

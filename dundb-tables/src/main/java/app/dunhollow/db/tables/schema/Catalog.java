@@ -3,6 +3,7 @@ package app.dunhollow.db.tables.schema;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.row.DropMarks;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.sql.Names;
 import com.google.protobuf.ByteString;
@@ -10,6 +11,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,8 +44,7 @@ public final class Catalog {
   private final Set<String> droppedNames = new HashSet<>();
   private final List<ByteString> dropIds = new ArrayList<>();
 
-  /** The dropped tables whose tombstones are still arriving. */
-  private final Set<ByteString> incompleteDropIds = new HashSet<>();
+  private final Map<ByteString, DropMarks> dropMarks = new HashMap<>();
 
   /**
    * Merges {@code allChanges}.
@@ -75,10 +76,11 @@ public final class Catalog {
             id,
             new CatalogTable(id, table.name(), table, change.generation(), dropped),
             Catalog::mergeTables);
-        if (dropped
-            && change.action() == SchemaChange.Action.BEGIN_DROP
-            && !changes.contains(change.withAction(SchemaChange.Action.DROP))) {
-          incompleteDropIds.add(id);
+        if (dropped) {
+          dropMarks
+              .computeIfAbsent(id, unused -> new DropMarks(new HashSet<>()))
+              .columnIds()
+              .add(DropMarks.toColumnId(change.computeDropId()));
         }
       } else if (dropped == change.dropped()) {
         indexesAndViews.compute(
@@ -124,9 +126,9 @@ public final class Catalog {
     return droppedTables;
   }
 
-  /** Returns whether the dropped {@code table} has rows that its drop did not cover. */
-  public boolean showsDroppedTable(CatalogTable table, Predicate<ByteString> hasRows) {
-    return !incompleteDropIds.contains(table.getId()) && hasRows.test(table.getId());
+  /** Returns the drops that are in effect, by table id. */
+  public Map<ByteString, DropMarks> getDropMarks() {
+    return dropMarks;
   }
 
   public Collection<CatalogTable> getVisibleTables() {
@@ -203,7 +205,7 @@ public final class Catalog {
     tables.sort(Comparator.comparing(CatalogTable::isDropped));
     for (CatalogTable table : tables) {
       String name = table.getName();
-      if (table.isDropped() && !showsDroppedTable(table, hasRows)) {
+      if (table.isDropped() && !hasRows.test(table.getId())) {
         tablesById.put(table.getId(), table.withName(getHiddenName(table.getId())));
         continue;
       }

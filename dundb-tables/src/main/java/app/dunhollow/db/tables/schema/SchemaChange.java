@@ -21,12 +21,7 @@ public record SchemaChange(Version version, Definition definition, int generatio
   /** Ordinals are part of the formats. */
   public enum Action {
     DEFINE,
-    DROP,
-    /**
-     * Drops a table whose tombstones follow in later commits. All its rows are hidden until the
-     * last of those repeats this change as {@link #DROP}.
-     */
-    BEGIN_DROP
+    DROP
   }
 
   private static final List<Action> ACTIONS = List.of(Action.values());
@@ -54,14 +49,10 @@ public record SchemaChange(Version version, Definition definition, int generatio
     return action != Action.DEFINE;
   }
 
-  public SchemaChange withAction(Action newAction) {
-    return new SchemaChange(version, definition, generation, newAction);
-  }
-
   /** Returns the hash by which a control record authorizes this change, if it is a drop. */
   public ByteString computeDropId() {
     BinaryWriter writer = new BinaryWriter();
-    withAction(Action.DROP).writeTo(writer);
+    writeTo(writer);
     return Hashes.computeHash("dundb/drop/1", version.author().bytes(), writer.toByteString());
   }
 

@@ -4,6 +4,7 @@ import app.dunhollow.db.error.InvalidSqlException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What DunDB must know about a statement that SQLite will run.
@@ -15,6 +16,7 @@ import java.util.Set;
  * @param returnsRows a write has a RETURNING clause
  * @param insertsIfAbsent an inserted row must not replace a concurrent one
  * @param overridesConflicts {@code sql} has OR IGNORE or OR REPLACE
+ * @param source the part of {@code sql} from which an INSERT can read more than one row
  */
 public record ParsedStatement(
     Kind kind,
@@ -24,7 +26,8 @@ public record ParsedStatement(
     List<String> insertedColumns,
     boolean returnsRows,
     boolean insertsIfAbsent,
-    boolean overridesConflicts) {
+    boolean overridesConflicts,
+    @Nullable InsertSource source) {
   /** The statements that are allowed. */
   public enum Kind {
     QUERY,
@@ -39,12 +42,20 @@ public record ParsedStatement(
     return kind == Kind.QUERY || kind == Kind.QUERY_PLAN;
   }
 
+  /** Returns the text to prepare for a write to a table with {@code tableColumnCount} columns. */
+  public String toWriteSql(int tableColumnCount) {
+    return source == null
+        ? sql
+        : source.addCountFunction(
+            sql, insertedColumns.isEmpty() ? tableColumnCount : insertedColumns.size());
+  }
+
   /** Classifies {@code sql}, and refuses what cannot replicate. */
   public static ParsedStatement parse(String sql) {
     TokenStream tokens = new TokenStream(sql);
     if (tokens.peek().matchesAny("CREATE", "ALTER", "DROP")) {
       return new ParsedStatement(
-          Kind.SCHEMA_CHANGE, sql, "", Set.of(), List.of(), false, false, false);
+          Kind.SCHEMA_CHANGE, sql, "", Set.of(), List.of(), false, false, false, null);
     }
     boolean explainsPlan = tokens.accept("EXPLAIN", "QUERY", "PLAN");
     if (tokens.accept("WITH")) {
@@ -63,7 +74,8 @@ public record ParsedStatement(
           List.of(),
           false,
           false,
-          false);
+          false,
+          null);
     }
     if (explainsPlan) {
       throw tokens.createSyntaxError("SELECT");
@@ -78,7 +90,8 @@ public record ParsedStatement(
           List.of(),
           returnsRows,
           false,
-          false);
+          false,
+          null);
     }
     if (tokens.accept("UPDATE")) {
       boolean overridesConflicts = !readConflictPolicy(tokens).equals("abort");
@@ -91,7 +104,8 @@ public record ParsedStatement(
           List.of(),
           returnsRows,
           false,
-          overridesConflicts);
+          overridesConflicts,
+          null);
     }
     if (tokens.peek().matchesAny("INSERT", "REPLACE")) {
       return parseInsert(sql, tokens, returnsRows);
@@ -116,47 +130,58 @@ public record ParsedStatement(
     List<String> columns = tokens.peek().matches("(") ? tokens.readNameList() : List.of();
     String target = tokens.getTextFrom(targetIndex);
     int sourceIndex = tokens.getIndex();
-    do {
-      tokens.skipUntil("ON", "RETURNING");
-      if (tokens.accept("ON", "CONFLICT", "DO")
-          || (tokens.accept("ON", "CONFLICT") && tokens.peek().matches("("))) {
-        return new ParsedStatement(
-            Kind.INSERT,
-            sql,
-            table,
-            readAssignedColumns(tokens),
-            columns,
-            returnsRows,
-            true,
-            !policy.equals("abort"));
-      }
-      tokens.accept("ON");
-    } while (!tokens.isAtEnd() && !tokens.peek().matches("RETURNING"));
-    if (!policy.equals("replace") || columns.isEmpty()) {
+    int sourceStart = tokens.peek().start();
+    boolean hasManyRows = skipSource(tokens);
+    String source = tokens.getTextFrom(sourceIndex);
+    boolean isUpsert = tokens.peek().matches("ON");
+    if (isUpsert || !policy.equals("replace") || columns.isEmpty()) {
       return new ParsedStatement(
           Kind.INSERT,
           sql,
           table,
-          Set.of(),
+          isUpsert ? readAssignedColumns(tokens) : Set.of(),
           columns,
           returnsRows,
-          policy.equals("ignore"),
-          !policy.equals("abort"));
+          isUpsert || policy.equals("ignore"),
+          !policy.equals("abort"),
+          hasManyRows ? new InsertSource(sourceStart, sourceStart + source.length()) : null);
     }
     // As an upsert, REPLACE keeps the columns that this version of the app does not know.
+    String prefix = commonTables + " INSERT " + target + " SELECT * FROM (";
     String upsert =
-        commonTables
-            + " INSERT "
-            + target
-            + " SELECT * FROM ("
-            + tokens.getTextFrom(sourceIndex)
+        prefix
+            + source
             + ") WHERE 1 ON CONFLICT DO UPDATE SET "
             + Names.joinSql(
                 columns, ", ", column -> Names.quote(column) + " = excluded." + Names.quote(column))
             + " "
             + tokens.readRemainingText();
     return new ParsedStatement(
-        Kind.INSERT, upsert, table, new HashSet<>(columns), columns, returnsRows, false, false);
+        Kind.INSERT,
+        upsert,
+        table,
+        new HashSet<>(columns),
+        columns,
+        returnsRows,
+        false,
+        false,
+        hasManyRows ? new InsertSource(prefix.length(), prefix.length() + source.length()) : null);
+  }
+
+  /** Skips the source of an INSERT, and returns whether it can have more than one row. */
+  private static boolean skipSource(TokenStream tokens) {
+    if (tokens.accept("VALUES")) {
+      tokens.skipTerm();
+    } else {
+      tokens.accept("DEFAULT", "VALUES");
+    }
+    int firstRowEnd = tokens.getIndex();
+    do {
+      tokens.skipUntil("ON", "RETURNING");
+    } while (!tokens.startsWith("ON", "CONFLICT", "DO")
+        && !tokens.startsWith("ON", "CONFLICT", "(")
+        && tokens.accept("ON"));
+    return tokens.getIndex() > firstRowEnd;
   }
 
   private static String readConflictPolicy(TokenStream tokens) {

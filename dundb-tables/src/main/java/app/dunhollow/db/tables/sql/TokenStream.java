@@ -69,15 +69,21 @@ public final class TokenStream {
     return tokens.stream().anyMatch(token -> token.matches(keyword));
   }
 
-  /** Consumes {@code keywords} if they come next, in that order. */
-  public boolean accept(String... keywords) {
+  /** Returns whether {@code keywords} come next, in that order. */
+  public boolean startsWith(String... keywords) {
     for (int offset = 0; offset < keywords.length; offset++) {
       if (!tokens.get(index + offset).matches(keywords[offset])) {
         return false;
       }
     }
-    index += keywords.length;
     return true;
+  }
+
+  /** Consumes {@code keywords} if they come next, in that order. */
+  public boolean accept(String... keywords) {
+    boolean found = startsWith(keywords);
+    index += found ? keywords.length : 0;
+    return found;
   }
 
   public void expect(String... keywords) {

@@ -1,5 +1,6 @@
 package app.dunhollow.db.tables.storage;
 
+import app.dunhollow.db.tables.row.Values;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,12 +16,16 @@ final class BatchedInsert {
   /** The remainder of a batch uses statements of at most this size, to bound their variety. */
   private static final int MAX_REMAINDER_ROWS = 4;
 
+  /** Bounds the heap while a table of large rows is moved. */
+  private static final int MAX_BUFFERED_BYTES = 1024 * 1024;
+
   private final SqlConnection connection;
   private final String insertSql;
   private final String conflictSql;
   private final int columnCount;
   private final Map<Integer, String> sqlByRowCount = new HashMap<>();
   private final List<@Nullable Object> values = new ArrayList<>();
+  private long bufferedBytes;
 
   /**
    * Creates the insert into {@code targetSql}, a table with an optional column list.
@@ -38,8 +43,13 @@ final class BatchedInsert {
 
   void addRow(@Nullable Object... row) {
     Collections.addAll(values, row);
+    for (Object value : row) {
+      bufferedBytes += Values.estimateValueSize(value);
+    }
     if (values.size() == MAX_ROWS * columnCount) {
       insertRows(MAX_ROWS);
+    } else if (bufferedBytes > MAX_BUFFERED_BYTES) {
+      flushRows();
     }
   }
 
@@ -51,12 +61,14 @@ final class BatchedInsert {
 
   void discardRows() {
     values.clear();
+    bufferedBytes = 0;
   }
 
   private void insertRows(int rowCount) {
     List<@Nullable Object> rows = values.subList(0, rowCount * columnCount);
     @Nullable Object[] parameters = rows.toArray();
     rows.clear();
+    bufferedBytes = 0;
     connection.execute(sqlByRowCount.computeIfAbsent(rowCount, this::createSql), parameters);
   }
 

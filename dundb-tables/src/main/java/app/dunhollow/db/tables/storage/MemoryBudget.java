@@ -9,8 +9,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the heap that concurrent calls take together, in all groups and devices of the process. A
- * call waits while others hold too much. Thread-safe.
+ * Bounds the memory that concurrent calls take together, in all groups and devices of the process.
+ * A call waits while others hold too much. Thread-safe.
  *
  * <p>A reservation grows row by row, so two that each held half of the memory would deadlock.
  * Therefore one at a time may exceed the capacity, up to the limit on a single call.
@@ -30,6 +30,10 @@ public final class MemoryBudget {
   /** For the tokens of statements while they are parsed. */
   public static final MemoryBudget TOKENS =
       new MemoryBudget("statements", DEFAULT_CAPACITY_BYTES, DEFAULT_TIMEOUT);
+
+  /** For the large values of running statements, which SQLite holds outside of the heap. */
+  static final MemoryBudget NATIVE_VALUES =
+      new MemoryBudget("values of statements", Limits.MAX_STATEMENT_VALUE_BYTES, DEFAULT_TIMEOUT);
 
   /** A smaller reservation never waits. */
   private static final long UNRESERVED_BYTES = 256 * 1024;
@@ -53,17 +57,25 @@ public final class MemoryBudget {
     return new Reservation();
   }
 
-  private synchronized boolean tryGrow(Reservation reservation, long byteCount) {
+  private synchronized boolean tryShare(Reservation reservation, long byteCount) {
     long growth = byteCount - reservation.sharedBytes;
-    if (reservedBytes + growth <= capacityBytes) {
-      reservedBytes += growth;
-      reservation.sharedBytes = byteCount;
-    } else if (unlimitedReservation == null) {
-      unlimitedReservation = reservation;
-      reservation.unlimited = true;
-    } else {
+    if (reservedBytes + growth > capacityBytes) {
       return false;
     }
+    reservedBytes += growth;
+    reservation.sharedBytes = byteCount;
+    return true;
+  }
+
+  private synchronized boolean tryGrow(Reservation reservation, long byteCount) {
+    if (tryShare(reservation, byteCount)) {
+      return true;
+    }
+    if (unlimitedReservation != null) {
+      return false;
+    }
+    unlimitedReservation = reservation;
+    reservation.unlimited = true;
     return true;
   }
 
@@ -135,6 +147,13 @@ public final class MemoryBudget {
         awaitGrowth(this, usedBytes + byteCount);
       }
       usedBytes += byteCount;
+    }
+
+    /** Counts {@code byteCount} more bytes only if they fit the capacity now. */
+    boolean tryAddBytes(long byteCount) {
+      boolean fits = unlimited || tryShare(this, usedBytes + byteCount);
+      usedBytes += fits ? byteCount : 0;
+      return fits;
     }
 
     @Override

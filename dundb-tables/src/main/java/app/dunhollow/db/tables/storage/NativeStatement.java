@@ -21,8 +21,8 @@ final class NativeStatement {
 
   private final CoreStatement statement;
   private final int parameterCount;
-  private @Nullable Catalog countedSchema;
-  private int valueCount;
+  private @Nullable Catalog profiledSchema;
+  private StatementProfile profile = StatementProfile.SINGLE_VALUE;
 
   NativeStatement(PreparedStatement statement) throws SQLException {
     this.statement = (CoreStatement) statement;
@@ -76,14 +76,19 @@ final class NativeStatement {
     return statement.pointer.safeRun((database, pointer) -> database.column_blob(pointer, index));
   }
 
-  /** Returns the count of {@link ValueCounter} if it is known for {@code schema}, or else 0. */
-  int getValueCount(Catalog schema) {
-    return schema == countedSchema ? valueCount : 0;
-  }
-
-  void setValueCount(Catalog schema, int count) {
-    countedSchema = schema;
-    valueCount = count;
+  /** Returns the profile of this statement, whose text is {@code sql}, under {@code schema}. */
+  StatementProfile getProfile(SqlConnection connection, String sql, Catalog schema)
+      throws SQLException {
+    if (schema != profiledSchema) {
+      NativeStatement explanation = connection.takeStatement("EXPLAIN " + sql);
+      try {
+        profile = StatementProfiler.createProfile(explanation);
+      } finally {
+        explanation.close();
+      }
+      profiledSchema = schema;
+    }
+    return profile;
   }
 
   long readChangedRowCount() throws SQLException {

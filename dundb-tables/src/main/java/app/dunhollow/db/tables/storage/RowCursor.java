@@ -12,7 +12,11 @@ import org.jspecify.annotations.Nullable;
 public final class RowCursor implements AutoCloseable {
   private final SqlConnection connection;
   private final String sql;
-  private final boolean fromUser;
+  private final @Nullable Object[] values;
+
+  /** Null for an internal statement. */
+  private final @Nullable UserExecution execution;
+
   private final MemoryBudget.@Nullable Reservation rowMemory;
   private @Nullable NativeStatement statement;
   private boolean hasRow;
@@ -21,50 +25,19 @@ public final class RowCursor implements AutoCloseable {
   private long changedRowCount;
   private Runnable closeAction = () -> {};
 
-  /** When SQLite last reported progress on the row that it is computing. */
-  private long progressMillis;
+  private long deliveredRowCount;
 
-  private long elapsedMillis;
-
-  /** Prepares a statement for its execution. */
-  interface StatementCheck {
-    void checkStatement(NativeStatement statement) throws SQLException;
-  }
-
-  /** Starts {@code sql}. Only an application's statement has a {@code userCheck}. */
   RowCursor(
       SqlConnection connection,
       String sql,
       @Nullable Object[] values,
-      @Nullable StatementCheck userCheck) {
+      @Nullable UserExecution execution) {
     this.connection = connection;
     this.sql = sql;
-    fromUser = userCheck != null;
-    rowMemory = fromUser ? MemoryBudget.RESULTS.createReservation() : null;
-    try {
-      startStep();
-      statement = connection.takeStatement(sql);
-      int parameterCount = statement.getParameterCount();
-      if (parameterCount != values.length) {
-        statement.close();
-        throw new InvalidRequestException(
-            "The statement has "
-                + parameterCount
-                + " placeholders, but "
-                + values.length
-                + " parameters");
-      }
-      if (userCheck != null) {
-        userCheck.checkStatement(statement);
-      }
-      hasRow = statement.start(values);
-      columnCount = statement.readColumnCount();
-      changedRowCount = fromUser && columnCount == 0 ? statement.readChangedRowCount() : 0;
-    } catch (SQLException e) {
-      throw handleFailure(e);
-    } finally {
-      connection.setTimedCursor(null);
-    }
+    this.values = values;
+    this.execution = execution;
+    rowMemory = execution == null ? null : MemoryBudget.RESULTS.createReservation();
+    advanceToNextRow();
   }
 
   public void setCloseAction(Runnable action) {
@@ -97,9 +70,10 @@ public final class RowCursor implements AutoCloseable {
   /** Like {@link #readRow()}, for a row that counts toward {@code memory}. */
   public @Nullable Object @Nullable [] readRow(MemoryBudget.@Nullable Reservation memory) {
     try {
-      startStep();
-      if (statement == null || !hasRow || (rowConsumed && !statement.stepToNextRow())) {
-        hasRow = false;
+      if (statement != null && hasRow && rowConsumed) {
+        advanceToNextRow();
+      }
+      if (statement == null || !hasRow) {
         return null;
       }
       // A row that fails for lack of memory can be read again.
@@ -108,15 +82,14 @@ public final class RowCursor implements AutoCloseable {
       long byteCount = 0;
       for (int index = 0; index < columnCount; index++) {
         row[index] = statement.readValue(index, memory);
-        byteCount += fromUser ? Values.estimateValueSize(row[index]) : 0;
+        byteCount += execution != null ? Values.estimateValueSize(row[index]) : 0;
         Limits.checkLimit("Result row size in bytes", byteCount, Limits.MAX_RESULT_ROW_BYTES);
       }
       rowConsumed = true;
+      deliveredRowCount++;
       return row;
     } catch (SQLException e) {
       throw handleFailure(e);
-    } finally {
-      connection.setTimedCursor(null);
     }
   }
 
@@ -144,16 +117,78 @@ public final class RowCursor implements AutoCloseable {
     } catch (SQLException e) {
       throw SqlErrors.toStorageException(e);
     } finally {
-
+      releaseExecution();
       action.run();
     }
   }
 
-  /** Returns whether the time inside SQLite, without that between rows, exceeds the limit. */
-  boolean recordProgress(long nowMillis) {
-    elapsedMillis += nowMillis - Math.min(progressMillis, nowMillis);
-    progressMillis = nowMillis;
-    return elapsedMillis > Limits.MAX_STATEMENT_MILLIS;
+  /** Starts or continues the statement, and restarts it while {@link #execution} asks for that. */
+  private void advanceToNextRow() {
+    try {
+      while (true) {
+        try {
+          stepStatement();
+          return;
+        } catch (SQLException e) {
+          discardStatement(e);
+          if (execution == null || !execution.prepareRestart(e, deliveredRowCount > 0)) {
+            throw handleFailure(e);
+          }
+        }
+      }
+    } catch (RuntimeException e) {
+      discardStatement(e);
+      releaseExecution();
+      throw e;
+    } finally {
+      connection.setTimedExecution(null);
+    }
+  }
+
+  private void stepStatement() throws SQLException {
+    NativeStatement running = statement;
+    if (running == null) {
+      startStatement();
+      return;
+    }
+    if (execution != null && deliveredRowCount == 1) {
+      execution.prepareSecondStep();
+    }
+    startStep();
+    hasRow = running.stepToNextRow();
+  }
+
+  /** Runs the statement up to its first row that has not been delivered. */
+  private void startStatement() throws SQLException {
+    if (execution != null) {
+      execution.prepareCompilation();
+    }
+    NativeStatement started = connection.takeStatement(sql);
+    statement = started;
+    if (started.getParameterCount() != values.length) {
+      throw new InvalidRequestException(
+          "The statement has "
+              + started.getParameterCount()
+              + " placeholders, but "
+              + values.length
+              + " parameters");
+    }
+    if (execution != null) {
+      execution.prepareStart(started);
+    }
+    startStep();
+    hasRow = started.start(values);
+    for (long index = 0; hasRow && index < deliveredRowCount; index++) {
+      hasRow = started.stepToNextRow();
+    }
+    columnCount = hasRow || execution != null ? started.readColumnCount() : 0;
+    changedRowCount = execution != null && columnCount == 0 ? started.readChangedRowCount() : 0;
+  }
+
+  private void releaseExecution() {
+    if (execution != null) {
+      execution.releaseResources();
+    }
   }
 
   private void releaseRowMemory() {
@@ -163,12 +198,14 @@ public final class RowCursor implements AutoCloseable {
   }
 
   private void startStep() {
-    progressMillis = Long.MAX_VALUE;
-    connection.setTimedCursor(fromUser ? this : null);
+    if (execution != null) {
+      execution.startStep();
+    }
+    connection.setTimedExecution(execution);
   }
 
   /** The driver may have finalized the failed statement, so it does not return to the cache. */
-  private DunDbException handleFailure(SQLException failure) {
+  private void discardStatement(Exception failure) {
     try {
       if (statement != null) {
         statement.close();
@@ -177,7 +214,11 @@ public final class RowCursor implements AutoCloseable {
       failure.addSuppressed(e);
     }
     statement = null;
+  }
 
-    return fromUser ? SqlErrors.translate(failure) : SqlErrors.toStorageException(failure);
+  private DunDbException handleFailure(SQLException failure) {
+    discardStatement(failure);
+    releaseExecution();
+    return execution == null ? SqlErrors.toStorageException(failure) : SqlErrors.translate(failure);
   }
 }

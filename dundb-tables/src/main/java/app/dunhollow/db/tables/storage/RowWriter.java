@@ -2,6 +2,7 @@ package app.dunhollow.db.tables.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.tables.row.DropMarks;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.schema.CatalogTable;
@@ -23,6 +24,7 @@ public final class RowWriter {
   private final Long tableNumber;
   private final @Nullable ApplicationTable applicationTable;
   private final List<Column> columns;
+  private final DropMarks dropMarks;
   private final BatchedInsert visibleRecords;
   private final BatchedInsert hiddenRecords;
 
@@ -30,10 +32,12 @@ public final class RowWriter {
       SqlConnection connection,
       RowMetadata metadata,
       long tableNumber,
-      @Nullable CatalogTable table) {
+      @Nullable CatalogTable table,
+      DropMarks dropMarks) {
     this.connection = connection;
     this.metadata = metadata;
     this.tableNumber = tableNumber;
+    this.dropMarks = dropMarks;
     applicationTable = table == null ? null : new ApplicationTable(connection, table);
     columns = table == null ? List.of() : table.getValueColumns();
     visibleRecords = new BatchedInsert(connection, "_dundb_visible", 3, OR_UPDATE);
@@ -82,7 +86,7 @@ public final class RowWriter {
     }
   }
 
-  /** Empties the application's table, after the caller has written a tombstone for each row. */
+  /** Empties the application's table, after the caller has written a hidden state for each row. */
   public void deleteVisibleRows() {
     getApplicationTable().deleteAllRows();
     connection.execute("DELETE FROM _dundb_visible WHERE table_number = ?", tableNumber);
@@ -102,6 +106,7 @@ public final class RowWriter {
   boolean isShown(KeyedRow row) {
     return applicationTable != null
         && row.state().isVisible()
+        && !dropMarks.hidesRow(row.state())
         && applicationTable.acceptsKey(row.keyValues());
   }
 

@@ -3,6 +3,7 @@ package app.dunhollow.db.tables.storage;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.error.InvalidSqlException;
+import app.dunhollow.db.tables.row.DropMarks;
 import app.dunhollow.db.tables.schema.Affinity;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
@@ -68,7 +69,7 @@ final class SchemaMigrator {
     List<Column> addedColumns = columns.subList(oldColumns.size(), columns.size());
     for (Column column : addedColumns) {
       // SQLite would show a number's source text in old rows, and its canonical text in new ones.
-      TableRows rows = new TableRows(connection, ids, table.getId(), oldTable);
+      TableRows rows = new TableRows(connection, ids, table.getId(), oldTable, DropMarks.NONE);
       Object defaultValue = ApplicationTable.evaluateDefault(connection, column);
       if (!column.constantDefault()
           || rows.hasValueWithoutColumn(column.id())
@@ -96,9 +97,11 @@ final class SchemaMigrator {
       return;
     }
     connection.execute(table.toStorageSql());
-    new TableRows(connection, ids, table.getId(), table)
-        .copyRowsFrom(new TableRows(connection, ids, table.getId(), oldTable));
-    if (oldTable != null) {
+    TableRows rows = new TableRows(connection, ids, table.getId(), table, DropMarks.NONE);
+    if (oldTable == null) {
+      rows.showHiddenRows();
+    } else {
+      rows.copyRowsFrom(new TableRows(connection, ids, table.getId(), oldTable, DropMarks.NONE));
       connection.execute("DROP TABLE " + oldTable.getName());
     }
   }

@@ -4,15 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.error.StorageException;
-import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.row.Values;
 import app.dunhollow.db.tables.schema.Catalog;
-import app.dunhollow.db.tables.sql.Parameters;
-import app.dunhollow.db.tables.sql.ParsedStatement;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.Paths;
-import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -51,7 +47,7 @@ public final class SqlConnection implements AutoCloseable {
   /** The statements that are not in use, least recently used first. */
   private final Map<String, NativeStatement> idleStatements = new LinkedHashMap<>();
 
-  private @Nullable RowCursor timedCursor;
+  private @Nullable UserExecution timedExecution;
   private boolean rolledBack;
   private boolean written;
   private int lengthLimit;
@@ -141,52 +137,18 @@ public final class SqlConnection implements AutoCloseable {
     return rows;
   }
 
-  /**
-   * Starts an application's statement, under the limits on its running time and its memory. The
-   * length limit stays in effect until {@link #setLengthLimit}.
-   *
-   * @param schema defines the statement's views
-   * @param maxValueBytes the length limit, unless the statement holds many values at once
-   */
-  public RowCursor startUserStatement(
-      ParsedStatement parsed,
-      List<? extends @Nullable Object> parameters,
-      Catalog schema,
-      int maxValueBytes) {
-    @Nullable Object[] values = new Object[parameters.size()];
-    for (int index = 0; index < values.length; index++) {
-      values[index] = Parameters.toValue(parameters.get(index));
-    }
+  /** Makes SQLite notice a new {@code schema}, which an EXPLAIN by itself would not. */
+  void loadSchema(Catalog schema) {
     if (schema != loadedSchema) {
-      // Only a statement that runs makes SQLite notice a new schema; an EXPLAIN does not.
       setLengthLimit(Integer.MAX_VALUE);
-      queryValue("SELECT 1 FROM sqlite_master");
+      pinReadTransaction().close();
       loadedSchema = schema;
     }
-    // The length limit also applies while a statement compiles.
-    setLengthLimit(maxValueBytes);
-    return new RowCursor(
-        this,
-        parsed.sql(),
-        values,
-        statement ->
-            setLengthLimit(
-                Math.min(
-                    maxValueBytes,
-                    Limits.MAX_STATEMENT_VALUE_BYTES / countValues(parsed, statement, schema))));
   }
 
-  private int countValues(ParsedStatement parsed, NativeStatement statement, Catalog schema)
-      throws SQLException {
-    if (parsed.kind() == ParsedStatement.Kind.QUERY_PLAN) {
-      return 1;
-    }
-    if (statement.getValueCount(schema) == 0) {
-      try (PreparedStatement explanation = connection.prepareStatement("EXPLAIN " + parsed.sql())) {
-        statement.setValueCount(schema, ValueCounter.countValues(new NativeStatement(explanation)));
-      }
-    }
-    return statement.getValueCount(schema);
+  /** Returns an unfinished statement, until whose close SQLite keeps its read transaction. */
+  public RowCursor pinReadTransaction() {
+    return query("SELECT 1 FROM sqlite_master");
   }
 
   /** Throws unless SQLite can compile {@code sql}, which is not run. */
@@ -325,9 +287,9 @@ public final class SqlConnection implements AutoCloseable {
     }
   }
 
-  /** Names the cursor whose running time SQLite's progress callback counts. */
-  void setTimedCursor(@Nullable RowCursor cursor) {
-    timedCursor = cursor;
+  /** Names the execution whose running time SQLite's progress callback counts. */
+  void setTimedExecution(@Nullable UserExecution execution) {
+    timedExecution = execution;
   }
 
   /**
@@ -360,8 +322,8 @@ public final class SqlConnection implements AutoCloseable {
         new ProgressHandler() {
           @Override
           protected int progress() {
-            return timedCursor != null
-                    && timedCursor.recordProgress(environment.clock().getMonotonicMillis())
+            return timedExecution != null
+                    && timedExecution.recordProgress(environment.clock().getMonotonicMillis())
                 ? 1
                 : 0;
           }

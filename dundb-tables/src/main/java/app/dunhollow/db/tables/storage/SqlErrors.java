@@ -7,6 +7,7 @@ import app.dunhollow.db.error.LimitExceededException;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.schema.Column;
+import app.dunhollow.db.tables.sql.InsertSource;
 import java.sql.SQLException;
 import org.sqlite.SQLiteErrorCode;
 
@@ -38,7 +39,10 @@ public final class SqlErrors {
               "The statement ran too long, limit " + Limits.MAX_STATEMENT_MILLIS + " ms");
       // SQLite quotes an invalid JSON path, which can be a row value.
       case SQLITE_ERROR, SQLITE_RANGE ->
-          new InvalidSqlException(message.startsWith(JSON_PATH_ERROR) ? JSON_PATH_ERROR : message);
+          new InvalidSqlException(
+              message.startsWith(JSON_PATH_ERROR)
+                  ? JSON_PATH_ERROR
+                  : message.replace("table " + InsertSource.TABLE_NAME + " has ", ""));
       default -> toStorageException(failure);
     };
   }
@@ -55,6 +59,10 @@ public final class SqlErrors {
     return failure instanceof SQLException sqlFailure
         && (getPrimaryCode(sqlFailure) == SQLiteErrorCode.SQLITE_CORRUPT
             || getPrimaryCode(sqlFailure) == SQLiteErrorCode.SQLITE_NOTADB);
+  }
+
+  static boolean isValueTooLarge(SQLException failure) {
+    return getPrimaryCode(failure) == SQLiteErrorCode.SQLITE_TOOBIG;
   }
 
   private static SQLiteErrorCode getPrimaryCode(SQLException failure) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.tables.row.BinaryWriter;
+import app.dunhollow.db.tables.row.DropMarks;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.row.RowState;
@@ -31,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableRows {
   private static final String SELECT_HIDDEN =
-      "SELECT key, state FROM _dundb_hidden WHERE table_number = ? ORDER BY key";
+      "SELECT key, state FROM _dundb_hidden WHERE table_number = ? AND key > ? ORDER BY key";
+  private static final int MAX_BATCH_BYTES = 4 * 1024 * 1024;
 
   private final SqlConnection connection;
   private final IdDictionary ids;
@@ -42,6 +44,7 @@ public final class TableRows {
   private final @Nullable CatalogTable table;
 
   private final List<Column> columns;
+  private final DropMarks dropMarks;
   private @Nullable RowQueries queries;
   private @Nullable RowWriter writer;
 
@@ -49,12 +52,14 @@ public final class TableRows {
       SqlConnection connection,
       IdDictionary ids,
       ByteString tableId,
-      @Nullable CatalogTable table) {
+      @Nullable CatalogTable table,
+      DropMarks dropMarks) {
     this.connection = connection;
     this.ids = ids;
     this.metadata = new RowMetadata(ids);
     this.tableId = tableId;
     this.table = table;
+    this.dropMarks = dropMarks;
     columns = table == null ? List.of() : table.getValueColumns();
   }
 
@@ -62,10 +67,14 @@ public final class TableRows {
     return table;
   }
 
+  public DropMarks getDropMarks() {
+    return dropMarks;
+  }
+
   /** Calls {@code action}, and then stores the writes that it has buffered. */
   public void writeRows(Consumer<RowWriter> action) {
     if (writer == null) {
-      writer = new RowWriter(connection, metadata, ids.assignNumber(tableId), table);
+      writer = new RowWriter(connection, metadata, ids.assignNumber(tableId), table, dropMarks);
     }
     writer.runBuffered(action);
   }
@@ -171,7 +180,8 @@ public final class TableRows {
 
   /** Visits every state, tombstones too, in key order. {@code visitor} must not write. */
   public void scanStates(BiConsumer<ByteString, RowState> visitor) {
-    try (RowCursor cursor = connection.query(SELECT_HIDDEN, ids.findNumber(tableId))) {
+    try (RowCursor cursor =
+        connection.query(SELECT_HIDDEN, ids.findNumber(tableId), ByteString.EMPTY)) {
       HiddenScan hidden = new HiddenScan(cursor, visitor);
       scanVisibleRows(
           (row, rowNumber) -> {
@@ -179,6 +189,50 @@ public final class TableRows {
             visitor.accept(row.key(), row.state());
           });
       hidden.visitStatesBefore(null);
+    }
+  }
+
+  /**
+   * Visits at most {@code maxRowCount} hidden states after {@code startKey}, and fewer if they are
+   * large. Returns the last key, or null if there was none.
+   */
+  public @Nullable ByteString scanHiddenStates(
+      ByteString startKey, int maxRowCount, Consumer<KeyedRow> visitor) {
+    ByteString key = null;
+    long byteCount = 0;
+    try (RowCursor cursor =
+        connection.query(
+            SELECT_HIDDEN + " LIMIT ?", ids.findNumber(tableId), startKey, (long) maxRowCount)) {
+      for (@Nullable Object[] row = cursor.readValues();
+          row != null && byteCount < MAX_BATCH_BYTES;
+          row = cursor.readValues()) {
+        key = (ByteString) requireNonNull(row[0]);
+        ByteString stored = (ByteString) requireNonNull(row[1]);
+        byteCount += stored.size();
+        visitor.accept(KeyedRow.fromEncodedKey(key, decodeHiddenState(stored)));
+      }
+    }
+    return key;
+  }
+
+  /** Moves the hidden rows that now belong in the application's table there. */
+  public void showHiddenRows() {
+    if (hasStates()) {
+      writeRows(this::showHiddenRows);
+    }
+  }
+
+  private void showHiddenRows(RowWriter target) {
+    // SQLite allows the deletion of the record on which a cursor stands.
+    Consumer<KeyedRow> showRow =
+        row -> {
+          if (target.isShown(row)) {
+            target.writeRow(row, new StoredRow(row.state(), null));
+          }
+        };
+    ByteString key = ByteString.EMPTY;
+    while (key != null) {
+      key = scanHiddenStates(key, Integer.MAX_VALUE, showRow);
     }
   }
 
@@ -210,24 +264,9 @@ public final class TableRows {
 
   /** Fills the new, empty SQLite table from {@code source}, the same history before a migration. */
   void copyRowsFrom(TableRows source) {
-    if (!hasStates()) {
-      return;
+    if (hasStates()) {
+      writeRows(target -> source.scanVisibleRows(target::insertRow));
     }
-    writeRows(
-        target -> {
-          if (source.table != null) {
-            source.scanVisibleRows(target::insertRow);
-            return;
-          }
-          // SQLite allows the deletion of the record on which a cursor stands.
-          source.scanStates(
-              (key, state) -> {
-                KeyedRow row = KeyedRow.fromEncodedKey(key, state);
-                if (target.isShown(row)) {
-                  target.writeRow(row, new StoredRow(state, null));
-                }
-              });
-        });
   }
 
   private void scanRows(CatalogTable source, String sql, BiConsumer<KeyedRow, Long> visitor) {

@@ -7,6 +7,7 @@ import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.tables.row.BinaryReader;
 import app.dunhollow.db.tables.row.BinaryWriter;
+import app.dunhollow.db.tables.row.DropMarks;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,9 @@ public final class TableStore {
   private Catalog catalog;
   private Set<ByteString> voidDropIds;
 
+  /** The drops that the stored rows reflect, by table id. In a commit they are the catalog's. */
+  private Map<ByteString, DropMarks> activeDrops;
+
   public TableStore(GroupId groupId, SqlConnection connection) {
     this.groupId = groupId;
     this.connection = connection;
@@ -61,7 +66,14 @@ public final class TableStore {
   /** Returns the rows of the history {@code tableId}, whether or not the catalog has it. */
   public TableRows getRows(ByteString tableId) {
     return rowsByTable.computeIfAbsent(
-        tableId, id -> new TableRows(connection, ids, id, catalog.findTableById(id)));
+        tableId,
+        id ->
+            new TableRows(
+                connection,
+                ids,
+                id,
+                catalog.findTableById(id),
+                activeDrops.getOrDefault(id, DropMarks.NONE)));
   }
 
   /** Returns every history that may have row states. */
@@ -178,10 +190,30 @@ public final class TableStore {
     return true;
   }
 
+  /**
+   * Adopts the drops of the catalog, and returns the previous drops of each table for which they
+   * differ. The caller must then hide or show the rows of those tables.
+   */
+  public Map<ByteString, DropMarks> activateDrops() {
+    if (activeDrops.equals(catalog.getDropMarks())) {
+      return Map.of();
+    }
+    Map<ByteString, DropMarks> previousDrops = new LinkedHashMap<>();
+    for (CatalogTable table : catalog.getAllTables()) {
+      DropMarks previous = activeDrops.getOrDefault(table.getId(), DropMarks.NONE);
+      if (!previous.equals(catalog.getDropMarks().getOrDefault(table.getId(), DropMarks.NONE))) {
+        previousDrops.put(table.getId(), previous);
+      }
+    }
+    activeDrops = catalog.getDropMarks();
+    rowsByTable.clear();
+    return previousDrops;
+  }
+
   /** Shows each dropped table that has rows, and hides each that has none. */
   public void updateDroppedTables() {
     if (catalog.getDroppedTables().stream()
-        .anyMatch(table -> table.isHidden() == catalog.showsDroppedTable(table, this::hasRows))) {
+        .anyMatch(table -> table.isHidden() == hasRows(table.getId()))) {
       replaceCatalog(catalog.getChanges());
     }
   }
@@ -292,6 +324,7 @@ public final class TableStore {
                 connection.queryValue(
                         "SELECT 1 FROM sqlite_master WHERE name = ?", Catalog.getHiddenName(id))
                     == null);
+    activeDrops = catalog.getDropMarks();
   }
 
   private Set<ByteString> readVoidDropIds() {

@@ -2,18 +2,14 @@ package app.dunhollow.db.tables.storage;
 
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
-/**
- * Counts the values of full size that a compiled statement can hold in native memory at once.
- *
- * <p>The driver's SQLite is built without memory statistics, so {@code hard_heap_limit} does
- * nothing. What remains is the limit on one value, which this count divides.
- */
-final class ValueCounter {
+/** Derives a {@link StatementProfile} from the instructions of a compiled statement. */
+final class StatementProfiler {
   /** The result columns of EXPLAIN. */
   private static final int ADDRESS = 0;
 
@@ -21,6 +17,23 @@ final class ValueCounter {
   private static final int P1 = 2;
   private static final int P2 = 3;
   private static final int P3 = 4;
+  private static final int P4 = 5;
+
+  private static final Set<String> VOLATILE_FUNCTIONS =
+      Set.of(
+          "random",
+          "randomblob",
+          "uuid",
+          "date",
+          "time",
+          "datetime",
+          "julianday",
+          "unixepoch",
+          "strftime",
+          "timediff",
+          "current_date",
+          "current_time",
+          "current_timestamp");
 
   private final Set<Long> computedRegisters = new HashSet<>();
 
@@ -28,25 +41,39 @@ final class ValueCounter {
   private final Map<Long, Map<Long, Set<Long>>> columnTargets = new HashMap<>();
 
   private final Map<Long, Set<Long>> copyTargets = new HashMap<>();
+  private final Set<String> functions = new HashSet<>();
   private int coroutineCount;
+  private int resultCount;
+  private boolean hasLoop;
 
-  private ValueCounter() {}
+  private StatementProfiler() {}
 
   /** Runs {@code explanation}, an EXPLAIN statement. */
-  static int countValues(NativeStatement explanation) throws SQLException {
-    ValueCounter counter = new ValueCounter();
+  static StatementProfile createProfile(NativeStatement explanation) throws SQLException {
+    StatementProfiler profiler = new StatementProfiler();
     // The program of a trigger starts at address 0 again. All triggers are DunDB's own.
     for (long address = 0;
         explanation.stepToNextRow() && explanation.readInteger(ADDRESS) == address;
         address++) {
-      counter.addInstruction(explanation);
+      profiler.addInstruction(explanation);
     }
-    return counter.sumCounts();
+    return new StatementProfile(
+        profiler.sumCounts(),
+        profiler.hasLoop || profiler.coroutineCount > 0 || profiler.resultCount > 1,
+        Collections.disjoint(profiler.functions, VOLATILE_FUNCTIONS),
+        profiler.functions.contains("printf") || profiler.functions.contains("format"));
   }
 
   private void addInstruction(NativeStatement row) throws SQLException {
     switch (new String(row.readBytes(OPCODE), StandardCharsets.UTF_8)) {
-      case "Function", "PureFunc", "Concat", "AggStep", "AggValue", "MakeRecord" ->
+      case "Function", "PureFunc" -> {
+        computedRegisters.add(row.readInteger(P3));
+        String signature = new String(row.readBytes(P4), StandardCharsets.UTF_8);
+        functions.add(signature.substring(0, signature.indexOf('(')));
+      }
+      case "ResultRow" -> resultCount++;
+      case "Next", "Prev", "SorterNext", "VNext", "Rewind", "Gosub" -> hasLoop = true;
+      case "Concat", "AggStep", "AggValue", "MakeRecord" ->
           computedRegisters.add(row.readInteger(P3));
       case "Cast" -> computedRegisters.add(row.readInteger(P1));
       case "Column", "VColumn" ->

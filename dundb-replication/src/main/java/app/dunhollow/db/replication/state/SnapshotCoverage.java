@@ -1,0 +1,67 @@
+package app.dunhollow.db.replication.state;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.log.Ancestry;
+import app.dunhollow.db.replication.log.ChainId;
+import app.dunhollow.db.replication.log.Coverage;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.proto.LogItem;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The items of a log for which a snapshot is certain to list the conflicts of this device. The
+ * merge treats all other commits as concurrent with the snapshot. See
+ * journal/snapshot-conflicts.md.
+ *
+ * <p>A snapshot omits the ancestors of its tips, so another author's chain is presumed not to have
+ * forked. If it has, the merge records no loss for the other branch. The author compensates: it
+ * never counts as covered a commit of its own that such a presumption can have included.
+ */
+final class SnapshotCoverage {
+  private final Ancestry ancestry;
+  private final Coverage coverage;
+
+  /** The last entry of each branch of this device's chain, with its ancestors. */
+  private final Map<EntryId, Coverage> ownBranches = new LinkedHashMap<>();
+
+  SnapshotCoverage(Ancestry ancestry, List<EntryId> frontier, MachineId self) {
+    this.ancestry = ancestry;
+    coverage = new Coverage(ancestry);
+    for (EntryId tip : frontier) {
+      coverage.addEntry(tip);
+      if (!tip.chain().author().equals(self)) {
+        ancestry.getTips(tip.chain()).stream()
+            .filter(held -> held.sequence() < tip.sequence())
+            .forEach(coverage::addEntry);
+      }
+    }
+    ancestry.getBranchEnds(new ChainId(self, false)).forEach(this::addOwnBranch);
+  }
+
+  /** Returns a position, at most {@code logEnd}, up to which every item is covered. */
+  long findPrefixEnd(long logEnd) {
+    return ownBranches.size() > 1 ? 0 : coverage.extendPrefix(0, logEnd);
+  }
+
+  boolean containsItem(LogItem item) {
+    return coverage.containsItem(item) && !isOnShorterOwnBranch(item);
+  }
+
+  private void addOwnBranch(EntryId end) {
+    Coverage ancestors = new Coverage(ancestry);
+    ancestors.addEntry(end);
+    ownBranches.put(end, ancestors);
+  }
+
+  private boolean isOnShorterOwnBranch(LogItem item) {
+    return item.getSnapshotSlot() == 0
+        && ownBranches.values().stream().anyMatch(ancestors -> ancestors.containsItem(item))
+        && ownBranches.entrySet().stream()
+            .anyMatch(
+                branch ->
+                    branch.getKey().sequence() > item.getSequence()
+                        && !branch.getValue().containsItem(item));
+  }
+}

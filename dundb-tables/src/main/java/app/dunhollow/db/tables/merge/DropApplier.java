@@ -1,0 +1,61 @@
+package app.dunhollow.db.tables.merge;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.runtime.Clock;
+import app.dunhollow.db.tables.row.DropMarks;
+import app.dunhollow.db.tables.storage.StoredRow;
+import app.dunhollow.db.tables.storage.TableRows;
+import app.dunhollow.db.tables.storage.TableStore;
+import com.google.protobuf.ByteString;
+import java.util.Map;
+import java.util.Set;
+
+/** Hides the rows of the drops that have taken effect, and restores those of void drops. */
+final class DropApplier {
+  private final TableStore store;
+  private final MachineId self;
+  private final ConflictLog conflicts;
+  private final DropRetention retention;
+
+  DropApplier(TableStore store, MachineId self, ConflictLog conflicts, Clock clock) {
+    this.store = store;
+    this.self = self;
+    this.conflicts = conflicts;
+    retention = new DropRetention(store, clock);
+  }
+
+  /** Returns the ids of the tables whose drops have changed since the previous call. */
+  Set<ByteString> applyDrops() {
+    Map<ByteString, DropMarks> previousMarks = store.activateDrops();
+    previousMarks.forEach(this::moveRows);
+    if (!previousMarks.isEmpty()) {
+      store.updateDroppedTables();
+    }
+    return previousMarks.keySet();
+  }
+
+  private void moveRows(ByteString tableId, DropMarks previous) {
+    TableRows table = store.getRows(tableId);
+    Set<String> columnIds = table.getDropMarks().columnIds();
+    store.getConnection().prepareForLargeTransaction();
+    if (!previous.columnIds().containsAll(columnIds)) {
+      hideMarkedRows(table);
+      retention.startRetention(tableId);
+    }
+    if (!columnIds.containsAll(previous.columnIds())) {
+      table.showHiddenRows();
+    }
+  }
+
+  private void hideMarkedRows(TableRows table) {
+    table.writeRows(
+        writer ->
+            table.scanVisibleRows(
+                (row, rowNumber) -> {
+                  if (table.getDropMarks().hidesRow(row.state())) {
+                    writer.writeRow(row, new StoredRow(row.state(), rowNumber));
+                    conflicts.recordDroppedValues(table, row, self);
+                  }
+                }));
+  }
+}

@@ -1,0 +1,163 @@
+package app.dunhollow.db.tables.storage;
+
+import app.dunhollow.db.error.BusyException;
+import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.schema.Catalog;
+import app.dunhollow.db.tables.sql.Parameters;
+import app.dunhollow.db.tables.sql.ParsedStatement;
+import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The limits on the running time and the native memory of one execution of an application's
+ * statement.
+ *
+ * <p>SQLite reports no memory use, and enforces only a limit on one value. So a statement has an
+ * allowance, which the count of its values divides into that limit. It starts with a small one. If
+ * a value exceeds the limit, the statement starts again with a larger allowance, which it reserves
+ * from {@link MemoryBudget#NATIVE_VALUES}. See journal/statement-memory.md.
+ */
+public final class UserExecution {
+  /** About what the statement's connection takes anyway, so it needs no reservation. */
+  private static final long INITIAL_ALLOWANCE_BYTES = 4 * 1024 * 1024;
+
+  private static final int ALLOWANCE_GROWTH_FACTOR = 8;
+
+  private final SqlConnection connection;
+  private final ParsedStatement parsed;
+  private final String sql;
+  private final Catalog schema;
+  private final Runnable prepareRestart;
+  private final MemoryBudget.Reservation nativeMemory =
+      MemoryBudget.NATIVE_VALUES.createReservation();
+  private StatementProfile profile = StatementProfile.SINGLE_VALUE;
+  private long allowanceBytes = INITIAL_ALLOWANCE_BYTES;
+  private @Nullable RowCursor pin;
+
+  /** When SQLite last reported progress on the row that it is computing. */
+  private long progressMillis;
+
+  private long elapsedMillis;
+
+  private UserExecution(
+      SqlConnection connection, ParsedStatement parsed, Catalog schema, Runnable prepareRestart) {
+    this.connection = connection;
+    this.parsed = parsed;
+    this.schema = schema;
+    this.prepareRestart = prepareRestart;
+    sql =
+        parsed.isQuery()
+            ? parsed.sql()
+            : parsed.toWriteSql(schema.getTable(parsed.table()).getDefinition().columns().size());
+  }
+
+  /**
+   * Starts {@code parsed}. Its length limit stays in effect until {@link
+   * SqlConnection#setLengthLimit}.
+   *
+   * @param schema defines the statement's views
+   * @param prepareRestart discards what the triggers have reported, after SQLite has undone it
+   */
+  public static RowCursor startStatement(
+      SqlConnection connection,
+      ParsedStatement parsed,
+      List<? extends @Nullable Object> parameters,
+      Catalog schema,
+      Runnable prepareRestart) {
+    @Nullable Object[] values = new Object[parameters.size()];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = Parameters.toValue(parameters.get(index));
+    }
+    connection.loadSchema(schema);
+    UserExecution execution = new UserExecution(connection, parsed, schema, prepareRestart);
+    return new RowCursor(connection, execution.sql, values, execution);
+  }
+
+  /** Call before the statement is compiled, to which the length limit also applies. */
+  void prepareCompilation() {
+    connection.setLengthLimit(getMaxValueBytes());
+  }
+
+  /** Call before the first step of {@code statement}. */
+  void prepareStart(NativeStatement statement) throws SQLException {
+    if (parsed.kind() != ParsedStatement.Kind.QUERY_PLAN) {
+      profile = statement.getProfile(connection, sql, schema);
+    }
+    if (profile.formatsText()) {
+      reserveAllowance(getMaxAllowanceBytes());
+    }
+    applyLengthLimit();
+  }
+
+  /** Call before the second step, after which a restart must produce the same first rows. */
+  void prepareSecondStep() {
+    if (!profile.repeatable()) {
+      if (nativeMemory.tryAddBytes(getMaxAllowanceBytes() - nativeMemory.getUsedBytes())) {
+        allowanceBytes = getMaxAllowanceBytes();
+        applyLengthLimit();
+      }
+    } else if (profile.hasManyRows()) {
+      pin = connection.pinReadTransaction();
+    }
+  }
+
+  /**
+   * Returns whether the statement must start again after {@code failure}, and waits for the memory
+   * of that attempt.
+   */
+  boolean prepareRestart(SQLException failure, boolean hasDeliveredRows) {
+    if (!SqlErrors.isValueTooLarge(failure)
+        || allowanceBytes >= getMaxAllowanceBytes()
+        || connection.isAborted()) {
+      return false;
+    }
+    if (hasDeliveredRows && !(profile.repeatable() && parsed.isQuery())) {
+      throw new BusyException(
+          "Other statements hold the memory that a large value of this statement needs");
+    }
+    reserveAllowance(Math.min(allowanceBytes * ALLOWANCE_GROWTH_FACTOR, getMaxAllowanceBytes()));
+    prepareRestart.run();
+    return true;
+  }
+
+  void startStep() {
+    progressMillis = Long.MAX_VALUE;
+  }
+
+  /** Returns whether the time inside SQLite, without that between rows, exceeds the limit. */
+  boolean recordProgress(long nowMillis) {
+    elapsedMillis += nowMillis - Math.min(progressMillis, nowMillis);
+    progressMillis = nowMillis;
+    return elapsedMillis > Limits.MAX_STATEMENT_MILLIS;
+  }
+
+  /** Call after the statement has been reset or closed. */
+  void releaseResources() {
+    nativeMemory.close();
+    if (pin != null) {
+      pin.close();
+    }
+  }
+
+  private void reserveAllowance(long byteCount) {
+    nativeMemory.close();
+    nativeMemory.addBytes(byteCount);
+    allowanceBytes = byteCount;
+  }
+
+  private void applyLengthLimit() {
+    connection.setLengthLimit(
+        (int) Math.min(getMaxValueBytes(), allowanceBytes / profile.valueCount()));
+  }
+
+  private long getMaxAllowanceBytes() {
+    return Math.min(
+        Limits.MAX_STATEMENT_VALUE_BYTES, (long) profile.valueCount() * getMaxValueBytes());
+  }
+
+  /** Concurrent updates can merge into a larger row, so a query has a higher limit than a write. */
+  private int getMaxValueBytes() {
+    return parsed.isQuery() ? Limits.MAX_RESULT_ROW_BYTES : Limits.MAX_ROW_BYTES;
+  }
+}
