@@ -64,6 +64,11 @@ public final class FaultTestCommand implements Callable<Integer> {
       description = "Groups under load at a time; every second one has no hosts.")
   int groupCount = 4;
 
+  @Option(
+      names = "--idle-groups",
+      description = "Groups that all devices join before the first round; an hour leaves about 50.")
+  int idleGroupCount = 0;
+
   @Option(names = "--writes-per-second", description = "Mean rate over all devices.")
   int writesPerSecond = 50;
 
@@ -83,6 +88,7 @@ public final class FaultTestCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     requireAtLeast("--round-s", roundSeconds, 1);
     requireAtLeast("--groups", groupCount, 1);
+requireAtLeast("--idle-groups", idleGroupCount, 0);
     requireAtLeast("--devices", deviceCount, groupCount + 1);
     requireAtLeast("--devices-per-process", devicesPerProcess, 1);
     requireAtLeast("--hosts", hostCount, 3);
@@ -111,7 +117,8 @@ public final class FaultTestCommand implements Callable<Integer> {
     ClusterFaultInjector injector =
         new ClusterFaultInjector(testbed, devices, workload, recorder, random.nextLong());
     HealObserver observer = new HealObserver(recorder);
-    boolean lastRound = false;
+    workload.foundIdleGroups(idleGroupCount);
+boolean lastRound = false;
     for (int round = 0; !lastRound; round++) {
       workload.startRound(round, writesPerSecond);
       injector.injectFaults(round, Duration.ofSeconds(roundSeconds));

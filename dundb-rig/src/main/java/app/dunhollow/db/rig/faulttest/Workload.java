@@ -64,15 +64,22 @@ final class Workload {
     return groups.stream().limit(activeGroupCount).toList();
   }
 
-  void startRound(int round, int writesPerSecond) {
+  /** Founds groups that every device joins and writes to once, and that no round will use. */
+  void foundIdleGroups(int groupCount) {
+    running = true;
+    for (int index = 0; index < groupCount; index++) {
+      foundGroup(devices.size());
+    }
+    Tasks.awaitAll(generators);
+  }
+
+void startRound(int round, int writesPerSecond) {
     this.round = round;
     running = true;
     if (isRemovalRound(round)) {
       getOldestActiveGroup().invitation = null;
     } else {
-      do {
-        foundGroup();
-      } while (groups.size() < activeGroupCount);
+      for (int index = 0; index < (round == 0 ? activeGroupCount : 1); index++) { foundGroup(devices.size() / 4); }
     }
     startGenerator(writesPerSecond, this::writeToRandomGroup);
     startGenerator(
@@ -121,8 +128,8 @@ final class Workload {
     return groups.get(activeGroupCount - 1);
   }
 
-  /** A quarter of the devices start to join the new group at once. */
-  private void foundGroup() {
+  /** Founds a group, which {@code joinerCount} devices start to join at once. */
+ private void foundGroup(int joinerCount) {
     boolean hosted = groups.size() % 2 == 0;
     List<EmulatedDevice> candidates =
         hosted
@@ -138,7 +145,7 @@ final class Workload {
     group.invitation = recorder.createInvitation(group).orElseThrow();
     groups.add(0, group);
     for (EmulatedDevice device :
-        Sampling.shuffleItems(devices, random).subList(0, devices.size() / 4)) {
+        Sampling.shuffleItems(devices, random).subList(0, joinerCount)) {
       generators.add(Tasks.runAsync(() -> tryJoin(device, group)));
     }
   }
