@@ -46,4 +46,9 @@ public interface HostPolicy {
   default boolean isUnreachable(MachineId host) {
     return false;
   }
+
+  /** Returns whether {@code host} has answered since this host started. */
+  default boolean hasReached(MachineId host) {
+    return true;
+  }
 }

@@ -95,8 +95,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   @Override
   public Connection dial(
-      MachineId peer, Address address, ByteString firstFrame, ConnectionListener listener) {
-    Connection.checkFrameSize(firstFrame);
+      MachineId peer, Address address, Supplier<ByteString> firstFrame, ConnectionListener listener) {
     EventLoop loop = threads.getEventLoops().next();
     OutgoingConnection connection =
         new OutgoingConnection(loop, connections, pendingHandshakes, peer, address, listener);

@@ -1,5 +1,7 @@
 package app.dunhollow.db.transport;
 
+import app.dunhollow.db.core.net.Connection;
+import java.util.function.Supplier;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.ConnectionListener;
@@ -41,7 +43,7 @@ final class OutgoingConnection extends SecureConnection {
   }
 
   /** Opens the socket, and sends the first flight once it connects. Runs on the event loop. */
-  void connect(SocketDialer dialer, Handshaker handshaker, ByteString firstFrame) {
+  void connect(SocketDialer dialer, Handshaker handshaker, Supplier<ByteString> firstFrame) {
     long dialMillis = EventLoops.getNowMillis(loop);
     try {
       attachChannel(
@@ -88,13 +90,14 @@ final class OutgoingConnection extends SecureConnection {
     }
   }
 
-  private void sendFirstFlight(PacketSocket socket, Handshaker handshaker, ByteString firstFrame) {
+  private void sendFirstFlight(PacketSocket socket, Handshaker handshaker, Supplier<ByteString> firstFrame) {
     if (isClosed()) {
       return;
     }
     try {
-      initiation = handshaker.initiateHandshake(target.peer(), firstFrame);
-    } catch (IOException e) {
+      ByteString frame = firstFrame.get();
+Connection.checkFrameSize(frame);
+initiation = handshaker.initiateHandshake(target.peer(), frame); } catch (IOException | IllegalArgumentException e) {
       socket.abort(Failures.describeFailure(e));
       return;
     }

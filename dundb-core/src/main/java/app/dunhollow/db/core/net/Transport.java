@@ -5,6 +5,7 @@ import app.dunhollow.db.core.runtime.Cancellable;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The injected network of one machine: authenticated, encrypted, ordered connections. Redialing,
@@ -19,11 +20,15 @@ public interface Transport {
    * Makes one attempt to connect to {@code peer} at {@code address}. The attempt has no timeout;
    * the caller ends it with {@link Connection#close}.
    *
-   * @param firstFrame travels with the handshake, and is the peer's first {@link
-   *     ConnectionListener#onFrame}. The network can replay it. The peer can reply at once.
+   * @param firstFrame is called at most once, when the socket has connected. Its frame travels with
+   *     the handshake, and is the peer's first {@link ConnectionListener#onFrame}. The network can
+   *     replay it. The peer can reply at once.
    */
   Connection dial(
-      MachineId peer, Address address, ByteString firstFrame, ConnectionListener listener);
+      MachineId peer,
+      Address address,
+      Supplier<ByteString> firstFrame,
+      ConnectionListener listener);
 
   /** Returns the configured addresses of this machine, direct and relayed. */
   List<Address> getLocalAddresses();

@@ -6,6 +6,7 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
 import com.google.protobuf.ByteString;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One end of a connection of a {@link VirtualNetwork}. */
@@ -79,8 +80,7 @@ final class VirtualConnection implements Connection {
    * Connects in one round trip, and completes the handshake in another. A relay answers the first
    * round trip itself, so through a relay the first frame also crosses a one-way link.
    */
-  void dial(ByteString firstFrame, ConnectionListener dialerListener, boolean resolved) {
-    Connection.checkFrameSize(firstFrame);
+  void dial(Supplier<ByteString> firstFrame, ConnectionListener dialerListener, boolean resolved) {
     listener = dialerListener;
     VirtualConnection acceptor =
         new VirtualConnection(network, /* owner= */ target, /* target= */ owner, address);
@@ -91,7 +91,9 @@ final class VirtualConnection implements Connection {
             refuseUnlessPoweredOff();
           } else if (!closed) {
             remote = acceptor;
-            output.sendPacket(firstFrame.size(), () -> acceptor.accept(this, firstFrame));
+            ByteString frame = firstFrame.get();
+            Connection.checkFrameSize(frame);
+            output.sendPacket(frame.size(), () -> acceptor.accept(this, frame));
           }
         };
     if (address.isRelayed()) {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,10 @@ public final class VirtualTransport implements Transport {
 
   @Override
   public Connection dial(
-      MachineId peer, Address address, ByteString firstFrame, ConnectionListener listener) {
+      MachineId peer,
+      Address address,
+      Supplier<ByteString> firstFrame,
+      ConnectionListener listener) {
     dialCount++;
     VirtualTransport target = network.resolveAddress(peer, address);
     VirtualConnection connection =

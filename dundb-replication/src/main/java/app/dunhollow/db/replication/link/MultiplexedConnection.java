@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One connection or attempt, and the streams bound to it. Its {@link PeerLink} is the lock. */
@@ -95,18 +96,28 @@ final class MultiplexedConnection implements ConnectionListener {
     writer = new FrameWriter(connection, liveness, this::removeStream);
   }
 
-  void dial(Address address, List<LinkSegment> openingSegments) {
+  /** Starts an attempt. {@code openingSegments} is called without the lock. */
+  void dial(Address address, Supplier<List<LinkSegment>> openingSegments) {
     state = State.DIALING;
     dialedAddress = address;
     relayed = address.isRelayed();
     rank = link.getContext().environment().random().nextInt();
     quota.lift();
-    openingSegments.forEach(segment -> firstSegments.put(segment.getStreamId(), segment));
-    LinkFrame.Builder frame =
-        LinkFrame.newBuilder().addAllSegments(openingSegments).setRelayed(relayed).setRank(rank);
-    liveness.stampFrame(frame);
-    ByteString firstFrame = FrameCodec.encodeFrame(frame.build());
-    accept(link.getContext().transport().dial(link.getPeer(), address, firstFrame, this));
+    accept(
+        link.getContext()
+            .transport()
+            .dial(link.getPeer(), address, () -> createFirstFrame(openingSegments.get()), this));
+  }
+
+  private ByteString createFirstFrame(List<LinkSegment> segments) {
+    synchronized (link) {
+      segments.removeIf(segment -> !isDialing() || !link.isStreamPending(segment.getStreamId()));
+      segments.forEach(segment -> firstSegments.put(segment.getStreamId(), segment));
+      LinkFrame.Builder frame =
+          LinkFrame.newBuilder().addAllSegments(segments).setRelayed(relayed).setRank(rank);
+      liveness.stampFrame(frame);
+      return FrameCodec.encodeFrame(frame.build());
+    }
   }
 
   @Override

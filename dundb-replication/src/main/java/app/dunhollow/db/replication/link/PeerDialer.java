@@ -190,28 +190,19 @@ final class PeerDialer {
   }
 
   private void runRound() {
-    List<PendingStream> candidates;
     synchronized (link) {
       roundQueued = false;
       previousRoundMillis = context.timer().getTickTimeMillis();
       sweepFraction = 1;
       recoveryRoundMillis = Long.MAX_VALUE;
       scheduleNextRound();
-      candidates =
-          pendingStreams.values().stream()
-              .limit(FIRST_FRAME_STREAM_COUNT)
-              .collect(Collectors.toList());
-    }
-    List<LinkSegment> segments = createOpeningSegments(candidates);
-    synchronized (link) {
-      segments.removeIf(segment -> !isStreamPending(segment.getStreamId()));
       if (hasPendingStreams() || link.needsDirectConnection()) {
-        dialAddresses(listAddresses(), segments);
+        dialAddresses(listAddresses());
       }
     }
   }
 
-  private void dialAddresses(List<Address> addresses, List<LinkSegment> segments) {
+  private void dialAddresses(List<Address> addresses) {
     boolean restricted = context.dialBudget().isRestricted(link.getPeer());
     int roundTripCount = addresses.stream().mapToInt(PeerDialer::countRoundTrips).max().orElse(0);
     List<Address> relays =
@@ -220,7 +211,7 @@ final class PeerDialer {
       addresses.removeAll(relays);
       addresses.add(relays.get(Math.floorMod(nextRelayIndex++, relays.size())));
     }
-    addresses.forEach(address -> link.dial(address, segments));
+    addresses.forEach(link::dial);
     if (restricted) {
       link.limitAttempts(1 + ROUNDS_PER_ROUND_TRIP * roundTripCount * addresses.size());
     }
@@ -235,7 +226,18 @@ final class PeerDialer {
     };
   }
 
-  private static List<LinkSegment> createOpeningSegments(List<PendingStream> candidates) {
+  /**
+   * Runs when an attempt's socket has connected, so it includes the streams opened since the dial.
+   * The caller must not hold the lock.
+   */
+  List<LinkSegment> createOpeningSegments() {
+    List<PendingStream> candidates;
+    synchronized (link) {
+      candidates =
+          pendingStreams.values().stream()
+              .limit(FIRST_FRAME_STREAM_COUNT)
+              .collect(Collectors.toList());
+    }
     List<LinkSegment> segments = new ArrayList<>();
     int remainingBytes = FIRST_FRAME_BYTES;
     for (PendingStream pending : candidates) {

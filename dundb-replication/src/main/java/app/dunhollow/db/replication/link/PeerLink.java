@@ -5,7 +5,6 @@ import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Connection;
 import app.dunhollow.db.core.net.ConnectionListener;
 import app.dunhollow.db.core.runtime.SerialExecutor;
-import app.dunhollow.db.replication.link.wire.LinkSegment;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -93,8 +92,8 @@ final class PeerLink {
     return connection;
   }
 
-  void dial(Address address, List<LinkSegment> openingSegments) {
-    addConnection().dial(address, openingSegments);
+  void dial(Address address) {
+    addConnection().dial(address, dialer::createOpeningSegments);
   }
 
   /** Keeps the newest attempts, and the oldest, so that a very slow link still connects. */

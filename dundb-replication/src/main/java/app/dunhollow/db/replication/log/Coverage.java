@@ -6,6 +6,9 @@ import app.dunhollow.db.replication.proto.LogItem;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /** The part of this machine's log that a peer or a snapshot holds. It includes all ancestors. */
 public final class Coverage {
@@ -85,6 +88,24 @@ public final class Coverage {
       }
     }
     return entryCount;
+  }
+
+  /** Returns the uncovered tips after {@code position} that precede a covered tip of a snapshot. */
+  public List<EntryId> listTipsBeforeCoveredSnapshots(long position) {
+    Map<ChainId, Long> snapshotSequences = new HashMap<>();
+    for (int branch = 0; branch < ancestry.getBranchCount(); branch++) {
+      BranchRecord record = ancestry.getBranch(branch);
+      if (record.getFromSnapshot() && getSequence(branch) > 0) {
+        snapshotSequences.merge(
+            EntryId.fromMessage(record.getLast()).chain(), record.getFirstSequence(), Math::max);
+      }
+    }
+    List<EntryId> tips = ancestry.getTipsAfter(position);
+    tips.removeIf(
+        tip ->
+            tip.sequence() >= snapshotSequences.getOrDefault(tip.chain(), 0L)
+                || containsEntry(tip));
+    return tips;
   }
 
   private long getSequence(int branch) {

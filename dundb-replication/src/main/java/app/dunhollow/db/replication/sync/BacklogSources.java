@@ -113,6 +113,27 @@ final class BacklogSources {
     return backlogs.containsKey(session) && canBeSource(session);
   }
 
+  /**
+   * Returns whether the upstream has answered, and lacks most of the backlog that {@code session}
+   * has named.
+   */
+  boolean hasSoleEntries(Session session) {
+    Backlog backlog = backlogs.get(session);
+    if (backlog == null
+        || context.sessions.stream().noneMatch(other -> other.getRoute().getActive())) {
+      return false;
+    }
+    Map<ChainId, Long> expectedSequences = new HashMap<>();
+    backlogs.forEach(
+        (other, named) -> {
+          if (other.getRoute().getActive()) {
+            expectEntries(named, expectedSequences);
+          }
+        });
+    return estimateMissingBytes(backlog, expectedSequences) * 2
+        > estimateMissingBytes(backlog, Map.of());
+  }
+
   /** Selects sources, and sets the limit of every session. */
   void update() {
     if (backlogs.isEmpty() && !suspending) {

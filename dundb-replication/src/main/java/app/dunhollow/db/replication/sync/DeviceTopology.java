@@ -1,5 +1,7 @@
 package app.dunhollow.db.replication.sync;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.link.DialPriority;
@@ -48,6 +50,7 @@ final class DeviceTopology extends Topology {
   private List<Endpoint> hosts = List.of();
   private @Nullable Session upstream;
   private boolean hadUpstream;
+  private boolean settled;
   private boolean searching = true;
   private boolean relievingFounder;
   private long upstreamSinceMillis;
@@ -79,7 +82,8 @@ final class DeviceTopology extends Topology {
     searching = upstream == null || (searching && !upstream.getChannel().isAnswered());
     memberSelector.update(searching ? null : upstream, sessionsByPeer.values());
     List<Endpoint> uninformedHosts = handover.listUninformedHosts();
-    List<Candidate> candidates = new ArrayList<>(isSettled() ? List.of() : listCandidates());
+    settled = isSettled();
+    List<Candidate> candidates = new ArrayList<>(settled ? List.of() : listCandidates());
     candidates.addAll(Candidate.listOf(uninformedHosts, DialPriority.NORMAL));
     updateDials(
         candidates,
@@ -134,6 +138,9 @@ final class DeviceTopology extends Topology {
             && upstream.isPeerHost()
             && !context.repair.isPending()
             && upstream.getPeerRoute().getUnreachableHostsCount() == 0;
+    if (sufficient && requireNonNull(upstream).getPeerRoute().getCheckingHosts() && !settled) {
+      return false;
+    }
     if (!sufficient) {
       settledMillis =
           hadUpstream || context.isDue(startMillis + SLOWEST_CONNECT_MILLIS)

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Connects a host to the group's other hosts while devices use the group or a sync is requested,
@@ -147,9 +148,9 @@ final class HostTopology extends Topology {
         route.addUnreachableHosts(host.id().bytes());
       }
     }
-    context.defaultRoute = route.build();
     boolean reachableHostsCaughtUp =
         caughtUpCount + route.getUnreachableHostsCount() == otherHosts.size();
+    context.defaultRoute = addDoubtfulHosts(route, otherHosts, sessionsByPeer.keySet());
     boolean anyReplicaCaughtUp =
         otherHosts.isEmpty()
             || context.sessions.stream()
@@ -181,6 +182,24 @@ final class HostTopology extends Topology {
     updateDials(
         Candidate.listOf(otherHosts, DialPriority.NORMAL), sessionsByPeer.keySet(), host -> true);
     context.sessions.forEach(this::updateRoute);
+  }
+
+  /**
+   * Devices need two round trips to find other paths, so they learn of a doubt before its timeout.
+   */
+  private Route addDoubtfulHosts(
+      Route.Builder route, List<Endpoint> otherHosts, Set<MachineId> connected) {
+    Set<MachineId> suspected = findSuspectedPeers();
+    for (Endpoint host : otherHosts) {
+      if (suspected.contains(host.id())) {
+        route.addUnreachableHosts(host.id().bytes());
+      } else if (!connected.contains(host.id())
+          && isNeeded(host.id())
+          && !policy.hasReached(host.id())) {
+        route.setCheckingHosts(true);
+      }
+    }
+    return route.build();
   }
 
   private List<Endpoint> listOtherHosts() {

@@ -90,6 +90,12 @@ final class LogSender {
     if (!staging && !snapshots.isBlockingLog()) {
       assumeAncestors();
       position = peerCoverage.extendPrefix(Math.max(position, cursorPosition), log.getEnd());
+      if (!holdings.getRestart()
+          && log.getAncestry().hasSnapshotAfter(position)
+          && estimateBacklogBytes() > BATCH_BYTES) {
+        assumeTipsBeforeSnapshots();
+        position = peerCoverage.extendPrefix(position, log.getEnd());
+      }
     }
     if (holdings.getRestart()) {
       // Each later false assumption would cost another round trip.
@@ -257,6 +263,19 @@ final class LogSender {
           peerCoverage.addEntry(tip);
           unsentAssumptions.add(tip);
         }
+      }
+    }
+  }
+
+  /**
+   * A snapshot hides whether its tips descend from the earlier tips of this log. They almost always
+   * do, so a peer that holds the snapshot's tips is assumed to hold those too.
+   */
+  private void assumeTipsBeforeSnapshots() {
+    for (EntryId tip : peerCoverage.listTipsBeforeCoveredSnapshots(position)) {
+      if (!unprovedChains.contains(tip.chain())) {
+        peerCoverage.addEntry(tip);
+        unsentAssumptions.add(tip);
       }
     }
   }

@@ -1,8 +1,8 @@
 package app.dunhollow.db.replication.sync;
 
 import app.dunhollow.db.core.id.MachineId;
-import app.dunhollow.db.core.net.Endpoint;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -59,7 +59,7 @@ final class MemberSample {
   }
 
   /** Returns the sample of {@code members}. Sets no timer while it would not change. */
-  List<MachineId> selectMembers(List<Endpoint> members) {
+  List<MachineId> selectMembers(Collection<MachineId> members) {
     List<MachineId> absent = listAbsentMembers(members);
     if (!absent.isEmpty() && context.isDue(nextMillis)) {
       if (root && absent.size() <= ROOT_SAMPLE_COUNT) {
@@ -75,15 +75,11 @@ final class MemberSample {
     return sample.isEmpty() || context.isDue(endMillis) ? List.of() : sample;
   }
 
-  private List<MachineId> listAbsentMembers(List<Endpoint> members) {
+  private List<MachineId> listAbsentMembers(Collection<MachineId> members) {
     Set<MachineId> connected = new HashSet<>();
     context.sessions.forEach(session -> connected.add(session.getPeer()));
-    List<MachineId> absent = new ArrayList<>();
-    for (Endpoint member : members) {
-      if (!connected.contains(member.id()) && (root || !tree.containsMember(member.id()))) {
-        absent.add(member.id());
-      }
-    }
+    List<MachineId> absent = new ArrayList<>(members);
+    absent.removeIf(member -> connected.contains(member) || (!root && tree.containsMember(member)));
     return absent;
   }
 }

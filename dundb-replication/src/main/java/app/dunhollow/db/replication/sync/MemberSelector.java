@@ -35,7 +35,7 @@ final class MemberSelector {
   private final MemberSample sample;
 
   /** The other devices that have an address, as of {@link #membershipVersion}. */
-  private final List<Endpoint> members = new ArrayList<>();
+  private final Map<MachineId, Endpoint> members = new LinkedHashMap<>();
 
   private final List<Endpoint> bestRanked = new ArrayList<>();
 
@@ -86,7 +86,7 @@ final class MemberSelector {
   /** Returns the members to connect to, best first. A member can occur more than once. */
   List<Candidate> selectMembers(@Nullable Session upstream) {
     if (countDevices() <= MemberTree.MAX_MESH_DEVICE_COUNT) {
-      List<Candidate> all = Candidate.listOf(members, DialPriority.NORMAL);
+      List<Candidate> all = Candidate.listOf(members.values(), DialPriority.NORMAL);
       all.sort(Comparator.comparing(Candidate::id, rankOrder));
       return all;
     }
@@ -105,9 +105,9 @@ final class MemberSelector {
    * When trees merge, the dials between them go on, because their sessions share out the backlog.
    */
   private void updateSearch() {
-    Set<MachineId> searched = new LinkedHashSet<>(sample.selectMembers(members));
+    Set<MachineId> searched = new LinkedHashSet<>(sample.selectMembers(members.keySet()));
     if (MemberTree.isTracked(deviceCount) && !sample.isStartingIdle()) {
-      members.stream().map(Endpoint::id).filter(tree::isAssignedToSelf).forEach(searched::add);
+      members.keySet().stream().filter(tree::isAssignedToSelf).forEach(searched::add);
     }
     long nowMillis = context.getNowMillis();
     boolean lingers =
@@ -150,11 +150,11 @@ final class MemberSelector {
     members.clear();
     Collection<Endpoint> devices = context.state.getMembership().getDevices();
     deviceCount = devices.size();
-    members.addAll(context.listDialableMembers(devices));
+    context.listDialableMembers(devices).forEach(member -> members.put(member.id(), member));
     // Sorting all members at each admission would be quadratic in a classroom.
     bestRanked.clear();
     Comparator<Endpoint> order = Comparator.comparing(Endpoint::id, rankOrder);
-    for (Endpoint member : members) {
+    for (Endpoint member : members.values()) {
       if (bestRanked.size() == BEST_RANKED_COUNT
           && order.compare(member, bestRanked.get(BEST_RANKED_COUNT - 1)) < 0) {
         bestRanked.remove(BEST_RANKED_COUNT - 1);
@@ -167,10 +167,7 @@ final class MemberSelector {
   }
 
   private List<Endpoint> findDevices(Collection<MachineId> ids) {
-    return ids.stream()
-        .map(context.state.getMembership()::getDevice)
-        .filter(Objects::nonNull)
-        .collect(Collectors.toList());
+    return ids.stream().map(members::get).filter(Objects::nonNull).collect(Collectors.toList());
   }
 
   private boolean isFounder(MachineId machine) {

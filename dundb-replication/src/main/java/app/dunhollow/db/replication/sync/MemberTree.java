@@ -96,6 +96,10 @@ final class MemberTree {
   }
 
   private static int getPrefix(MachineId member) {
-    return member.bytes().asReadOnlyByteBuffer().getInt();
+    int prefix = 0;
+    for (int index = 0; index < Integer.BYTES; index++) {
+      prefix = (prefix << Byte.SIZE) | Byte.toUnsignedInt(member.bytes().byteAt(index));
+    }
+    return prefix;
   }
 }

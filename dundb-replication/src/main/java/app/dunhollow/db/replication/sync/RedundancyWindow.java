@@ -11,6 +11,9 @@ import app.dunhollow.db.replication.log.ChainId;
 final class RedundancyWindow {
   static final long DURATION_MILLIS = 8_000;
 
+  /** A later change of route belongs to another fault, which needs a budget of its own. */
+  private static final long MIN_RENEWAL_INTERVAL_MILLIS = 4_000;
+
   /** What all sessions of a group may send in one window: 4 s of a 1 Mbit/s uplink. */
   private static final long BUDGET_BYTES = 512 * 1024;
 
@@ -21,20 +24,26 @@ final class RedundancyWindow {
 
   private final SyncContext context;
   private long endMillis;
+  private long renewalMillis;
   private long sentBytes;
   private long reservedPosition;
 
   RedundancyWindow(SyncContext context) {
     this.context = context;
+    renewalMillis = context.getNowMillis() + MIN_RENEWAL_INTERVAL_MILLIS;
     endMillis = context.getNowMillis() + DURATION_MILLIS;
   }
 
-  /** Extends the window. Returns true if it had ended, so that the peer's view may be stale. */
+  /** Extends the window. Returns true if its budget is new, and the peer's view may be stale. */
   boolean reopen() {
-    boolean ended = context.getNowMillis() >= endMillis;
-    sentBytes = ended ? 0 : sentBytes;
-    endMillis = context.getNowMillis() + DURATION_MILLIS;
-    return ended;
+    long nowMillis = context.getNowMillis();
+    endMillis = nowMillis + DURATION_MILLIS;
+    if (nowMillis < renewalMillis) {
+      return false;
+    }
+    renewalMillis = nowMillis + MIN_RENEWAL_INTERVAL_MILLIS;
+    sentBytes = 0;
+    return true;
   }
 
   /**

@@ -154,7 +154,10 @@ final class StateExchange {
   /** Sends requested tips and a changed limit, once they are due. */
   void sendPendingState() {
     // Tips from before the upstream's transfer has ended would make this peer repeat it.
-    if (tipsRequested && (session.isActive() || !isUpstreamSending())) {
+    if (tipsRequested
+        && (session.isActive()
+            || !isUpstreamSending()
+            || context.sources.hasSoleEntries(session))) {
       sendState(describeHoldings(false));
     }
     // The end of a passive session's transfer needs no message.

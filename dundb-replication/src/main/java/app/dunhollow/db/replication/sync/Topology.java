@@ -69,7 +69,7 @@ abstract class Topology {
   }
 
   /** Returns the peers whose sessions are all about to time out. */
-  private Set<MachineId> findSuspectedPeers() {
+  final Set<MachineId> findSuspectedPeers() {
     Set<MachineId> peers = new HashSet<>();
     context.sessions.stream()
         .filter(session -> session.getChannel().isSuspected())

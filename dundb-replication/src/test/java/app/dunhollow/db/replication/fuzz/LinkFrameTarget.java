@@ -71,7 +71,7 @@ final class LinkFrameTarget implements FuzzTarget {
     Connection connection =
         network
             .attach(generateId(random), List.of())
-            .dial(server.getId(), address, messages.get(0), listener);
+            .dial(server.getId(), address, () -> messages.get(0), listener);
     if (scheduler.runUntil(() -> listener.opened, 1_000)) {
       messages.subList(1, messages.size()).forEach(connection::sendFrame);
     }

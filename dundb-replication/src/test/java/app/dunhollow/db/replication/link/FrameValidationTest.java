@@ -110,7 +110,7 @@ class FrameValidationTest extends LinkFixture {
         };
     Connection connection =
         client.transport.dial(
-            server.transport.getId(), Address.parse("server:1"), firstFrame, listener);
+            server.transport.getId(), Address.parse("server:1"), () -> firstFrame, listener);
     scheduler.advanceTime(3_600);
     return connection;
   }

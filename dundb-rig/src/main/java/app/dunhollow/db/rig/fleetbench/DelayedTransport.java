@@ -1,5 +1,6 @@
 package app.dunhollow.db.rig.fleetbench;
 
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.MachineId;
@@ -25,7 +26,7 @@ record DelayedTransport(Transport transport, Scheduler scheduler, int delayMilli
 
   @Override
   public Connection dial(
-      MachineId peer, Address address, ByteString firstFrame, ConnectionListener listener) {
+      MachineId peer, Address address, Supplier<ByteString> firstFrame, ConnectionListener listener) {
     DelayedConnection connection = new DelayedConnection(peer, listener);
     scheduler.schedule(
         (long) DELAYS_PER_DIAL * delayMillis, () -> connection.dial(address, firstFrame));
@@ -58,7 +59,7 @@ record DelayedTransport(Transport transport, Scheduler scheduler, int delayMilli
       this.listener = listener;
     }
 
-    void dial(Address address, ByteString firstFrame) {
+    void dial(Address address, Supplier<ByteString> firstFrame) {
       if (!closed) {
         connection = transport.dial(peer, address, firstFrame, this);
       }

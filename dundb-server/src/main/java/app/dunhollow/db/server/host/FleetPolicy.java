@@ -26,6 +26,8 @@ final class FleetPolicy implements HostPolicy {
   /** The hosts whose latest poll failed. */
   private final Set<MachineId> unreachableHosts = ConcurrentHashMap.newKeySet();
 
+private final Set<MachineId> reachedHosts = ConcurrentHashMap.newKeySet();
+
   /** The hosts whose summaries have all arrived since their last outage and the latest list. */
   private final Set<MachineId> comparedHosts = ConcurrentHashMap.newKeySet();
 
@@ -58,7 +60,8 @@ final class FleetPolicy implements HostPolicy {
   }
 
   void markReachable(MachineId host) {
-    unreachableHosts.remove(host);
+    reachedHosts.add(host);
+unreachableHosts.remove(host);
   }
 
   void markCompared(MachineId host) {
@@ -138,4 +141,7 @@ final class FleetPolicy implements HostPolicy {
   public boolean isUnreachable(MachineId host) {
     return unreachableHosts.contains(host);
   }
+
+@Override
+public boolean hasReached(MachineId host) { return reachedHosts.contains(host); }
 }
