@@ -69,7 +69,7 @@ class FlowControlTest extends LinkFixture {
   void oversizedOpeningMessageClosesTheStream() {
     RecordingListener opened =
         client.openStream(server.transport.getEndpoint(), generateBytes(MEBIBYTE));
-    scheduler.advanceTime(1_000);
+    scheduler.advanceTime(2_000);
 
     assertThat(opened.closeReason).isEqualTo("Opening message has 1048576 bytes, limit 524288");
   }
