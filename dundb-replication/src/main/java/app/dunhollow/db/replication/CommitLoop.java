@@ -220,9 +220,14 @@ final class CommitLoop {
   }
 
   private void publishChanges(SyncEngine currentEngine) {
-    if (currentEngine.getState().getEraser().isErasureDue()) {
+    ReplicaState state = currentEngine.getState();
+    if (state.getEraser().isErasureDue() || state.getDetachedItems().isTruncationDue()) {
       currentEngine.close();
-      currentEngine.getState().getEraser().eraseCommits();
+      if (state.getEraser().isErasureDue()) {
+        state.getEraser().eraseCommits();
+      } else {
+        state.getDetachedItems().truncateLog();
+      }
       engine = null;
       open();
       return;

@@ -5,6 +5,7 @@ import app.dunhollow.db.replication.proto.BranchPoint;
 import app.dunhollow.db.replication.proto.BranchRecord;
 import app.dunhollow.db.replication.proto.IndexRecord;
 import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.store.CorruptRecordException;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
@@ -156,8 +157,12 @@ public final class Ancestry {
 
   /** Returns whether each parent of {@code entry} is known, or can be inside a snapshot. */
   public boolean holdsParents(Entry entry) {
-    return entry.getParents().stream()
-        .allMatch(parent -> containsEntry(parent) || canBeInSnapshot(parent));
+    return entry.getParents().stream().allMatch(this::mayContainEntry);
+  }
+
+  /** Returns whether {@code id} is known, or can be inside a snapshot. */
+  public boolean mayContainEntry(EntryId id) {
+    return containsEntry(id) || canBeInSnapshot(id);
   }
 
   int getBranchCount() {
@@ -175,7 +180,31 @@ public final class Ancestry {
             .setHash(record.getLast().getHash())
             .setPosition(record.getLastPosition())
             .build()
-        : store.getMessage(RecordType.INDEX.createKey(branch, sequence), IndexRecord.parser());
+        : readStoredIndex(branch, sequence);
+  }
+
+  /** Rebuilds a corrupt index record from the log. */
+  private IndexRecord readStoredIndex(int branch, long sequence) {
+    ByteString key = RecordType.INDEX.createKey(branch, sequence);
+    try {
+      return store.getMessage(key, IndexRecord.parser());
+    } catch (CorruptRecordException e) {
+      BranchRecord record = branches.get(branch);
+      for (long position = record.getLastPosition();
+          position >= record.getFirstPosition();
+          position--) {
+        ByteString itemKey = RecordType.LOG.createKey(position);
+        LogItem item =
+            store.isReadable(itemKey) ? store.getMessage(itemKey, LogItem.parser()) : null;
+        if (item != null && item.getBranch() == branch && item.getSequence() == sequence) {
+          IndexRecord index =
+              IndexRecord.newBuilder().setHash(item.getHash()).setPosition(position).build();
+          store.putMessage(key, index);
+          return index;
+        }
+      }
+      throw e;
+    }
   }
 
   /** Records {@code entry} at log {@code position}, and returns its branch. */
@@ -201,6 +230,37 @@ public final class Ancestry {
   /** Records an unknown {@code tip} of the snapshot at log {@code position}. */
   void addSnapshotTip(EntryId tip, long position) {
     startBranch(BranchRecord.newBuilder().setFromSnapshot(true), tip, position);
+  }
+
+  /** Removes the ids from log {@code position} on. */
+  void truncate(long position) {
+    for (int branch = branches.size() - 1; branch >= 0; branch--) {
+      EntryId last = getLastId(branch);
+      long endSequence = findSequenceAfter(branch, position - 1);
+      for (long sequence = endSequence; sequence <= last.sequence(); sequence++) {
+        store.deleteRecord(RecordType.INDEX.createKey(branch, sequence));
+      }
+      if (endSequence > branches.get(branch).getFirstSequence()) {
+        IndexRecord index = readIndex(branch, endSequence - 1);
+        extendBranch(
+            branch,
+            new EntryId(last.chain(), endSequence - 1, index.getHash()),
+            index.getPosition());
+      } else {
+        // Branches start in log order, so this is the last one.
+        branches.remove(branch);
+        getBranches(last.chain()).remove(Integer.valueOf(branch));
+        store.deleteRecord(RecordType.BRANCH.createKey(branch));
+      }
+    }
+    for (BranchRecord child : List.copyOf(branches)) {
+      for (BranchPoint parent : child.getParentsList()) {
+        BranchRecord record = branches.get(parent.getBranch());
+        if (parent.getSequence() == record.getLast().getSequence()) {
+          replaceBranch(parent.getBranch(), record.toBuilder().setTip(false));
+        }
+      }
+    }
   }
 
   void saveBranches(LogItem logHead) {

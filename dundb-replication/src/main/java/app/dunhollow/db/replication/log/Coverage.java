@@ -48,7 +48,7 @@ public final class Coverage {
 
   /** Returns whether {@code item} adds nothing to this coverage and the items before it. */
   public boolean containsItem(LogItem item) {
-    if (item.getSnapshotSlot() == 0) {
+    if (item.getSnapshotBranchCount() == 0) {
       return getSequence(item.getBranch()) >= item.getSequence();
     }
     for (int offset = 0; offset < item.getSnapshotBranchCount(); offset++) {

@@ -3,7 +3,9 @@ package app.dunhollow.db.replication.log;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.Hashes;
+import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.replication.proto.BranchPoint;
+import app.dunhollow.db.replication.proto.BranchRecord;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.replication.store.CorruptRecordException;
@@ -15,6 +17,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,10 +84,46 @@ public final class EntryLog {
     return position == getEnd() ? lastItem : getItem(position);
   }
 
+  /** Returns the item at {@code position}, or null if it is corrupt. */
+  public @Nullable LogItem findIntactItem(long position) {
+    try {
+      return getItem(position);
+    } catch (CorruptRecordException e) {
+      return null;
+    }
+  }
+
+  /**
+   * Returns the sums at {@code position}, or at the last intact item before it. A corrupt item must
+   * not stop a session, which can repair it.
+   */
+  public LogItem estimateSummary(long position) {
+    LogItem item = position == getEnd() ? lastItem : null;
+    for (long candidate = Math.min(position, getEnd()); item == null; candidate--) {
+      item = findIntactItem(candidate);
+    }
+    return item;
+  }
+
+  /** Returns the id of the entry at {@code position}, or the tips that a snapshot there added. */
+  public List<EntryId> listIdsAt(long position) {
+    EntryId id = ancestry.findEntryAt(position);
+    List<EntryId> ids = new ArrayList<>(id == null ? List.of() : List.of(id));
+    for (int branch : listSnapshotBranches(position)) {
+      BranchRecord record = ancestry.getBranch(branch);
+      ids.add(
+          new EntryId(
+              EntryId.fromMessage(record.getLast()).chain(),
+              record.getFirstSequence(),
+              ancestry.readIndex(branch, record.getFirstSequence()).getHash()));
+    }
+    return ids;
+  }
+
   /** Returns the bytes of the entries after {@code startPosition}, up to {@code endPosition}. */
   public long countBytes(long startPosition, long endPosition) {
-    LogItem start = getSummary(startPosition);
-    LogItem end = getSummary(endPosition);
+    LogItem start = estimateSummary(startPosition);
+    LogItem end = estimateSummary(endPosition);
     return end.getTotalCommitBytes()
         - start.getTotalCommitBytes()
         + end.getTotalControlBytes()
@@ -94,12 +133,7 @@ public final class EntryLog {
   /** Returns the mean size of the latest entries, or 0 if it is unknown. */
   public int estimateEntryBytes() {
     long itemCount = Math.min(getEnd(), SIZE_SAMPLE_COUNT);
-    try {
-      return itemCount == 0 ? 0 : (int) (countBytes(getEnd() - itemCount, getEnd()) / itemCount);
-    } catch (CorruptRecordException e) {
-      // A session must still start, because it can repair the item.
-      return 0;
-    }
+    return itemCount == 0 ? 0 : (int) (countBytes(getEnd() - itemCount, getEnd()) / itemCount);
   }
 
   /** Returns whether {@code prefix} is a prefix of this log, and not of an earlier disk's. */
@@ -182,6 +216,46 @@ public final class EntryLog {
     }
   }
 
+  /** Rewrites the corrupt item at {@code position} to name a snapshot that covers it. */
+  public void replaceBySnapshot(long position, long slot) {
+    EntryId id = listIdsAt(position).get(0);
+    storeItem(
+        getItem(position - 1),
+        LogItem.newBuilder()
+            .setHash(id.hash())
+            .setBranch(requireNonNull(ancestry.findEntry(id)).getBranch())
+            .setSequence(id.sequence())
+            .setSnapshotSlot(slot)
+            .setSnapshotBranchCount(listSnapshotBranches(position).length)
+            .setSubstituted(true),
+        false);
+  }
+
+  /**
+   * Appends the unknown commits {@code ids}, which only this device's rows hold. The item has no
+   * record, so it is replaced like a corrupt one when a peer needs it.
+   */
+  public void appendLostItem(Collection<EntryId> ids) {
+    appendSnapshot(0, ids.iterator().next().hash(), ids);
+    store.deleteRecord(RecordType.LOG.createKey(getEnd()));
+    clearCache();
+  }
+
+  /** Removes the commits and snapshots from {@code position} on. The log must be durable. */
+  public void truncateCommits(long position, GroupId groupId) {
+    List<LogItem> controls = readControlItems();
+    controls.removeIf(item -> item.getPosition().getPosition() < position);
+    for (long removed = position; removed <= getEnd(); removed++) {
+      for (RecordType type : List.of(RecordType.LOG, RecordType.CONTROL, RecordType.UNAPPLIED)) {
+        store.deleteRecord(type.createKey(removed));
+      }
+    }
+    ancestry.truncate(position);
+    lastItem = getItem(position - 1).toBuilder().clearEntry().clearHash().build();
+    clearCache();
+    controls.forEach(item -> appendEntry(Entry.parse(groupId, item.getEntry()), false));
+  }
+
   /** Commits the store, and with it every appended item. */
   public void commit() {
     ancestry.saveBranches(lastItem);
@@ -195,6 +269,20 @@ public final class EntryLog {
         .setHash(entry.getId().hash())
         .setBranch(branch)
         .setSequence(entry.getId().sequence());
+  }
+
+  private int[] listSnapshotBranches(long position) {
+    return IntStream.range(0, ancestry.getBranchCount())
+        .filter(
+            branch ->
+                ancestry.getBranch(branch).getFromSnapshot()
+                    && ancestry.getBranch(branch).getFirstPosition() == position)
+        .toArray();
+  }
+
+  private void clearCache() {
+    recentItems.clear();
+    cachedBytes = 0;
   }
 
   private void appendItem(LogItem.Builder builder, boolean control) {

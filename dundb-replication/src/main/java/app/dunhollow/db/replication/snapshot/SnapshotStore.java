@@ -2,6 +2,7 @@ package app.dunhollow.db.replication.snapshot;
 
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.replication.log.Coverage;
+import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.proto.SnapshotRecord;
@@ -63,8 +64,22 @@ public final class SnapshotStore {
     return findSnapshot(snapshot -> snapshot.getState().getPartlyInstalled());
   }
 
+  public @Nullable StoredSnapshot findBySlot(long slot) {
+    return snapshots.get(slot);
+  }
+
   public @Nullable StoredSnapshot findById(ByteString snapshotId) {
     return findSnapshot(snapshot -> snapshot.getManifest().getId().equals(snapshotId));
+  }
+
+  /** Returns an intact snapshot that holds all of {@code ids}, and that no other has replaced. */
+  public @Nullable StoredSnapshot findCovering(List<EntryId> ids, EntryLog log) {
+    return findSnapshot(
+        snapshot ->
+            snapshot.getState().getComplete()
+                && getBySlot(snapshot.listLogItemSlots().get(0)) == snapshot
+                && ids.stream().allMatch(computeCoverage(snapshot, log)::containsEntry)
+                && snapshot.isIntact());
   }
 
   /** Returns the snapshot that a log item names, or the one that has replaced it. */
@@ -96,15 +111,23 @@ public final class SnapshotStore {
 
   /** Records that {@code snapshot} has all its chunks and that {@code log} covers its frontier. */
   public void markComplete(StoredSnapshot snapshot, EntryLog log) {
-    Coverage coverage = new Coverage(log.getAncestry());
-    snapshot.getManifest().getFrontier().forEach(coverage::addEntry);
-    LogItem lastCoveredItem = log.getSummary(coverage.extendPrefix(0, log.getEnd()));
+    LogItem lastCoveredItem =
+        log.estimateSummary(computeCoverage(snapshot, log).extendPrefix(0, log.getEnd()));
     snapshot.saveState(
         snapshot.getState().toBuilder()
             .setComplete(true)
             .setPartlyInstalled(false)
             .setCoveredCommitBytes(lastCoveredItem.getTotalCommitBytes()));
     selectIfBetter(snapshot);
+  }
+
+  /** Stops serving joins with the snapshots whose frontier the truncated {@code log} lacks. */
+  public void handleTruncation(EntryLog log) {
+    for (StoredSnapshot snapshot : List.copyOf(snapshots.values())) {
+      if (!log.getAncestry().containsAll(snapshot.getManifest().getFrontier())) {
+        snapshot.saveState(snapshot.getState().toBuilder().setComplete(false));
+      }
+    }
   }
 
   /** Deletes the snapshots that are no longer needed. */
@@ -139,9 +162,8 @@ public final class SnapshotStore {
   Set<Long> listLogItemSlots() {
     Set<Long> slots = new TreeSet<>();
     for (StoredSnapshot snapshot : snapshots.values()) {
-      List<Long> replacedSlots = snapshot.getState().getReplacedSlotsList();
       if (snapshot.getState().getInLog()) {
-        slots.addAll(replacedSlots.isEmpty() ? List.of(snapshot.getSlot()) : replacedSlots);
+        slots.addAll(snapshot.listLogItemSlots());
       }
     }
     return slots;
@@ -195,6 +217,12 @@ public final class SnapshotStore {
     }
     store.deleteRecord(stateKey);
     store.deleteRecord(RecordType.MANIFEST.createKey(slot));
+  }
+
+  private static Coverage computeCoverage(StoredSnapshot snapshot, EntryLog log) {
+    Coverage coverage = new Coverage(log.getAncestry());
+    snapshot.getManifest().getFrontier().forEach(coverage::addEntry);
+    return coverage;
   }
 
   private void selectIfBetter(StoredSnapshot snapshot) {

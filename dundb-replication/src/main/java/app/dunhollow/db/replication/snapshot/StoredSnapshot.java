@@ -5,6 +5,8 @@ import app.dunhollow.db.replication.proto.SnapshotState;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** A whole or partly received snapshot on this machine's disk. */
 public final class StoredSnapshot {
@@ -49,6 +51,38 @@ public final class StoredSnapshot {
 
   public ByteString readChunk(int index) {
     return store.getBytes(RecordType.CHUNK.createKey(slot, index));
+  }
+
+  /** Reads every chunk, so that a corrupt one is found before any row is installed. */
+  public void verifyChunks() {
+    IntStream.range(0, manifest.getChunkCount()).forEach(this::readChunk);
+  }
+
+  /** Returns whether every chunk is stored and matches its checksum. */
+  public boolean isIntact() {
+    return IntStream.range(0, manifest.getChunkCount())
+        .allMatch(index -> store.isReadable(RecordType.CHUNK.createKey(slot, index)));
+  }
+
+  /** Returns the slots by which log items can name this snapshot. */
+  public List<Long> listLogItemSlots() {
+    return state.getReplacedSlotsCount() == 0 ? List.of(slot) : state.getReplacedSlotsList();
+  }
+
+  /** Keeps this snapshot for a new log item, and returns the slot that the item must name. */
+  public long markInLog() {
+    saveState(state.toBuilder().setInLog(true));
+    return listLogItemSlots().get(0);
+  }
+
+  /** Lets this snapshot also stand for the log items of {@code other}, which must be deleted. */
+  public void takeLogItems(StoredSnapshot other) {
+    saveState(
+        state.toBuilder()
+            .setInLog(true)
+            .clearReplacedSlots()
+            .addAllReplacedSlots(listLogItemSlots())
+            .addAllReplacedSlots(other.listLogItemSlots()));
   }
 
   /** Verifies and stores a chunk from a peer: the next one, or one that is already counted. */

@@ -142,6 +142,15 @@ public final class Gate {
     }
   }
 
+  /** See {@link DetachedItems}. */
+  long getLastDetachedNumber() {
+    return record.getLastDetachedNumber();
+  }
+
+  void setLastDetachedNumber(long number) {
+    saveRecord(record.toBuilder().setLastDetachedNumber(number));
+  }
+
   public void markRebuilt() {
     saveRecord(record.toBuilder().setRebuilding(false));
   }

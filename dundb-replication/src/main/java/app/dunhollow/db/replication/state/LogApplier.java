@@ -29,7 +29,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -273,8 +272,7 @@ public final class LogApplier {
     LogItem item = log.getItem(position);
     if (item.getSnapshotSlot() != 0) {
       StoredSnapshot snapshot = snapshots.getBySlot(item.getSnapshotSlot());
-      // A corrupt chunk must be found before any row of the snapshot is installed.
-      IntStream.range(0, snapshot.getStoredChunkCount()).forEach(snapshot::readChunk);
+      snapshot.verifyChunks();
       applySnapshot(snapshot, position, keyRing);
       return;
     }

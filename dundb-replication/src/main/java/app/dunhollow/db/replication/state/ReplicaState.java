@@ -55,6 +55,7 @@ public final class ReplicaState {
   private final SnapshotStore snapshots;
   private final @Nullable LogApplier applier;
   private final LogEraser eraser;
+  private final DetachedItems detachedItems;
   private @Nullable Membership membership;
   private @Nullable Attestations attestations;
   private @Nullable KeyRing keyRing;
@@ -77,6 +78,7 @@ public final class ReplicaState {
             ? null
             : new LogApplier(groupId, machine, log, store, snapshots, deletion, tables);
     eraser = new LogEraser(this, machine.environment().clock());
+    detachedItems = new DetachedItems(this, machine.identity().getId());
     if (!gate.getFounding().isEmpty()) {
       initializeMembership(Founding.parseTrusted(gate.getFounding()));
       log.readControlItems().forEach(item -> addControlItem(getMembership(), item));
@@ -119,6 +121,10 @@ public final class ReplicaState {
 
   public LogEraser getEraser() {
     return eraser;
+  }
+
+  public DetachedItems getDetachedItems() {
+    return detachedItems;
   }
 
   public RollbackDetector getRollbacks() {
@@ -228,13 +234,18 @@ public final class ReplicaState {
     }
   }
 
+  /** Appends a new content key if this device has none under which it may encrypt. */
+  public void rotateUnsafeKey() {
+    if (getKeyRing().getEncryptionKeyId() == null) {
+      appendControl(getKeyRing().createRotationRecord(machine.environment().random()));
+    }
+  }
+
   /** Appends a commit whose rows this device has already written, rotating the key if needed. */
   public LocalCommit appendCommit(ByteString payload, boolean needsAdmin) {
     checkSize("Commit", payload, Entry.MAX_COMMIT_BYTES);
     Random random = machine.environment().random();
-    if (getKeyRing().getEncryptionKeyId() == null) {
-      appendControl(getKeyRing().createRotationRecord(random));
-    }
+    rotateUnsafeKey();
     ByteString keyId = requireNonNull(getKeyRing().getEncryptionKeyId());
     DropRecord drop =
         needsAdmin
@@ -293,6 +304,7 @@ public final class ReplicaState {
       StoredSnapshot snapshot, StagedControls controls, @Nullable SymmetricKey earlyKey) {
     boolean installed = snapshot.getState().getPartlyInstalled();
     if (applier != null && !installed) {
+      snapshot.verifyChunks();
       applier.discardEarlyInstall();
     } else if (applier != null && !applier.finishEarlyInstall(snapshot, earlyKey)) {
       throw new RefusedInputException(
@@ -304,8 +316,7 @@ public final class ReplicaState {
     unknownTips.forEach(
         tip -> rollbacks.inspectReceivedEntry(tip.chain().author(), getMembership()));
     if (!unknownTips.isEmpty()) {
-      log.appendSnapshot(snapshot.getSlot(), snapshot.getManifest().getId(), unknownTips);
-      snapshot.saveState(snapshot.getState().toBuilder().setInLog(true));
+      log.appendSnapshot(snapshot.markInLog(), snapshot.getManifest().getId(), unknownTips);
       if (applier != null && !installed) {
         applier.applySnapshot(snapshot, log.getEnd(), getKeyRing());
       }

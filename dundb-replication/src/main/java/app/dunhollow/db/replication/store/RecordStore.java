@@ -36,6 +36,15 @@ public final class RecordStore {
     return stored == null || stored.isEmpty() ? null : verifyChecksum(key, stored);
   }
 
+  /** Returns whether {@code key} has a value that matches its checksum. */
+  public boolean isReadable(ByteString key) {
+    try {
+      return findBytes(key) != null;
+    } catch (CorruptRecordException e) {
+      return false;
+    }
+  }
+
   /** Returns the value of a {@code key} that must exist. */
   public ByteString getBytes(ByteString key) {
     ByteString value = findBytes(key);

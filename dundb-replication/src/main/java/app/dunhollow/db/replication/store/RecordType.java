@@ -32,6 +32,8 @@ public enum RecordType {
   UNAPPLIED('U'),
   /** Id of a limited invitation's record to {@code AcceptorState}. */
   USE_VOTE('V'),
+  /** Number to {@code DetachedItem}. */
+  DETACHED('X'),
   /** Log position to {@code LogItem}. It sorts last, so that an append extends the key range. */
   LOG('Z');
 
@@ -61,7 +63,7 @@ public enum RecordType {
   }
 
   public boolean matchesKey(ByteString key) {
-    return key.byteAt(0) == prefix;
+    return !key.isEmpty() && key.byteAt(0) == prefix;
   }
 
   ByteString createEndKey() {

@@ -100,7 +100,7 @@ final class HostTopology extends Topology {
   }
 
   boolean isSyncPending() {
-    return syncRequested && context.canSync();
+    return (syncRequested || !syncs.isEmpty()) && context.canSync();
   }
 
   /** Returns the prefix of this log that a majority of the group's hosts has stored. */

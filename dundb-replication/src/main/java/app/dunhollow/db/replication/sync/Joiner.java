@@ -95,6 +95,13 @@ final class Joiner {
       return;
     }
     missingTips.removeIf(state.getAncestry()::containsEntry);
+    if (transfer != null
+        && transfer.isCaughtUp()
+        && missingTips.stream().anyMatch(state.getAncestry()::mayContainEntry)) {
+      // The donor sent a snapshot that is newer than its target, so only a new target is provable.
+      transfer.getChannel().close();
+      return;
+    }
     if (missingTips.isEmpty()
         && state.getMembership().isRemoved(context.self)
         && transfer != null

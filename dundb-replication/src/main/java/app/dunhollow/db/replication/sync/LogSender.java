@@ -308,7 +308,7 @@ final class LogSender {
       if (item.getSnapshotSlot() != 0 && (staging || !heldByPeer)) {
         sendBatch(batch, awaitedPosition);
         StoredSnapshot snapshot = context.state.getSnapshots().getBySlot(item.getSnapshotSlot());
-        if (snapshot.getSlot() != item.getSnapshotSlot()) {
+        if (item.getSubstituted() || snapshot.getSlot() != item.getSnapshotSlot()) {
           stageControls(snapshot);
         }
         snapshots.offerRequired(snapshot);

@@ -11,10 +11,12 @@ import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.LogApplier;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
+import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +27,7 @@ import org.slf4j.LoggerFactory;
 final class RecordRepair {
   private static final Logger LOG = LoggerFactory.getLogger(RecordRepair.class);
   private static final long REQUEST_INTERVAL_MILLIS = 2_000;
-  private static final int MAX_CHUNK_ATTEMPT_COUNT = 5;
+  private static final int MAX_ATTEMPT_COUNT = 5;
 
   /** Damage is often local, and each entry that is found later costs another round trip. */
   private static final int NEIGHBOR_CHECK_COUNT = 64;
@@ -34,8 +36,9 @@ final class RecordRepair {
 
   /**
    * The request for each corrupt record, in key order: an entry is rebuilt from its predecessor.
+   * The item of a snapshot has an empty request, because no peer holds a copy.
    */
-  private final Map<ByteString, RepairRequest> requests = new TreeMap<>(Bytes.ORDER);
+  private final SortedMap<ByteString, RepairRequest> requests = new TreeMap<>(Bytes.ORDER);
 
   private long nextRequestMillis;
   private int attemptCount;
@@ -44,9 +47,7 @@ final class RecordRepair {
     this.state = state;
   }
 
-  /**
-   * Schedules the repair of the record of {@code failure}, or rethrows it if no peer has a copy.
-   */
+  /** Schedules the repair of the record of {@code failure}, or rethrows it if there is none. */
   void scheduleRepair(CorruptRecordException failure, long nowMillis) {
     ByteString key = failure.getKey();
     if (requests.containsKey(key)) {
@@ -55,7 +56,7 @@ final class RecordRepair {
     if (!addRequest(key)) {
       throw failure;
     }
-    LOG.warn("{}, groupId={}; fetching it from a peer", failure.getMessage(), state.getGroupId());
+    LOG.warn("{}, groupId={}; repairing it", failure.getMessage(), state.getGroupId());
     nextRequestMillis = nowMillis;
     attemptCount = 0;
     if (RecordType.LOG.matchesKey(key)) {
@@ -63,7 +64,7 @@ final class RecordRepair {
       long endPosition = Math.min(state.getLog().getEnd(), position + NEIGHBOR_CHECK_COUNT);
       LongStream.rangeClosed(Math.max(1, position - NEIGHBOR_CHECK_COUNT), endPosition)
           .mapToObj(RecordType.LOG::createKey)
-          .filter(neighbor -> !isReadable(neighbor))
+          .filter(neighbor -> !state.getStore().isReadable(neighbor))
           .forEach(this::addRequest);
     }
   }
@@ -72,7 +73,8 @@ final class RecordRepair {
     return !requests.isEmpty();
   }
 
-  void sendRequests(SyncContext context) {
+  /** Passes the records that no peer has supplied to {@code recovery}. */
+  void sendRequests(SyncContext context, LostItemRecovery recovery) {
     if (requests.entrySet().removeIf(pending -> isObsolete(pending.getKey(), pending.getValue()))) {
       state.retryUnapplied();
     }
@@ -84,17 +86,23 @@ final class RecordRepair {
     }
     while (!requests.isEmpty() && !context.sessions.isEmpty() && context.isDue(nextRequestMillis)) {
       nextRequestMillis = context.getNowMillis() + REQUEST_INTERVAL_MILLIS;
-      if (++attemptCount > MAX_CHUNK_ATTEMPT_COUNT) {
-        deleteUnrepairedSnapshots(context);
+      SortedMap<ByteString, RepairRequest> unanswered = new TreeMap<>(requests);
+      if (++attemptCount <= MAX_ATTEMPT_COUNT) {
+        unanswered.values().retainAll(List.of(RepairRequest.getDefaultInstance()));
       }
-      for (Session session : context.sessions) {
-        requests
-            .values()
-            .forEach(
-                request ->
-                    session
-                        .getChannel()
-                        .sendMessage(SyncMessage.newBuilder().setRepairRequest(request)));
+      try {
+        recovery.recoverRecords(unanswered);
+      } catch (CorruptRecordException predecessorFailure) {
+        scheduleRepair(predecessorFailure, context.getNowMillis());
+      }
+      for (RepairRequest request : requests.values()) {
+        if (!request.equals(RepairRequest.getDefaultInstance())) {
+          context.sessions.forEach(
+              session ->
+                  session
+                      .getChannel()
+                      .sendMessage(SyncMessage.newBuilder().setRepairRequest(request)));
+        }
       }
     }
   }
@@ -134,7 +142,7 @@ final class RecordRepair {
     }
   }
 
-  /** Returns false if the record of {@code key} is of a kind that no peer can supply. */
+  /** Returns false if the record of {@code key} cannot be repaired. */
   private boolean addRequest(ByteString key) {
     RepairRequest.Builder request = RepairRequest.newBuilder();
     EntryId id =
@@ -143,17 +151,21 @@ final class RecordRepair {
             : null;
     if (id != null) {
       ByteString copyKey = RecordType.CONTROL.createKey(RecordType.readNumber(key));
-      if (isReadable(copyKey)) {
+      if (state.getStore().isReadable(copyKey)) {
         state.getStore().putBytes(key, state.getStore().getBytes(copyKey));
       }
       request.setEntry(id.toMessage());
     } else if (RecordType.CHUNK.matchesKey(key)) {
+      StoredSnapshot snapshot = state.getSnapshots().findBySlot(RecordType.readNumber(key));
+      if (snapshot == null) {
+        // A joiner deletes a partly installed snapshot when it meets a corrupt chunk.
+        return true;
+      }
       request
-          .setSnapshotId(
-              state.getSnapshots().getBySlot(RecordType.readNumber(key)).getManifest().getId())
+          .setSnapshotId(snapshot.getManifest().getId())
           .setChunkIndex((int) RecordType.readNumber(key.substring(Long.BYTES)));
-    } else {
-      return false;
+    } else if (!RecordType.LOG.matchesKey(key)) {
+      return rewriteRecord(key);
     }
     requests.put(key, request.build());
     return true;
@@ -161,30 +173,20 @@ final class RecordRepair {
 
   /** A record can also become readable by itself, or be deleted with a superseded snapshot. */
   private boolean isObsolete(ByteString key, RepairRequest request) {
-    return isReadable(key)
-        || (!request.hasEntry() && state.getSnapshots().findById(request.getSnapshotId()) == null);
+    return state.getStore().isReadable(key)
+        || (RecordType.CHUNK.matchesKey(key)
+            && state.getSnapshots().findById(request.getSnapshotId()) == null);
   }
 
-  /** The log covers a complete snapshot that is not one of its items, so joins work without it. */
-  private void deleteUnrepairedSnapshots(SyncContext context) {
-    for (RepairRequest request : requests.values()) {
-      StoredSnapshot snapshot = state.getSnapshots().findById(request.getSnapshotId());
-      if (snapshot != null
-          && snapshot.getState().getComplete()
-          && !snapshot.getState().getInLog()
-          && snapshot.getState().getReplacedSlotsCount() == 0) {
-        List.copyOf(context.sessions).forEach(session -> session.getChannel().close());
-        state.getSnapshots().deleteSnapshot(snapshot);
-      }
+  /** Returns false unless the record of {@code key} has a local copy or is dispensable. */
+  private boolean rewriteRecord(ByteString key) {
+    RecordStore store = state.getStore();
+    if (RecordType.CONTROL.matchesKey(key)) {
+      store.putBytes(key, store.getBytes(RecordType.LOG.createKey(RecordType.readNumber(key))));
+    } else if (RecordType.DETACHED.matchesKey(key) || RecordType.isExpendable(key)) {
+      store.putBytes(key, ByteString.EMPTY);
     }
-  }
-
-  private boolean isReadable(ByteString key) {
-    try {
-      return state.getStore().findBytes(key) != null;
-    } catch (CorruptRecordException e) {
-      return false;
-    }
+    return store.isReadable(key);
   }
 
   private @Nullable ByteString findContent(RepairRequest request) {

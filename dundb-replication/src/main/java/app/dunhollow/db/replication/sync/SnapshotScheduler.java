@@ -75,6 +75,10 @@ final class SnapshotScheduler {
     context.digests.update();
   }
 
+  boolean isBuilding() {
+    return builder.isBuilding();
+  }
+
   void close() {
     builder.close();
   }
@@ -165,7 +169,8 @@ final class SnapshotScheduler {
     startWeight = state.getSnapshots().getCurrentWeight();
   }
 
-  private void startBuild() {
+  /** Has no effect unless the tables hold every item of the log. */
+  void startBuild() {
     recordStart();
     ByteString keyId = state.getKeyRing().getEncryptionKeyId();
     SnapshotSource source =

@@ -36,6 +36,7 @@ public final class SyncEngine {
   private final Donor donor;
   private final MemberDuties duties;
   private final SnapshotScheduler snapshotScheduler;
+  private final LostItemRecovery recovery;
   private final StatusReporter statusReporter;
   private final @Nullable HostTopology hostTopology;
   private @Nullable Topology topology;
@@ -58,6 +59,7 @@ public final class SyncEngine {
     donor = new Donor(context, pacer);
     duties = new MemberDuties(context);
     snapshotScheduler = new SnapshotScheduler(context);
+    recovery = new LostItemRecovery(context, snapshotScheduler);
     statusReporter = new StatusReporter(context);
     hostTopology = hostPolicy == null ? null : new HostTopology(context, hostPolicy);
     topology = hostTopology;
@@ -137,6 +139,7 @@ public final class SyncEngine {
     }
     state.applyWaitingCommits();
     DeletionDuties.updateStage(context);
+    context.markTopologyChangedIf(state.getDetachedItems().reattachItems());
     duties.grantKeysIfDue();
     context.limitedAdmissions.proposeClaims();
     if (joiner != null
@@ -170,7 +173,7 @@ public final class SyncEngine {
         hostTopology.completeSyncs();
       }
     }
-    context.repair.sendRequests(context);
+    context.repair.sendRequests(context, recovery);
     context.limitedAdmissions.sendMessages();
     if (reinstatementProbe != null) {
       reinstatementProbe.update();

@@ -142,7 +142,9 @@ final class Connectivity {
 
   Map<SimulatedReplica, BitSet> readDeliverableWrites() {
     Map<SimulatedReplica, BitSet> writes = new HashMap<>();
-    getReplicas().forEach(replica -> writes.put(replica, replica.getDeliverableWrites()));
+    LostRecords lostRecords = new LostRecords(this);
+    getReplicas()
+        .forEach(replica -> writes.put(replica, lostRecords.findDeliverableWrites(replica)));
     return writes;
   }
 

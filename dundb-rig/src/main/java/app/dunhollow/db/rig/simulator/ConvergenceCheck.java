@@ -18,6 +18,9 @@ final class ConvergenceCheck {
   /** How long a late heal is followed, so that the failure can say whether it ever ends. */
   private static final int DIAGNOSIS_MILLIS = 60_000;
 
+  /** A machine asks its peers for a corrupt record for 10 s, and may then have to reconnect. */
+  private static final int RECOVERY_MILLIS = 20_000;
+
   /** A write that {@code receiver} must hold within {@code limitMillis} of the heal. */
   private record Delivery(
       DeviceReplica receiver, int number, long pathDelayMillis, long limitMillis) {}
@@ -58,8 +61,18 @@ final class ConvergenceCheck {
   /** Requires convergence within the {@link HealBudget}, and runs {@code workload} meanwhile. */
   void awaitWithinBudget(Runnable workload) {
     HealBudget budget = new HealBudget(world.scenario.maxDelayMillis(), transferMillis);
-    awaitDeliveries(budget::computeLimitMillis, workload);
-    world.trace.recordHeal(getElapsedMillis());
+    long recoveryMillis =
+        RECOVERY_MILLIS
+            * groups.stream()
+                .mapToLong(healed -> new LostRecords(healed.connectivity()).countReplicas())
+                .sum();
+    awaitDeliveries(
+        pathDelayMillis -> budget.computeLimitMillis(pathDelayMillis) + recoveryMillis, workload);
+    if (recoveryMillis == 0) {
+      world.trace.recordHeal(getElapsedMillis());
+    } else {
+      world.trace.countState(RareState.HEAL_WITH_LOST_RECORD);
+    }
   }
 
   /** Requires convergence within {@code timeoutMillis}, where the 10 seconds are not promised. */

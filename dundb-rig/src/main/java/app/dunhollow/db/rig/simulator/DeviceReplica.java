@@ -238,6 +238,9 @@ final class DeviceReplica extends SimulatedReplica {
 
   /** Checks the gate in the millisecond in which it opens, before later data can hide a fault. */
   private void observeStatus() {
+    if (!device.isRunning()) {
+      return;
+    }
     ReplicaError error = getStatus().lastError();
     if (error != null && error.code().equals("TABLES_DIVERGED")) {
       world.scheduler.execute(

@@ -81,7 +81,6 @@ final class FaultInjector {
       networkFaults.cutRandomLinks();
     }
     world.devices.forEach(device -> device.setForeground(true));
-    world.groups.forEach(RecordCorruptor::restoreLastCopies);
   }
 
   private void recoverMachine(SimulatedMachine machine) {

@@ -2,6 +2,7 @@ package app.dunhollow.db.rig.simulator;
 
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.SortedMap;
 import java.util.function.BiPredicate;
@@ -30,8 +31,9 @@ record FaultyStore(GroupStore store, SimulatedReplica replica) implements GroupS
         changes.hashCode(),
         () -> {
           store.commit(changes);
-          replica.machine.world.trace.countStateIf(
-              replica.corruptKeys.removeAll(changes.keySet()), RareState.CORRUPT_RECORD_REPLACED);
+          if (replica.corruptKeys.removeAll(changes.keySet())) {
+            recordRepair(changes);
+          }
         });
   }
 
@@ -43,6 +45,17 @@ record FaultyStore(GroupStore store, SimulatedReplica replica) implements GroupS
   @Override
   public void rollback() {
     store.rollback();
+  }
+
+  private void recordRepair(SortedMap<ByteString, ByteString> changes) {
+    World world = replica.machine.world;
+    if (changes.keySet().stream().noneMatch(RecordType.DETACHED::matchesKey)) {
+      world.trace.countState(RareState.CORRUPT_RECORD_REPLACED);
+      return;
+    }
+    world.trace.logEvent(replica + " truncates its log");
+    world.trace.countState(RareState.LOG_TRUNCATED);
+    world.scheduler.execute(replica.group::discardDestroyedWrites);
   }
 
   private ByteString applyCorruption(ByteString key, ByteString value) {

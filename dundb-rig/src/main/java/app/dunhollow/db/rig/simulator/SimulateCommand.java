@@ -3,6 +3,7 @@ package app.dunhollow.db.rig.simulator;
 import static app.dunhollow.db.rig.cluster.OptionChecks.requireAtLeast;
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.crypto.SignatureCache;
 import app.dunhollow.db.core.files.Directories;
 import app.dunhollow.db.rig.cluster.Tasks;
 import java.io.IOException;
@@ -31,6 +32,9 @@ public final class SimulateCommand implements Callable<Integer> {
   /** A file system in memory, where there is one, makes each fsync free. */
   private static final Path MEMORY_DIRECTORY = Path.of("/dev/shm");
 
+  /** Every machine of a seed verifies the same signatures. */
+  private static final int SIGNATURE_CACHE_SLOT_COUNT = 1 << 16;
+
   @Option(names = "--first-seed", description = "The first seed of the range.")
   long firstSeed = 1;
 
@@ -54,6 +58,9 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "Disables features: ${COMPLETION-CANDIDATES}.")
   Set<Feature> disabledFeatures = EnumSet.noneOf(Feature.class);
 
+  @Option(names = "--only", description = "Skips the seeds that do not enable this feature.")
+  @Nullable Feature requiredFeature;
+
   @Spec @Nullable CommandSpec spec;
 
   @Override
@@ -63,6 +70,7 @@ public final class SimulateCommand implements Callable<Integer> {
     requireAtLeast("--replay-every", replayInterval, 1);
     // Injected faults would otherwise fill the terminal with the warnings of replicas and hosts.
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.app.dunhollow.db", "error");
+    SignatureCache.setSlotCount(SIGNATURE_CACHE_SLOT_COUNT);
     PrintWriter output = requireNonNull(spec).commandLine().getOut();
     SimulationReport report = new SimulationReport(output);
     long startNanos = System.nanoTime();
@@ -75,7 +83,11 @@ public final class SimulateCommand implements Callable<Integer> {
         Tasks.runOnThreads(
             threadCount,
             seedCount,
-            index -> report.addResult(runSeed(firstSeed + index, directory, null)));
+            index -> {
+              if (isSelected(firstSeed + index)) {
+                report.addResult(runSeed(firstSeed + index, directory, null));
+              }
+            });
       } else {
         report.addResult(runSeed(tracedSeed, directory, output::println));
       }
@@ -84,6 +96,11 @@ public final class SimulateCommand implements Callable<Integer> {
     }
     report.printSummary(Duration.ofNanos(System.nanoTime() - startNanos));
     return report.hasFailures() ? 1 : 0;
+  }
+
+  private boolean isSelected(long seed) {
+    return requiredFeature == null
+        || Feature.selectFeatures(seed, getFeatures()).containsKey(requiredFeature);
   }
 
   private Set<Feature> getFeatures() {

@@ -4,13 +4,16 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.GateRecord;
+import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** What one machine stores of one group. It outlives the machine's processes. */
@@ -42,11 +45,25 @@ abstract class SimulatedReplica {
 
   /** Returns whether the machine runs and holds the founding record. */
   final boolean hasFounding() {
-    return machine.isRunning()
-        && !new RecordStore(getStore())
-            .getMessageOrEmpty(RecordType.GATE.createKey(), GateRecord.parser())
-            .getFounding()
-            .isEmpty();
+    return machine.isRunning() && !readGate().getFounding().isEmpty();
+  }
+
+  /** Returns whether a lost record keeps commits out of the log. */
+  final boolean hasDetachedItems() {
+    return readGate().getLastDetachedNumber() > 0;
+  }
+
+  /** Returns the entries and chunks by key, in the form that all replicas share. */
+  final Map<ByteString, ByteString> readContents() {
+    Map<ByteString, ByteString> contents = new LinkedHashMap<>();
+    for (LogItem item : readRecords(RecordType.LOG, LogItem.parser())) {
+      if (!item.getEntry().isEmpty()) {
+        contents.put(RecordType.LOG.createKey(item.getPosition().getPosition()), item.getEntry());
+      }
+    }
+    new RecordStore(getStore())
+        .scanBytes(RecordType.CHUNK, 0, (key, chunk) -> contents.put(key, chunk) == null);
+    return contents;
   }
 
   final <T> List<T> readRecords(RecordType type, Parser<T> parser) {
@@ -60,5 +77,10 @@ abstract class SimulatedReplica {
   @Override
   public final String toString() {
     return machine + group.nameSuffix;
+  }
+
+  private GateRecord readGate() {
+    return new RecordStore(getStore())
+        .getMessageOrEmpty(RecordType.GATE.createKey(), GateRecord.parser());
   }
 }

@@ -1,0 +1,206 @@
+package app.dunhollow.db.replication.state;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.proto.DeletionState;
+import app.dunhollow.db.replication.proto.DetachedItem;
+import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.snapshot.StoredSnapshot;
+import app.dunhollow.db.replication.store.CorruptRecordException;
+import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.replication.store.RecordType;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The commits and snapshots that followed a lost item of the log. They may depend on it, so they
+ * wait outside the log and its frontier until a peer has sent the lost commits again. Meanwhile the
+ * machine syncs like one with a restored disk. See journal/corrupt-records.md.
+ *
+ * <p>Records are numbered from 1, and the greatest number is the first in causal order.
+ */
+public final class DetachedItems {
+  /** Limits the memory of one store commit. */
+  private static final long MAX_STEP_BYTES = 4 * 1024 * 1024;
+
+  private final ReplicaState state;
+  private final MachineId self;
+  private final RecordStore store;
+
+  /** The ids of the lost items that the latest scan found. */
+  private final List<List<EntryId>> gaps = new ArrayList<>(0);
+
+  private long scannedMembershipVersion = -1;
+  private long truncationPosition;
+
+  DetachedItems(ReplicaState state, MachineId self) {
+    this.state = state;
+    this.self = self;
+    store = state.getStore();
+  }
+
+  /** Asks the replica to detach the items from {@code position} on. */
+  public void requestTruncation(long position) {
+    truncationPosition = position;
+  }
+
+  /** Returns whether {@link #truncateLog} was requested. */
+  public boolean isTruncationDue() {
+    return truncationPosition > 0;
+  }
+
+  /**
+   * Durably detaches the requested items, except control records: a removal must stay in effect.
+   * The log must be durable, and the state must be discarded afterward.
+   */
+  public void truncateLog() {
+    EntryLog log = state.getLog();
+    // A log must not end in the staged control records of a detached snapshot.
+    for (LogItem previous = log.findIntactItem(truncationPosition - 1);
+        previous == null || previous.getStaged();
+        previous = log.findIntactItem(truncationPosition - 1)) {
+      truncationPosition--;
+    }
+    long number = state.getGate().getLastDetachedNumber();
+    long stepBytes = 0;
+    for (long position = log.getEnd(); position >= truncationPosition; position--) {
+      DetachedItem item = describeItem(position);
+      if (item != null) {
+        store.putMessage(RecordType.DETACHED.createKey(++number), item);
+        stepBytes += item.getSerializedSize();
+      }
+      if (stepBytes > MAX_STEP_BYTES) {
+        // The copies have no effect until the gate record counts them.
+        store.commit();
+        stepBytes = 0;
+      }
+    }
+    state.getGate().setLastDetachedNumber(number);
+    log.truncateCommits(truncationPosition, state.getGroupId());
+    state.getSnapshots().handleTruncation(log);
+    // The cursors cover the detached items, which the peers have to send again.
+    store.deleteRecords(RecordType.CURSOR);
+    store.deleteRecords(RecordType.PROGRESS);
+    log.commit();
+  }
+
+  /**
+   * Appends the items that no longer follow a gap. Call it once before each store commit.
+   *
+   * @return whether items remain for the next store commit
+   */
+  public boolean reattachItems() {
+    if (state.getGate().getLastDetachedNumber() == 0
+        || (scannedMembershipVersion == state.getMembershipVersion()
+            && gaps.stream().noneMatch(this::isFilled))) {
+      return false;
+    }
+    scannedMembershipVersion = -1;
+    gaps.clear();
+    // A writer's next commits depend on all of its rows, so it must not withhold any.
+    boolean writer = hasTables() && state.getMembership().isWriter(self);
+    long stepBytes = 0;
+    for (long number = state.getGate().getLastDetachedNumber();
+        number > 0 && (gaps.isEmpty() || state.getApplier() != null);
+        number--) {
+      ByteString key = RecordType.DETACHED.createKey(number);
+      DetachedItem item = readItem(key);
+      if (item == null) {
+        continue;
+      }
+      if ((writer || gaps.isEmpty()) && stepBytes <= MAX_STEP_BYTES && appendItem(item, writer)) {
+        store.deleteRecord(key);
+        stepBytes += item.getSerializedSize();
+        continue;
+      }
+      if (gaps.isEmpty() || (writer && item.getEntry().isEmpty())) {
+        gaps.add(EntryId.fromMessages(item.getIdsList()));
+      }
+      if (item.getInTables() && !hasTables()) {
+        store.putMessage(key, item.toBuilder().clearInTables().build());
+      }
+    }
+    if (gaps.isEmpty()) {
+      state.getGate().setLastDetachedNumber(0);
+    }
+    if (stepBytes > MAX_STEP_BYTES) {
+      return true;
+    }
+    scannedMembershipVersion = state.getMembershipVersion();
+    return false;
+  }
+
+  /** Returns whether this device's rows hold the effect of the log item at {@code position}. */
+  public boolean isInTables(long position) {
+    return hasTables() && store.findBytes(RecordType.UNAPPLIED.createKey(position)) == null;
+  }
+
+  private boolean hasTables() {
+    return state.getApplier() != null && state.getDeletion().getStage() == DeletionState.Stage.NONE;
+  }
+
+  /** Returns null for a control record. */
+  private @Nullable DetachedItem describeItem(long position) {
+    List<EntryId> ids = state.getLog().listIdsAt(position);
+    if (ids.get(0).chain().control()) {
+      return null;
+    }
+    DetachedItem.Builder detached =
+        DetachedItem.newBuilder()
+            .addAllIds(EntryId.toMessages(ids))
+            .setInTables(isInTables(position));
+    LogItem item = state.getLog().findIntactItem(position);
+    if (item != null && item.getSnapshotSlot() != 0) {
+      detached.setSnapshotId(
+          state.getSnapshots().getBySlot(item.getSnapshotSlot()).getManifest().getId());
+    } else if (item != null) {
+      detached.setEntry(item.getEntry());
+    }
+    return detached.build();
+  }
+
+  /** Returns null for a deleted record, and an item without ids for a corrupt one. */
+  private @Nullable DetachedItem readItem(ByteString key) {
+    try {
+      return store.findBytes(key) == null ? null : store.getMessage(key, DetachedItem.parser());
+    } catch (CorruptRecordException e) {
+      return DetachedItem.getDefaultInstance();
+    }
+  }
+
+  /** Returns false if the log neither holds {@code item} nor can take it. */
+  private boolean appendItem(DetachedItem item, boolean writer) {
+    List<EntryId> ids = EntryId.fromMessages(item.getIdsList());
+    if (!ids.isEmpty() && state.getAncestry().containsAll(ids)) {
+      return true;
+    }
+    if (!item.getEntry().isEmpty()) {
+      Entry entry = Entry.parse(state.getGroupId(), item.getEntry());
+      boolean holdsParents = state.getAncestry().holdsParents(entry);
+      if (holdsParents) {
+        state.appendReceivedEntry(entry);
+      }
+      return holdsParents;
+    }
+    StoredSnapshot snapshot = state.getSnapshots().findById(item.getSnapshotId());
+    if (snapshot != null && snapshot.isIntact()) {
+      state.appendSnapshot(
+          snapshot, new StagedControls(state, self, state.getMembership().copy()), null);
+      return true;
+    }
+    if (writer && item.getInTables()) {
+      ids.removeIf(state.getAncestry()::containsEntry);
+      state.getLog().appendLostItem(ids);
+      return true;
+    }
+    return isFilled(ids);
+  }
+
+  private boolean isFilled(List<EntryId> gap) {
+    return !gap.isEmpty() && gap.stream().allMatch(state.getAncestry()::mayContainEntry);
+  }
+}

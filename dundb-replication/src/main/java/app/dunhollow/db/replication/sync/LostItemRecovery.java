@@ -1,0 +1,139 @@
+package app.dunhollow.db.replication.sync;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.RepairRequest;
+import app.dunhollow.db.replication.snapshot.SnapshotStore;
+import app.dunhollow.db.replication.snapshot.StoredSnapshot;
+import app.dunhollow.db.replication.state.DetachedItems;
+import app.dunhollow.db.replication.state.ReplicaState;
+import app.dunhollow.db.replication.store.RecordType;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Unblocks a log whose item has a corrupt record that no peer supplies. It takes the first of these
+ * steps that is possible:
+ *
+ * <ol>
+ *   <li>A stored snapshot that covers the item replaces it.
+ *   <li>A writer whose rows hold the item builds such a snapshot.
+ *   <li>The log is truncated before the item; see {@link DetachedItems}.
+ * </ol>
+ */
+final class LostItemRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(LostItemRecovery.class);
+
+  private final SyncContext context;
+  private final ReplicaState state;
+  private final EntryLog log;
+  private final SnapshotStore snapshots;
+  private final SnapshotScheduler scheduler;
+
+  LostItemRecovery(SyncContext context, SnapshotScheduler scheduler) {
+    this.context = context;
+    this.scheduler = scheduler;
+    state = context.state;
+    log = state.getLog();
+    snapshots = state.getSnapshots();
+  }
+
+  /**
+   * Takes the next step for the unanswered {@code requests}, by ascending record key. The log must
+   * be durable.
+   */
+  void recoverRecords(SortedMap<ByteString, RepairRequest> requests) {
+    // The end of a build reassigns the log items that existed at its start.
+    if (scheduler.isBuilding()) {
+      return;
+    }
+    for (Map.Entry<ByteString, RepairRequest> request : requests.entrySet()) {
+      if (RecordType.CHUNK.matchesKey(request.getKey())) {
+        recoverSnapshot(requireNonNull(snapshots.findById(request.getValue().getSnapshotId())));
+        return;
+      }
+      if (!recoverItem(RecordType.readNumber(request.getKey()))) {
+        return;
+      }
+    }
+  }
+
+  /** Returns whether the item at {@code position} has been replaced. */
+  private boolean recoverItem(long position) {
+    List<EntryId> ids = log.listIdsAt(position);
+    if (ids.get(0).chain().control()) {
+      return false;
+    }
+    StoredSnapshot substitute = snapshots.findCovering(ids, log);
+    if (substitute == null) {
+      buildSnapshotOrTruncate(List.of(position));
+      return false;
+    }
+    LOG.warn(
+        "A snapshot replaces a corrupt log item: groupId={}, position={}",
+        state.getGroupId(),
+        position);
+    log.replaceBySnapshot(position, substitute.markInLog());
+    return true;
+  }
+
+  private void recoverSnapshot(StoredSnapshot snapshot) {
+    List<Long> positions = snapshot.getState().getInLog() ? listPositions(snapshot) : List.of();
+    if (!positions.isEmpty()) {
+      StoredSnapshot substitute =
+          snapshots.findCovering(
+              positions.stream()
+                  .flatMap(position -> log.listIdsAt(position).stream())
+                  .collect(Collectors.toList()),
+              log);
+      if (substitute == null) {
+        buildSnapshotOrTruncate(positions);
+        return;
+      }
+      substitute.takeLogItems(snapshot);
+    }
+    LOG.warn(
+        "Deleting a snapshot with a corrupt chunk: groupId={}, slot={}",
+        state.getGroupId(),
+        snapshot.getSlot());
+    List.copyOf(context.sessions).forEach(session -> session.getChannel().close());
+    snapshots.deleteSnapshot(snapshot);
+  }
+
+  private void buildSnapshotOrTruncate(List<Long> positions) {
+    DetachedItems detached = state.getDetachedItems();
+    if (!state.getMembership().isWriter(context.self)
+        || !positions.stream().allMatch(detached::isInTables)) {
+      LOG.warn(
+          "No peer has supplied a corrupt log item; the later commits wait for a copy: groupId={}, position={}",
+          state.getGroupId(),
+          positions.get(0));
+      context.executor.execute(() -> detached.requestTruncation(positions.get(0)));
+    } else if (state.getKeyRing().getEncryptionKeyId() == null) {
+      context.executor.execute(state::rotateUnsafeKey);
+    } else {
+      scheduler.startBuild();
+    }
+  }
+
+  /** Returns the positions of the readable log items for which {@code snapshot} stands. */
+  private List<Long> listPositions(StoredSnapshot snapshot) {
+    List<Long> positions = new ArrayList<>();
+    for (long position = 1; position <= log.getEnd(); position++) {
+      LogItem item = log.findIntactItem(position);
+      if (item != null && snapshot.listLogItemSlots().contains(item.getSnapshotSlot())) {
+        positions.add(position);
+      }
+    }
+    return positions;
+  }
+}

@@ -1,0 +1,153 @@
+package app.dunhollow.db.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.replication.store.RecordType;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Corrupt records of which no connected peer has a copy. */
+class LostRecordTest {
+  private static final long RECOVERY_TIMEOUT_MILLIS = 20_000;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void unsentWriteReplicatesFromTheRowsOfItsAuthor(int hostCount) {
+    TestGroup group = new TestGroup(hostCount, 50);
+    TestMachine member = group.addMember();
+    group.partition(List.of(member), hostCount == 0 ? List.of(group.founder) : group.hosts);
+    member.writeRow("corrupt");
+    ByteString key = findLastItemKey(member);
+    member.writeRow("later");
+
+    restartWithCorruptRecord(member, key);
+    group.network.healAllLinks();
+
+    group.assertConvergence(RECOVERY_TIMEOUT_MILLIS, List.of(group.founder, member));
+    assertThat(group.addMember().disk.getRows()).contains("corrupt", "later");
+  }
+
+  @Test
+  void joinEndsIfTheDonorReplacesAnItemAfterALaterWrite() {
+    TestGroup group = new TestGroup(0, 50);
+    group.founder.writeRow("corrupt");
+    restartWithCorruptRecord(group.founder, findLastItemKey(group.founder));
+    TestMachine joiner = group.startJoin(group.founder.createInvitation());
+    group.scheduler.advanceTime(1_000);
+    group.founder.writeRow("after the target");
+
+    group.assertWithin(RECOVERY_TIMEOUT_MILLIS, joiner::isWritable);
+    assertThat(joiner.disk.getRows()).contains("corrupt", "after the target");
+  }
+
+  @Test
+  void writerRebuildsASnapshotThatIsTheLastCopyOfItsCommits() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine offline = group.addMember();
+    offline.powerOff();
+    group.founder.writeRows("row", 20, 2_000);
+    group.waitUntilQuiet();
+    TestMachine holder = group.addMember();
+    assertThat(holder.disk.installedSnapshotCount).isOne();
+    group.founder.powerOff();
+
+    restartWithCorruptRecord(holder, RecordType.CHUNK.createKey(1, 3));
+    offline.start();
+
+    group.assertConvergence(RECOVERY_TIMEOUT_MILLIS, List.of(holder, offline));
+    assertThat(offline.disk.getRows()).isEqualTo(group.founder.disk.getRows());
+  }
+
+  @Test
+  void hostSendsItsSnapshotInPlaceOfACorruptEntry() {
+    TestGroup group = new TestGroup(1, 50);
+    TestMachine host = group.hosts.get(0);
+    TestMachine offline = group.addMember();
+    offline.powerOff();
+    group.founder.writeRows("row", 20, 2_000);
+    group.waitUntilQuiet();
+    group.founder.powerOff();
+
+    restartWithCorruptRecord(host, RecordType.LOG.createKey(10));
+    offline.start();
+
+    group.assertWithin(
+        RECOVERY_TIMEOUT_MILLIS, () -> offline.disk.getRows().equals(group.founder.disk.getRows()));
+  }
+
+  @Test
+  void hostForwardsNewWritesAndKeepsDependentOnesUntilTheLostEntryReturns() {
+    TestGroup group = new TestGroup(1, 50);
+    TestMachine host = group.hosts.get(0);
+    List<TestMachine> members = group.addMembers(3);
+    TestMachine author = members.get(0);
+    TestMachine dependent = members.get(1);
+    TestMachine receiver = members.get(2);
+    group.waitUntilQuiet();
+    group.founder.powerOff();
+    receiver.powerOff();
+    author.writeRow("corrupt");
+    group.waitUntilQuiet();
+    author.powerOff();
+    ByteString key = findLastItemKey(host);
+    dependent.writeRow("dependent");
+    group.waitUntilQuiet();
+    dependent.powerOff();
+
+    restartWithCorruptRecord(host, key);
+    group.partition(List.of(receiver), List.of(group.founder, author));
+    group.founder.start();
+    receiver.start();
+    group.founder.writeRow("independent");
+
+    group.assertWithin(
+        RECOVERY_TIMEOUT_MILLIS, () -> receiver.disk.getRows().contains("independent"));
+    group.waitUntilQuiet();
+    assertThat(receiver.disk.getRows()).doesNotContain("corrupt", "dependent");
+
+    host.restartWith(host.disk.copy());
+    author.start();
+    group.assertWithin(10_000, () -> receiver.disk.getRows().contains("dependent"));
+    assertThat(receiver.disk.getRows()).contains("corrupt");
+  }
+
+  @Test
+  void corruptIndexRecordIsRebuiltFromTheLog() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine member = group.addMember();
+    member.writeRow("sent");
+    group.waitUntilQuiet();
+    LogItem sent = findLastItem(member);
+    group.founder.powerOff();
+    member.writeRows("unsent", 3, 0);
+    ByteString key = RecordType.INDEX.createKey(sent.getBranch(), sent.getSequence() + 1);
+
+    restartWithCorruptRecord(member, key);
+    group.founder.start();
+
+    group.assertConvergence(3_000, List.of(group.founder, member));
+    assertThat(new RecordStore(member.disk).isReadable(key)).isTrue();
+  }
+
+  private static LogItem findLastItem(TestMachine machine) {
+    List<LogItem> items =
+        new RecordStore(machine.disk)
+            .readMessages(RecordType.LOG, 0, Long.MAX_VALUE, LogItem.parser());
+    return items.get(items.size() - 1);
+  }
+
+  private static ByteString findLastItemKey(TestMachine machine) {
+    return RecordType.LOG.createKey(findLastItem(machine).getPosition().getPosition());
+  }
+
+  private static void restartWithCorruptRecord(TestMachine machine, ByteString key) {
+    TestDisk disk = machine.disk.copy();
+    disk.corruptRecord(key);
+    machine.restartWith(disk);
+  }
+}

@@ -1,0 +1,74 @@
+package app.dunhollow.db.rig.simulator;
+
+import app.dunhollow.db.replication.JoinState;
+import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.store.RecordType;
+import com.google.protobuf.ByteString;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The corrupt commits and chunks of which no neighbor has an intact copy, at one moment. */
+final class LostRecords {
+  private final Map<SimulatedReplica, Set<ByteString>> keysByReplica = new HashMap<>();
+
+  LostRecords(Connectivity connectivity) {
+    for (SimulatedReplica replica : connectivity.getReplicas()) {
+      if (!replica.corruptKeys.isEmpty()) {
+        keysByReplica.put(replica, findLostKeys(replica, connectivity.getNeighbors(replica)));
+      }
+    }
+  }
+
+  /** Returns how many replicas have a lost record. */
+  long countReplicas() {
+    return keysByReplica.values().stream().filter(keys -> !keys.isEmpty()).count();
+  }
+
+  /**
+   * Returns the writes that {@code replica} must pass on. A writer signs a snapshot of its rows.
+   * Any other machine can send only the part of its log before a lost record.
+   */
+  BitSet findDeliverableWrites(SimulatedReplica replica) {
+    BitSet writes = replica.getDeliverableWrites();
+    Set<ByteString> lostKeys = keysByReplica.getOrDefault(replica, Set.of());
+    if ((lostKeys.isEmpty() && !replica.hasDetachedItems())
+        || (replica instanceof DeviceReplica device && device.getState() == JoinState.WRITABLE)) {
+      return writes;
+    }
+    boolean lostChunk = lostKeys.stream().anyMatch(RecordType.CHUNK::matchesKey);
+    writes.and(
+        replica.group.ledger.findWritesWithAncestors(
+            replica.readRecords(RecordType.LOG, LogItem.parser()).stream()
+                .takeWhile(
+                    item ->
+                        !lostKeys.contains(
+                                RecordType.LOG.createKey(item.getPosition().getPosition()))
+                            && !(lostChunk && item.getSnapshotSlot() != 0))
+                .map(LogItem::getHash)
+                .toList()));
+    return writes;
+  }
+
+  private static Set<ByteString> findLostKeys(
+      SimulatedReplica replica, List<SimulatedReplica> neighbors) {
+    Set<ByteString> intactCopies = new HashSet<>();
+    replica
+        .readRecords(RecordType.CONTROL, LogItem.parser())
+        .forEach(copy -> intactCopies.add(copy.getEntry()));
+    for (SimulatedReplica neighbor : neighbors) {
+      if (!replica.group.findRestrictedDevices().contains(neighbor.getId())) {
+        Map<ByteString, ByteString> copies = neighbor.readContents();
+        copies.keySet().removeAll(neighbor.corruptKeys);
+        intactCopies.addAll(copies.values());
+      }
+    }
+    Map<ByteString, ByteString> lost = replica.readContents();
+    lost.keySet().retainAll(replica.corruptKeys);
+    lost.values().removeAll(intactCopies);
+    return lost.keySet();
+  }
+}

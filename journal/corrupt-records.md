@@ -1,0 +1,43 @@
+# A corrupt record that no peer holds
+
+## Problem
+
+A machine sends its log in order, and asked its peers for a record that failed its checksum. If no peer had it, the
+sender waited forever, and no later write of that machine replicated. That covers an unsent write, an entry that the
+peers hold only inside snapshots, and a chunk of a snapshot in the log. A corrupt index record, or the log item of a
+snapshot, had no repair at all.
+
+The simulator hid this: at each heal it made a corrupt record readable again unless a neighbor had a copy.
+
+## Options
+
+Only the last two were built. The others fail by reasoning, so they have no numbers.
+
+| Option | Result |
+| --- | --- |
+| Skip the item | Later commits may depend on it, so the receiver's log is no longer causally closed, and the gap spreads. The sender still names the entry in its frontier, so nobody sends it again, and a join's target is never reached. |
+| Erase the group and refill it | Destroys intact entries of which this machine has the last copy. |
+| Store each own commit twice | Doubles the bytes of every write, and does nothing for hosts. |
+| Send a snapshot at the item's position | **Chosen where a snapshot covers the item.** Positions, cursors and receipts stay valid, and the wire format already allows it. A writer builds one from its rows, and a host uses the one that serves its joins. |
+| Truncate the log before the item | **Chosen otherwise**, because hosts and readers cannot sign a snapshot. The machine then looks like a restored disk, which the protocol already handles. |
+
+Truncation deletes nothing. The later commits become *detached items*: stored, but outside the log and its frontier.
+A connected peer that holds one of them sends it again, which proves that it does not need the lost commit, or brings
+that commit too. When the lost commit is back, as an entry or inside a snapshot, the remaining items are appended in
+their old order. Control records stay in the log, so that a removal stays in effect. A reader that becomes a writer
+appends all items at once, and signs a snapshot for the lost one.
+
+## What remains lost
+
+- A commit whose only copies are corrupt entries on hosts or readers. Detached items wait for it forever, unless
+  a peer holds them.
+- An entry whose index record is corrupt too, a control record whose two local copies are both corrupt, and a corrupt
+  gate, branch or manifest record. The device reports `STORAGE_FAILURE`; a host refills the group from the other owners.
+
+## Faults found on the way
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 578, 625 | The new snapshot was later than a running join's target, so the joiner could not prove that it held the target. | It asks for a new target. |
+| 1175 | A joiner deleted a partly installed snapshot with a corrupt chunk, and the repair of that chunk reloaded the group. | No repair is needed. |
+| By reading | A corrupt chunk stopped the installation of a received snapshot after its log item was appended, so the rows stayed incomplete. | The chunks are verified first. |
