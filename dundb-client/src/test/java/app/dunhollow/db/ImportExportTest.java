@@ -97,14 +97,18 @@ class ImportExportTest {
   }
 
   @Test
-  void exportKeepsMergedRowsThatViolateAConcurrentConstraint() throws Exception {
+  void exportKeepsTheRowsOfConflictingDefinitions() throws Exception {
     Group founder = devices.foundGroup();
     devices.joinGroup("joiner", founder.createInvitation());
     devices.getDevice("joiner").close();
     founder.execute("CREATE TABLE notes (id TEXT PRIMARY KEY, body TEXT NOT NULL)");
+    founder.execute("CREATE TABLE tags (name TEXT PRIMARY KEY)");
+    founder.execute("CREATE INDEX by_name ON tags (name)");
     devices.getDevice("founder").close();
     Group joiner = devices.restartDevice("joiner");
     joiner.execute("CREATE TABLE notes (id TEXT PRIMARY KEY)");
+    joiner.execute("CREATE TABLE tags (number INTEGER PRIMARY KEY)");
+    joiner.execute("CREATE INDEX by_number ON tags (number)");
     Commit commit = joiner.execute("INSERT INTO notes VALUES ('a')");
     Group merged = devices.restartDevice("founder");
     assertThat(commit.whenReplicated()).succeedsWithin(TestDevices.TIMEOUT);

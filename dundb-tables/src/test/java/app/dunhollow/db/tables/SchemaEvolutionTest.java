@@ -97,6 +97,18 @@ class SchemaEvolutionTest extends TwoDeviceFixture {
   }
 
   @Test
+  void schemaWithAViewThatLostItsNameToATableIsStillAccepted() {
+    String view = "CREATE VIEW chores AS SELECT 1";
+    first.execute(CHORES, "INSERT INTO chores VALUES ('a', 'first', 1)");
+    ensureSchema(second, view);
+    assertSyncedRows("SELECT title FROM chores", "[[first]]");
+
+    ensureSchema(second, view);
+
+    assertThat(second.commits).hasSize(1);
+  }
+
+  @Test
   void onlyAnExplicitCreateFollowsADrop() {
     first.execute(CHORES, "INSERT INTO chores VALUES ('a', 'dropped', 1)");
     first.execute("DROP TABLE chores");

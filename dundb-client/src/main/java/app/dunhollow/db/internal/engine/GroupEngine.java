@@ -290,6 +290,11 @@ public final class GroupEngine {
                     + commitCount
                     + " of its commits; wait for their replication, or set discardUnreplicated");
           }
+          // Their author may have forgotten the group, because this device had stored them.
+          if (hasEntriesForHosts()) {
+            throw new InvalidRequestException(
+                "The hosts lack changes that this device holds; wait for their replication, or set discardUnreplicated");
+          }
 
           releaseResources();
         });
@@ -304,6 +309,13 @@ public final class GroupEngine {
         lock.release();
       }
     }
+  }
+
+  private boolean hasEntriesForHosts() {
+    ReplicaStatus status = replica.getStatus();
+    return (status.state() == JoinState.WRITABLE || status.state() == JoinState.READ_ONLY)
+        && !status.replicated()
+        && !replica.getMembership().getHosts().isEmpty();
   }
 
   private void releaseResources() {

@@ -24,6 +24,9 @@ import org.sqlite.SQLiteConfig;
 
 /** Writes one committed state of a group as a plain SQLite database, in one transaction. */
 public final class DatabaseExporter {
+  private static final String SELECT_INDEXES_AND_VIEWS =
+      "SELECT sql FROM sqlite_master WHERE type IN ('index', 'view') AND sql NOT NULL";
+
   private DatabaseExporter() {}
 
   /** Creates {@code file}, and deletes it again after a failure. Returns {@code file}. */
@@ -72,10 +75,11 @@ public final class DatabaseExporter {
                   table.getName(), columns, definition.keyIds(), definition.foreignKeys())
               .toSql());
     }
+    // The catalog also has the indexes that a merge skipped, because their table lacks a column.
     source
-        .getCatalog()
-        .getIndexesAndViews()
-        .forEach(definition -> definitions.add(definition.toSql()));
+        .getConnection()
+        .queryRows(SELECT_INDEXES_AND_VIEWS)
+        .forEach(row -> definitions.add((String) row.get(0)));
     return definitions;
   }
 

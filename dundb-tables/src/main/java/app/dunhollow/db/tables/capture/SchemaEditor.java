@@ -74,8 +74,10 @@ final class SchemaEditor {
     Set<String> names = new HashSet<>();
     for (Definition definition : definitions) {
       Definition existing = catalog.findDefinition(definition.name());
+      boolean hasOtherKind = existing != null && existing.kind() != definition.kind();
+      // An index or view that lost its name in a merge must not fail each start of its app.
       if (!names.add(Names.normalize(definition.name()))
-          || (existing != null && existing.kind() != definition.kind())) {
+          || (hasOtherKind && !catalog.hadIndexOrView(definition))) {
         throw createNameCollision(existing == null ? definition : existing);
       }
       if (existing == null

@@ -167,6 +167,18 @@ public final class Catalog {
     return droppedNames.contains(Names.normalize(name));
   }
 
+  /** Returns whether an index or view ever had the kind and the name of {@code definition}. */
+  public boolean hadIndexOrView(Definition definition) {
+    String name = Names.normalize(definition.name());
+    return definition.kind() != Definition.Kind.TABLE
+        && changes.stream()
+            .map(SchemaChange::definition)
+            .anyMatch(
+                earlier ->
+                    earlier.kind() == definition.kind()
+                        && Names.normalize(earlier.name()).equals(name));
+  }
+
   /** Returns the first generation of {@code name} that has not been dropped. */
   public int getNextGeneration(String name) {
     Set<Integer> droppedGenerations = new HashSet<>();

@@ -6,9 +6,7 @@ import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.tables.row.Values;
 import app.dunhollow.db.tables.schema.Catalog;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.Paths;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -73,14 +71,9 @@ public final class SqlConnection implements AutoCloseable {
       config.setJournalSizeLimit(MAX_IDLE_WAL_BYTES);
       config.enableRecursiveTriggers(true);
       config.setLegacyAlterTable(true);
-      // A savepoint's journal must be able to spill to a file: in memory, each statement would walk
-      // all of it. SQLite's default directories may not be writable for an app.
-      String temporaryDirectory = System.getProperty("java.io.tmpdir");
-      if (Files.isWritable(Paths.get(temporaryDirectory))) {
-        config.setTempStoreDirectory(temporaryDirectory.replace("'", "''"));
-      }
     }
     try {
+      TemporaryDirectory.configureOnce();
       connection = (SQLiteConnection) config.createConnection("jdbc:sqlite:" + file.toUri());
       connection.setLimit(SQLiteLimits.SQLITE_LIMIT_ATTACHED, 0);
       // The driver lowers this to 1 MB. The tokenizer enforces the documented limit instead.

@@ -22,7 +22,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-class FleetAuthorizerTest {
+/** Groups whose only host never answers. */
+class HostedGroupTest {
   @TempDir Path directory;
   @RegisterExtension final TestDevices devices = new TestDevices(() -> directory);
 
@@ -48,6 +49,22 @@ class FleetAuthorizerTest {
           .isInstanceOf(InvalidRequestException.class)
           .hasMessageContaining("authorization is not valid");
       assertThat(device.getGroups()).containsExactly(group);
+    }
+  }
+
+  @Test
+  void memberCannotForgetAnotherMembersWriteThatTheHostsLack() throws Exception {
+    try (ServerSocket silentHost = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      Group founder = devices.foundGroup();
+      Group member = devices.joinGroup("member", founder.createInvitation());
+      founder.changeFleet(createCredential(silentHost.getLocalPort()));
+      founder.execute(TestDevices.INSERT_CHORE, "Sweep");
+      TestDevices.waitForTitles(member, "Sweep");
+
+      assertThatThrownBy(() -> member.forget(false)).hasMessageContaining("hosts lack changes");
+
+      assertThat(TestDevices.queryColumn(member, TestDevices.SELECT_TITLES))
+          .containsExactly("Sweep");
     }
   }
 
