@@ -95,7 +95,10 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   @Override
   public Connection dial(
-      MachineId peer, Address address, Supplier<ByteString> firstFrame, ConnectionListener listener) {
+      MachineId peer,
+      Address address,
+      Supplier<ByteString> firstFrame,
+      ConnectionListener listener) {
     EventLoop loop = threads.getEventLoops().next();
     OutgoingConnection connection =
         new OutgoingConnection(loop, connections, pendingHandshakes, peer, address, listener);

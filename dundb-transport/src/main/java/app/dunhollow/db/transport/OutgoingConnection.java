@@ -1,9 +1,8 @@
 package app.dunhollow.db.transport;
 
-import app.dunhollow.db.core.net.Connection;
-import java.util.function.Supplier;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.net.Connection;
 import app.dunhollow.db.core.net.ConnectionListener;
 import app.dunhollow.db.transport.noise.Handshaker;
 import app.dunhollow.db.transport.packet.EventLoops;
@@ -17,6 +16,7 @@ import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The dialing end of a connection, direct or through a relay. */
@@ -90,14 +90,16 @@ final class OutgoingConnection extends SecureConnection {
     }
   }
 
-  private void sendFirstFlight(PacketSocket socket, Handshaker handshaker, Supplier<ByteString> firstFrame) {
+  private void sendFirstFlight(
+      PacketSocket socket, Handshaker handshaker, Supplier<ByteString> firstFrame) {
     if (isClosed()) {
       return;
     }
     try {
       ByteString frame = firstFrame.get();
-Connection.checkFrameSize(frame);
-initiation = handshaker.initiateHandshake(target.peer(), frame); } catch (IOException | IllegalArgumentException e) {
+      Connection.checkFrameSize(frame);
+      initiation = handshaker.initiateHandshake(target.peer(), frame);
+    } catch (IOException | IllegalArgumentException e) {
       socket.abort(Failures.describeFailure(e));
       return;
     }

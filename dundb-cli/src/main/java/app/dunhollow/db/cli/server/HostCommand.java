@@ -65,6 +65,7 @@ public final class HostCommand extends ServerCommand {
             proxy.getUri());
     SignatureCache.setSlotCount(SIGNATURE_CACHE_SLOT_COUNT);
     Host host = closeOnStop(new Host(options));
+    var unused = host.whenFailed().thenAccept(this::stopWithFailure);
     String addresses = "listen=" + host.getListenAddress().getServerUri().getAuthority();
     if (metrics == null) {
       return addresses;

@@ -88,7 +88,7 @@ public final class FaultTestCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     requireAtLeast("--round-s", roundSeconds, 1);
     requireAtLeast("--groups", groupCount, 1);
-requireAtLeast("--idle-groups", idleGroupCount, 0);
+    requireAtLeast("--idle-groups", idleGroupCount, 0);
     requireAtLeast("--devices", deviceCount, groupCount + 1);
     requireAtLeast("--devices-per-process", devicesPerProcess, 1);
     requireAtLeast("--hosts", hostCount, 3);
@@ -118,7 +118,7 @@ requireAtLeast("--idle-groups", idleGroupCount, 0);
         new ClusterFaultInjector(testbed, devices, workload, recorder, random.nextLong());
     HealObserver observer = new HealObserver(recorder);
     workload.foundIdleGroups(idleGroupCount);
-boolean lastRound = false;
+    boolean lastRound = false;
     for (int round = 0; !lastRound; round++) {
       workload.startRound(round, writesPerSecond);
       injector.injectFaults(round, Duration.ofSeconds(roundSeconds));

@@ -73,13 +73,15 @@ final class Workload {
     Tasks.awaitAll(generators);
   }
 
-void startRound(int round, int writesPerSecond) {
+  void startRound(int round, int writesPerSecond) {
     this.round = round;
     running = true;
     if (isRemovalRound(round)) {
       getOldestActiveGroup().invitation = null;
     } else {
-      for (int index = 0; index < (round == 0 ? activeGroupCount : 1); index++) { foundGroup(devices.size() / 4); }
+      for (int index = 0; index < (round == 0 ? activeGroupCount : 1); index++) {
+        foundGroup(devices.size() / 4);
+      }
     }
     startGenerator(writesPerSecond, this::writeToRandomGroup);
     startGenerator(
@@ -129,7 +131,7 @@ void startRound(int round, int writesPerSecond) {
   }
 
   /** Founds a group, which {@code joinerCount} devices start to join at once. */
- private void foundGroup(int joinerCount) {
+  private void foundGroup(int joinerCount) {
     boolean hosted = groups.size() % 2 == 0;
     List<EmulatedDevice> candidates =
         hosted
@@ -144,8 +146,7 @@ void startRound(int round, int writesPerSecond) {
     }
     group.invitation = recorder.createInvitation(group).orElseThrow();
     groups.add(0, group);
-    for (EmulatedDevice device :
-        Sampling.shuffleItems(devices, random).subList(0, joinerCount)) {
+    for (EmulatedDevice device : Sampling.shuffleItems(devices, random).subList(0, joinerCount)) {
       generators.add(Tasks.runAsync(() -> tryJoin(device, group)));
     }
   }

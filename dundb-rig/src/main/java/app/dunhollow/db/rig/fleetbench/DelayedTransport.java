@@ -1,6 +1,5 @@
 package app.dunhollow.db.rig.fleetbench;
 
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.MachineId;
@@ -13,6 +12,7 @@ import app.dunhollow.db.core.runtime.Scheduler;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +26,10 @@ record DelayedTransport(Transport transport, Scheduler scheduler, int delayMilli
 
   @Override
   public Connection dial(
-      MachineId peer, Address address, Supplier<ByteString> firstFrame, ConnectionListener listener) {
+      MachineId peer,
+      Address address,
+      Supplier<ByteString> firstFrame,
+      ConnectionListener listener) {
     DelayedConnection connection = new DelayedConnection(peer, listener);
     scheduler.schedule(
         (long) DELAYS_PER_DIAL * delayMillis, () -> connection.dial(address, firstFrame));

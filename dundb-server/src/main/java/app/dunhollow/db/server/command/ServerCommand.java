@@ -1,8 +1,9 @@
 package app.dunhollow.db.server.command;
 
+import app.dunhollow.db.core.runtime.Futures;
 import app.dunhollow.db.core.runtime.ResourceStack;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
 import org.jline.utils.Signals;
 
 /**
@@ -11,6 +12,7 @@ import org.jline.utils.Signals;
  */
 public abstract class ServerCommand implements Callable<Integer> {
   private final ResourceStack resources = new ResourceStack();
+  private final CompletableFuture<Void> stopRequested = new CompletableFuture<>();
 
   /**
    * Starts the server, and passes everything that it opens to {@link #closeOnStop}.
@@ -25,17 +27,21 @@ public abstract class ServerCommand implements Callable<Integer> {
     return resources.addResource(resource);
   }
 
+  /** Makes the command close its resources and then throw {@code failure}. Any thread. */
+  protected final void stopWithFailure(RuntimeException failure) {
+    stopRequested.completeExceptionally(failure);
+  }
+
   @Override
   public final Integer call() throws Exception {
     NativeX25519.installInBackground();
     try {
       String addresses = start();
       // A shutdown hook could not choose the exit code without skipping the other hooks.
-      CountDownLatch stopRequested = new CountDownLatch(1);
-      Signals.register("TERM", stopRequested::countDown);
-      Signals.register("INT", stopRequested::countDown);
+      Signals.register("TERM", () -> stopRequested.complete(null));
+      Signals.register("INT", () -> stopRequested.complete(null));
       System.out.println("ready " + addresses);
-      stopRequested.await();
+      Futures.awaitResult(stopRequested);
       return 0;
     } finally {
       resources.close();

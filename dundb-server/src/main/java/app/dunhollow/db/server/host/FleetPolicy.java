@@ -26,7 +26,7 @@ final class FleetPolicy implements HostPolicy {
   /** The hosts whose latest poll failed. */
   private final Set<MachineId> unreachableHosts = ConcurrentHashMap.newKeySet();
 
-private final Set<MachineId> reachedHosts = ConcurrentHashMap.newKeySet();
+  private final Set<MachineId> reachedHosts = ConcurrentHashMap.newKeySet();
 
   /** The hosts whose summaries have all arrived since their last outage and the latest list. */
   private final Set<MachineId> comparedHosts = ConcurrentHashMap.newKeySet();
@@ -61,7 +61,7 @@ private final Set<MachineId> reachedHosts = ConcurrentHashMap.newKeySet();
 
   void markReachable(MachineId host) {
     reachedHosts.add(host);
-unreachableHosts.remove(host);
+    unreachableHosts.remove(host);
   }
 
   void markCompared(MachineId host) {
@@ -142,6 +142,8 @@ unreachableHosts.remove(host);
     return unreachableHosts.contains(host);
   }
 
-@Override
-public boolean hasReached(MachineId host) { return reachedHosts.contains(host); }
+  @Override
+  public boolean hasReached(MachineId host) {
+    return reachedHosts.contains(host);
+  }
 }

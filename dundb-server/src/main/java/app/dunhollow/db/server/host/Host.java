@@ -8,8 +8,8 @@ import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.ResourceStack;
 import app.dunhollow.db.core.runtime.ThreadPoolScheduler;
 import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.Machine;
-import app.dunhollow.db.replication.fleet.FleetHost;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.link.MultiplexedNetwork;
 import app.dunhollow.db.transport.NettyTransport;
@@ -17,7 +17,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.nio.file.Path;
-import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 
 /** An always-on replica of many groups, on real sockets and disks. It holds no content key. */
 public final class Host implements MeterBinder, AutoCloseable {
@@ -32,6 +32,7 @@ public final class Host implements MeterBinder, AutoCloseable {
 
   private final ResourceStack resources = new ResourceStack();
 
+  private final RocksDbEngine storage;
   private final NettyTransport transport;
   private final HostService service;
   private final ThreadPoolScheduler scheduler;
@@ -45,7 +46,8 @@ public final class Host implements MeterBinder, AutoCloseable {
   public Host(HostOptions options) {
     HostListFiles listFiles = new HostListFiles(options.dataDirectory(), options.key().getId());
     NettyTransport.Builder transportBuilder =
-        configureTransport(options, listFiles.readOwnEntry(options.hostList()));
+        configureTransport(
+            options, listFiles.selectListenAddress(options.hostList(), options.listenAddress()));
     try {
       DataDirectory directory =
           DataDirectory.open(options.dataDirectory(), "host", DATA_FORMAT_VERSION);
@@ -54,7 +56,7 @@ public final class Host implements MeterBinder, AutoCloseable {
       listFiles.saveList(hostList);
       Path storageDirectory = directory.getPath().resolve("groups");
       long createdAtMillis = CreationTimeFile.readOrCreate(storageDirectory);
-      HostStorage storage = new RocksDbEngine(storageDirectory);
+      storage = new RocksDbEngine(storageDirectory);
       resources.addResource(storage);
       scheduler = new ThreadPoolScheduler(WORKER_COUNT, BACKGROUND_THREAD_COUNT);
       resources.addResource(scheduler);
@@ -88,6 +90,11 @@ public final class Host implements MeterBinder, AutoCloseable {
     return service.isReady();
   }
 
+  /** Completes with a storage failure after which this host stores nothing until it restarts. */
+  public CompletableFuture<StorageException> whenFailed() {
+    return storage.whenFailed();
+  }
+
   @Override
   public void bindTo(MeterRegistry registry) {
     service.bindTo(registry);
@@ -105,13 +112,11 @@ public final class Host implements MeterBinder, AutoCloseable {
   }
 
   private static NettyTransport.Builder configureTransport(
-      HostOptions options, FleetHost listedHost) {
+      HostOptions options, Address listenAddress) {
     NettyTransport.Builder builder =
         NettyTransport.builder(options.key())
             .maxIncomingConnections(DescriptorBudget.forThisProcess().getConnectionCount())
-            .listen(
-                Objects.requireNonNullElseGet(
-                    options.listenAddress(), () -> listedHost.endpoint().addresses().get(0)));
+            .listen(listenAddress);
     return options.proxyUri() == null ? builder : builder.proxy(options.proxyUri());
   }
 }

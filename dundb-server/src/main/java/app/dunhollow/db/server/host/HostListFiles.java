@@ -1,6 +1,7 @@
 package app.dunhollow.db.server.host;
 
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.fleet.FleetHost;
@@ -9,6 +10,7 @@ import app.dunhollow.db.server.fleet.FleetFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** The host lists that a host keeps in its data directory, so that a restart cannot undo one. */
 record HostListFiles(Path directory, MachineId self) {
@@ -34,9 +36,16 @@ record HostListFiles(Path directory, MachineId self) {
     return stored.getVersion() > configured.getVersion() ? stored : configured;
   }
 
-  /** Returns this host's latest entry. A drained host keeps its address, to redirect devices. */
-  FleetHost readOwnEntry(HostList configured) {
+  /**
+   * Returns {@code requested}, or else this host's latest listed address. A drained host keeps
+   * running to redirect devices, and with an empty directory it finds its key in no list.
+   */
+  Address selectListenAddress(HostList configured, @Nullable Address requested) {
     HostList newest = readNewestList(configured);
+    boolean mayBeDrained = newest.getVersion() > 1;
+    if (requested != null && mayBeDrained) {
+      return requested;
+    }
     FleetHost entry = newest.findHost(self);
     Path lastListed = directory.resolve(LAST_LISTED_FILE);
     if (entry == null && Files.exists(lastListed)) {
@@ -44,9 +53,14 @@ record HostListFiles(Path directory, MachineId self) {
     }
     if (entry == null) {
       throw new InvalidRequestException(
-          "Host key " + self + " is not in version " + newest.getVersion() + " of the host list");
+          "Host key "
+              + self
+              + " is not in version "
+              + newest.getVersion()
+              + " of the host list"
+              + (mayBeDrained ? "; for a drained host, pass --listen" : ""));
     }
-    return entry;
+    return requested != null ? requested : entry.endpoint().addresses().get(0);
   }
 
   void saveList(HostList list) {

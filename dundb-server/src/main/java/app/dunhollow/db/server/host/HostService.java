@@ -59,15 +59,17 @@ public final class HostService implements MeterBinder {
 
   /**
    * Returns how many groups are still to be fetched, handed over or rebuilt; at least 1 until every
-   * reachable host has sent its summaries.
+   * reachable host has sent its summaries, and while writes fail.
    */
   public int getPendingRepairCount() {
     return maintenance.getPendingRepairCount();
   }
 
-  /** Returns whether this host is in the host list and is not shedding load. */
+  /** Returns whether this host is in the host list, can write, and is not shedding load. */
   public boolean isReady() {
-    return peers.isSelfListed() && !shedder.isShedding();
+    return peers.isSelfListed()
+        && !maintenance.context.storage().hasRecentWriteFailure()
+        && !shedder.isShedding();
   }
 
   /** See {@link HostedGroups#closeReplicas}. */

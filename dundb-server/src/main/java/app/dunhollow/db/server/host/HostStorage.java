@@ -36,6 +36,11 @@ public interface HostStorage extends StorageEngine {
   /** While {@code importing}, the engine may defer work that would compete for the disk. */
   default void setImporting(boolean importing) {}
 
+  /** Returns whether a write has failed in the last few seconds. Any thread. */
+  default boolean hasRecentWriteFailure() {
+    return false;
+  }
+
   /** Returns the digest of {@code groupId}, or null if the group is not stored. */
   default @Nullable ByteString findDigest(GroupId groupId) {
     return getStore(groupId).get(DIGEST_KEY);

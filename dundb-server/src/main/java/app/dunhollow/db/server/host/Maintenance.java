@@ -39,7 +39,7 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
         !context.peers().isSelfListed()
             || context.peers().listReachablePeers().stream().allMatch(context.policy()::isCompared);
     return Math.max(
-        compared ? 0 : 1,
+        compared && !context.storage().hasRecentWriteFailure() ? 0 : 1,
         context.policy().getPendingGroupCount() + scrubber.getCorruptGroupCount());
   }
 

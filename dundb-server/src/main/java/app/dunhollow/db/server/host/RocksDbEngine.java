@@ -15,6 +15,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -74,12 +75,17 @@ public final class RocksDbEngine implements HostStorage {
     T call() throws RocksDBException;
   }
 
+  private interface DatabaseWrite {
+    void run() throws RocksDBException;
+  }
+
   private final Path directory;
   private final Deque<AbstractNativeReference> nativeResources = new ArrayDeque<>();
   private final RocksDB database;
   private final WriteOptions syncedWrite;
   private final WriteOptions unsyncedWrite;
   private final WriteOptions unloggedWrite;
+  private final WriteFailures writeFailures = new WriteFailures();
   private final AtomicLong groupCount = new AtomicLong();
   private final AtomicBoolean importing = new AtomicBoolean();
 
@@ -149,7 +155,7 @@ public final class RocksDbEngine implements HostStorage {
     callDatabase(
         () -> {
           try (FlushOptions options = new FlushOptions().setWaitForFlush(true)) {
-            database.flush(options);
+            runWrite(() -> database.flush(options));
           }
           return true;
         });
@@ -168,6 +174,16 @@ public final class RocksDbEngine implements HostStorage {
             return newImporting;
           });
     }
+  }
+
+  @Override
+  public boolean hasRecentWriteFailure() {
+    return writeFailures.hasRecentFailure();
+  }
+
+  /** See {@link WriteFailures#whenFatal}. */
+  CompletableFuture<StorageException> whenFailed() {
+    return writeFailures.whenFatal();
   }
 
   @Override
@@ -258,6 +274,14 @@ public final class RocksDbEngine implements HostStorage {
     }
   }
 
+  private void runWrite(DatabaseWrite write) {
+    try {
+      write.run();
+    } catch (RocksDBException e) {
+      throw writeFailures.recordFailure(translateException(e));
+    }
+  }
+
   private StorageException translateException(RocksDBException cause) {
     String message = "Host storage " + directory + " failed: " + cause.getMessage();
     Status status = cause.getStatus();
@@ -328,7 +352,7 @@ public final class RocksDbEngine implements HostStorage {
         for (ByteString key : keys) {
           batch.delete(key.toByteArray());
         }
-        database.write(syncedWrite, batch);
+        runWrite(() -> database.write(syncedWrite, batch));
       }
       return true;
     }
@@ -349,7 +373,7 @@ public final class RocksDbEngine implements HostStorage {
             batch.put(key, change.getValue().toByteArray());
           }
         }
-        database.write(options, batch);
+        runWrite(() -> database.write(options, batch));
       }
       listed = true;
       return firstCommit;

@@ -64,7 +64,11 @@ class HostTest {
     files.saveList(drained);
 
     assertThat(files.readNewestList(hostList).getVersion()).isEqualTo(2);
-    assertThat(files.readOwnEntry(drained)).isEqualTo(hostList.getHosts().get(0));
+    assertThat(files.selectListenAddress(drained, null)).isEqualTo(EPHEMERAL_ADDRESS);
+    HostListFiles erased = new HostListFiles(directory.resolve("empty"), key.getId());
+    assertThatThrownBy(() -> erased.selectListenAddress(drained, null))
+        .hasMessageContaining("--listen");
+    assertThat(erased.selectListenAddress(drained, EPHEMERAL_ADDRESS)).isEqualTo(EPHEMERAL_ADDRESS);
     HostList foreign =
         HostList.create(Identity.generate(random), 3, hostList.getHosts(), List.of());
     assertThatThrownBy(() -> files.readNewestList(foreign))

@@ -118,6 +118,26 @@ class RocksDbEngineTest {
   }
 
   @Test
+  void ioErrorIsFatalBecauseLaterCommitsFailToo() throws IOException {
+    Path storage = directory.resolve("storage");
+    try (RocksDbEngine engine = new RocksDbEngine(storage)) {
+      GroupStore store = engine.getStore(createGroupId(0));
+      store.commit(generateChanges());
+      assertThat(engine.whenFailed()).isNotDone();
+      assertThat(engine.hasRecentWriteFailure()).isFalse();
+
+      Path moved = Files.move(storage, directory.resolve("moved"));
+      assertThatThrownBy(engine::flushImports).isInstanceOf(StorageException.class);
+      Files.move(moved, storage);
+
+      assertThatThrownBy(() -> store.commit(generateChanges()))
+          .isInstanceOf(StorageException.class);
+      assertThat(engine.whenFailed()).isCompleted();
+      assertThat(engine.hasRecentWriteFailure()).isTrue();
+    }
+  }
+
+  @Test
   void callAfterCloseFails() {
     StorageEngine engine = new RocksDbEngine(directory);
     GroupStore store = engine.getStore(createGroupId(0));

@@ -37,7 +37,8 @@ final class TestMachine implements AutoCloseable {
 
   RecordingConnection dial(TestMachine peer, Address address, ByteString firstFrame) {
     RecordingConnection recording = new RecordingConnection();
-    recording.connection = transport.dial(peer.identity.getId(), address, () -> firstFrame, recording);
+    recording.connection =
+        transport.dial(peer.identity.getId(), address, () -> firstFrame, recording);
     return recording;
   }
 
