@@ -1,5 +1,6 @@
 package app.dunhollow.db.rig.simulator;
 
+import app.dunhollow.db.replication.ConnectedPeer;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.MachineId;
@@ -31,6 +32,7 @@ final class Connectivity {
   private final List<HostReplica> hosts;
   private final Set<SimulatedReplica> readers = new HashSet<>();
   private final Set<SimulatedReplica> settledDevices = new HashSet<>();
+  private final Set<MachineId> reinstatedDevices;
   private boolean allLinksWork = true;
 
   /** Includes the running owners among the hosts, and the running synced members. */
@@ -45,8 +47,9 @@ final class Connectivity {
             .toList();
     List<SimulatedReplica> replicas = new ArrayList<>(hosts);
     group.getDevices().stream().filter(DeviceReplica::isMember).forEach(replicas::add);
+    reinstatedDevices = group.findReinstatedDevices(replicas);
     replicas.stream()
-        .filter(replica -> replica instanceof DeviceReplica && hasSufficientUpstream(replica))
+        .filter(replica -> replica instanceof DeviceReplica device && hasSufficientUpstream(device))
         .forEach(settledDevices::add);
     for (SimulatedReplica replica : replicas) {
       if (replica instanceof DeviceReplica device && device.getState() == JoinState.READ_ONLY) {
@@ -68,6 +71,13 @@ final class Connectivity {
 
   List<SimulatedReplica> getNeighbors(SimulatedReplica replica) {
     return neighbors.getOrDefault(replica, List.of());
+  }
+
+  /** Returns the devices whose commits some replica may refuse. */
+  Set<MachineId> findRestrictedAuthors() {
+    Set<MachineId> restricted = new HashSet<>(group.findRestrictedDevices());
+    restricted.removeAll(reinstatedDevices);
+    return restricted;
   }
 
   boolean isFullyHealed() {
@@ -142,9 +152,9 @@ final class Connectivity {
 
   Map<SimulatedReplica, BitSet> readDeliverableWrites() {
     Map<SimulatedReplica, BitSet> writes = new HashMap<>();
+    Set<MachineId> restricted = findRestrictedAuthors();
     LostRecords lostRecords = new LostRecords(this);
-    getReplicas()
-        .forEach(replica -> writes.put(replica, lostRecords.findDeliverableWrites(replica)));
+    getReplicas().forEach(replica -> writes.put(replica, lostRecords.findDeliverableWrites(replica, restricted)));
     return writes;
   }
 
@@ -173,8 +183,8 @@ final class Connectivity {
         && (knowsAddress(target, dialer) || !settledDevices.contains(dialer));
   }
 
-  /** A device need not dial members if its best-ranked reachable host reaches all other hosts. */
-  private boolean hasSufficientUpstream(SimulatedReplica device) {
+  /** A device need not dial members if its upstream reaches all other hosts. That is its best-ranked reachable host, or the host on which it has already settled. */
+  private boolean hasSufficientUpstream(DeviceReplica device) {
     List<Endpoint> knownHosts = device.getMembership().getHosts();
     List<HostReplica> runningHosts =
         knownHosts.stream()
@@ -184,10 +194,12 @@ final class Connectivity {
                         .filter(host -> host.isRunning() && host.getId().equals(known.id())))
             .map(host -> host.getReplica(group))
             .toList();
+    List<ConnectedPeer> peers = device.getReplica().listPeers();
+    MachineId onlyPeer = peers.size() == 1 ? peers.get(0).id() : null;
     return runningHosts.size() == knownHosts.size()
         && runningHosts.stream()
             .filter(host -> isLinked(device, host))
-            .limit(1)
+            .filter(host -> host.getId().equals(onlyPeer) || runningHosts.stream().takeWhile(better -> !better.equals(host)).noneMatch(better -> isLinked(device, better)))
             .anyMatch(upstream -> runningHosts.stream().allMatch(host -> isLinked(upstream, host)));
   }
 

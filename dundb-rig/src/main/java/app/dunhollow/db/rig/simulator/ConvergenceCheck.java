@@ -114,7 +114,7 @@ final class ConvergenceCheck {
   private List<Delivery> listPending(LongUnaryOperator computeLimit) {
     List<Delivery> pending = new ArrayList<>();
     for (HealedGroup healed : groups) {
-      Set<MachineId> restricted = healed.group().findRestrictedDevices();
+      Set<MachineId> restricted = healed.connectivity().findRestrictedAuthors();
       for (List<SimulatedReplica> component : findMemberComponents(healed)) {
         for (SimulatedReplica replica : component) {
           if (replica instanceof DeviceReplica device) {

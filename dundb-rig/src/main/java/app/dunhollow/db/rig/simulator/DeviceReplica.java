@@ -40,6 +40,7 @@ final class DeviceReplica extends SimulatedReplica {
   final SimulatedDevice device;
   private final World world;
   private final List<TrackedInvitation> invitations;
+  private final BitSet acknowledgedWrites = new BitSet();
   private @Nullable DeviceDatabase database;
   private DeviceView view;
   private boolean synced;
@@ -160,14 +161,16 @@ final class DeviceReplica extends SimulatedReplica {
       return view;
     }
     DeviceView current = getDatabase().readView();
+    BitSet missing = WriteLedger.findMissing(view.writes(), current.writes());
+    Invariant.READ_OWN_WRITES.check(
+        !missing.intersects(acknowledgedWrites), () -> this + " no longer shows " + missing);
     if (synced) {
-      BitSet missing = WriteLedger.findMissing(view.writes(), current.writes());
       Invariant.DURABLE_WRITES.check(
           missing.isEmpty() || mayRebuild(), () -> this + " has lost " + missing);
       Invariant.WRITABLE_ONCE_SYNCED.check(
           getState() == JoinState.WRITABLE
-              || (getState() == JoinState.READ_ONLY && world.scenario.changesMembership())
-              || (getState() == JoinState.REMOVED && group.hasRevocations()),
+              || (getState() == JoinState.READ_ONLY && getMembership().getRole(getId()) == Role.READER)
+              || (getState() == JoinState.REMOVED && group.findRestrictedDevices().contains(getId())),
           () -> this + " had synced, and is now " + getState());
     } else if (isMember()) {
       checkOpenedGate(current);
@@ -188,6 +191,10 @@ final class DeviceReplica extends SimulatedReplica {
 
   Observations getObservations() {
     return new Observations(group, observe(), synced, reader, List.copyOf(invitations));
+  }
+
+  void recordAcknowledgement(Write write) {
+    acknowledgedWrites.set(write.number());
   }
 
   /** Records that this disk must hold {@code write} from now on. */
@@ -217,9 +224,8 @@ final class DeviceReplica extends SimulatedReplica {
    * A device that has lost its role, and any reader, cannot vouch for a former writer's commits.
    */
   @Override
-  BitSet getDeliverableWrites() {
+  BitSet getDeliverableWrites(Set<MachineId> restricted) {
     BitSet writes = getHeldWrites();
-    Set<MachineId> restricted = group.findRestrictedDevices();
     if (reader || restricted.contains(getId())) {
       writes.andNot(group.ledger.findWritesBy(restricted));
     }
@@ -228,7 +234,7 @@ final class DeviceReplica extends SimulatedReplica {
 
   /** A reader that holds a refused commit of a removed device erases its copy and syncs again. */
   private boolean mayRebuild() {
-    return (reader || getState() == JoinState.READ_ONLY) && group.hasRevocations();
+    return (reader || getState() == JoinState.READ_ONLY) && readGate().getErasedForCount() > 0 && !group.findRestrictedDevices().isEmpty();
   }
 
   private Set<ByteString> readControlHashes() {
@@ -246,13 +252,11 @@ final class DeviceReplica extends SimulatedReplica {
       world.scheduler.execute(
           () -> Invariant.EQUAL_WRITES_EQUAL_ROWS.check(false, () -> this + " reports " + error));
     }
-    if (error != null
-        && error.code().equals(ErrorCode.STORAGE_FAILURE.name())
-        && corruptKeys.isEmpty()) {
+    if (error != null && error.code().equals(ErrorCode.STORAGE_FAILURE.name())) {
       world.scheduler.execute(
           () ->
               Invariant.NO_UNEXPECTED_EXCEPTION.check(
-                  false, () -> this + " reloads without a disk fault: " + error));
+                  false, () -> this + " reloads without a full disk: " + error));
     }
     if (!synced && isMember()) {
       world.scheduler.execute(this::observe);

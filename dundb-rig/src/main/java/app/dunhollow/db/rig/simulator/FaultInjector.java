@@ -167,6 +167,7 @@ final class FaultInjector {
       world.trace.logEvent(original + " is cloned");
       world.trace.countState(RareState.DEVICE_CLONED);
       world.hasReplacedDisks = true;
+      world.replacedDevices.add(original.getId());
       recoverMachine(SimulatedDevice.create(world, original.identity, original.createBackup()));
     }
   }

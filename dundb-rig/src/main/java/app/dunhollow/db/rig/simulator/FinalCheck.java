@@ -84,7 +84,7 @@ final class FinalCheck {
 
   private void checkEqualWrites(List<SimulatedReplica> component) {
     Map<SimulatedReplica, BitSet> deliverable = connectivity.readDeliverableWrites();
-    Set<MachineId> restricted = group.findRestrictedDevices();
+    Set<MachineId> restricted = connectivity.findRestrictedAuthors();
     for (SimulatedReplica replica : component) {
       BitSet expected = new BitSet();
       connectivity
@@ -156,18 +156,20 @@ final class FinalCheck {
     ReplicaStatus status = device.getStatus();
     if (status.state() == JoinState.REJECTED) {
       String code = requireNonNull(status.lastError()).code();
-      boolean limited = device.getLastInvitation().options().maxUses() > 0;
+      TrackedInvitation invitation = device.getLastInvitation();
+      boolean limited = invitation.options().maxUses() > 0;
       boolean justified =
           switch (code) {
             case "INVITATION_EXHAUSTED" -> limited;
             // No lifetime ends in a simulation, but the admitters can lose their count of the uses.
             case "INVITATION_EXPIRED" ->
                 limited
-                    && (world.hasReplacedDisks
+                    && (!world.replacedHosts.isEmpty() || world.replacedDevices.contains(invitation.inviter())
                         || world.trace.hasReached(RareState.CLOCK_JUMPED)
-                        || world.features.containsKey(Feature.FLEET_CHANGES));
+                        || world.trace.hasReached(RareState.FLEET_ADDED_TO_GROUP) || (world.hostList != null && world.hostList.getVersion() > 1));
             case "GROUP_DELETED" -> group.deleted;
-            default -> group.hasRevocations();
+            default -> group.revokedInvitationIds.contains(invitation.issued().invitationId())
+ || group.findRestrictedDevices().contains(invitation.inviter()) || group.findRestrictedDevices().contains(device.getId());
           };
       Invariant.JOIN_COMPLETES.check(justified, () -> device + " was rejected with " + code);
       world.trace.countState(

@@ -1,5 +1,6 @@
 package app.dunhollow.db.rig.simulator;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.store.RecordType;
@@ -32,8 +33,8 @@ final class LostRecords {
    * Returns the writes that {@code replica} must pass on. A writer signs a snapshot of its rows.
    * Any other machine can send only the part of its log before a lost record.
    */
-  BitSet findDeliverableWrites(SimulatedReplica replica) {
-    BitSet writes = replica.getDeliverableWrites();
+  BitSet findDeliverableWrites(SimulatedReplica replica, Set<MachineId> restricted) {
+    BitSet writes = replica.getDeliverableWrites(restricted);
     Set<ByteString> lostKeys = keysByReplica.getOrDefault(replica, Set.of());
     if ((lostKeys.isEmpty() && !replica.hasDetachedItems())
         || (replica instanceof DeviceReplica device && device.getState() == JoinState.WRITABLE)) {

@@ -225,6 +225,7 @@ final class MembershipWorkload {
         new TrackedInvitation(
             issued,
             options,
+            inviter.getId(),
             inviter.getMembership().getHosts().size(),
             inviter.getHeldWrites(),
             new HashSet<>());

@@ -36,6 +36,7 @@ final class RowChecker {
       Predicate<Write> mayArriveLate,
       Set<ByteString> controlHashes) {
     List<Write> held = view.writes().stream().mapToObj(ledger::getWrite).toList();
+    checkNotes(device, view, held);
     for (Write write : held) {
       BitSet missing = WriteLedger.findMissing(write.seen(), view.writes());
       if (!missing.isEmpty()
@@ -45,7 +46,6 @@ final class RowChecker {
       Invariant.CAUSAL_CLOSURE.check(
           missing.isEmpty(), () -> device + " holds " + write + " without " + missing);
     }
-    checkNotes(device, view, held);
     for (long key = 0; key < Schema.ITEM_COUNT; key++) {
       long itemKey = key;
       List<Write> changes = held.stream().filter(write -> write.changesItem(itemKey)).toList();

@@ -125,6 +125,7 @@ final class RowWorkload {
     world.trace.countStateIf(addsColumn, RareState.COLUMN_ADDED);
     world.trace.countStateIf(write.kind() == Write.Kind.DROP_SCRATCH, RareState.TABLE_DROPPED);
     device.group.ledger.recordAcknowledgement(write, entryHash);
+    device.recordAcknowledgement(write);
     if (device.machine.isRunning()) {
       Invariant.READ_OWN_WRITES.check(
           device.observe().writes().get(write.number()),

@@ -1,5 +1,6 @@
 package app.dunhollow.db.rig.simulator;
 
+import app.dunhollow.db.replication.membership.InvitationView;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.membership.Founding;
@@ -31,6 +32,9 @@ final class SimulatedGroup {
 
   /** The members that any admin has tried to give a role below admin. */
   final Set<String> demotedMemberIds = new HashSet<>();
+
+  /** The invitations that the records of some replicas have revoked. */
+  final Set<String> revokedInvitationIds = new HashSet<>();
 
   /** The keys that have synced on some disk. */
   final Set<MachineId> admittedDevices = new HashSet<>();
@@ -91,10 +95,9 @@ final class SimulatedGroup {
   /** Returns false once a majority of the admitters may have lost a use without knowing it. */
   boolean canCountUses(TrackedInvitation invitation) {
     return invitation.hostCount() == 0
-        ? !world.trace.hasReached(RareState.DEVICE_RESTORED)
-            && !world.trace.hasReached(RareState.DEVICE_CLONED)
+        ? !world.replacedDevices.contains(invitation.inviter())
         : !world.trace.hasReached(RareState.HOST_RESTORED)
-            || world.hostDiskLossCount <= (invitation.hostCount() - 1) / 2;
+            || world.replacedHosts.size() <= (invitation.hostCount() - 1) / 2;
   }
 
   /** Returns the membership that the stored control records of {@code replicas} give together. */
@@ -122,8 +125,30 @@ final class SimulatedGroup {
     return restrictedDevices;
   }
 
+  /**
+   * Returns the restricted devices that are confirmed writers again, by the records of each of
+   * {@code replicas} and by all records together. Nobody may refuse their commits.
+   */
+  Set<MachineId> findReinstatedDevices(Collection<SimulatedReplica> replicas) {
+    Set<MachineId> reinstated = new HashSet<>(findRestrictedDevices());
+    if (!reinstated.isEmpty()) {
+      List<Membership> memberships = new ArrayList<>(List.of(readMembership(getReplicas())));
+      replicas.stream()
+          .filter(SimulatedReplica::hasFounding)
+          .forEach(replica -> memberships.add(replica.getMembership()));
+      for (Membership membership : memberships) {
+        reinstated.removeIf(
+            device -> !membership.isWriter(device) || membership.isUnconfirmed(device));
+      }
+    }
+    return reinstated;
+  }
+
   /** Adds the devices that {@code membership} restricts to {@link #findRestrictedDevices}. */
   void recordRestrictions(Membership membership) {
+    membership.getInvitations().stream()
+        .filter(InvitationView::revoked)
+        .forEach(invitation -> revokedInvitationIds.add(invitation.invitationId()));
     Set<MachineId> devices = new HashSet<>(admittedDevices);
     getDevices().forEach(device -> devices.add(device.getId()));
     for (MachineId device : devices) {
@@ -138,7 +163,8 @@ final class SimulatedGroup {
   /** After the loss of a disk, stops requiring the writes of which no copy is left. */
   void discardDestroyedWrites() {
     BitSet survivors = new BitSet();
-    getReplicas().forEach(replica -> survivors.or(replica.getDeliverableWrites()));
+    Set<MachineId> restricted = findRestrictedDevices();
+    getReplicas().forEach(replica -> survivors.or(replica.getDeliverableWrites(restricted)));
     BitSet destroyed = ledger.retainSurvivors(survivors);
     if (!destroyed.isEmpty()) {
       world.trace.logEvent("the last copy of " + destroyed + nameSuffix + " is destroyed");

@@ -51,8 +51,9 @@ record SimulatedHostStorage(SimulatedHost host) implements HostStorage {
     replica.eraseStore();
     world.trace.logEvent(replica + " erases its replica");
     world.trace.countState(RareState.REPLICA_ERASED_BY_HOST);
-    if (world.hostDiskLossCount > 0) {
-      // An owner may have lost its disk after it had confirmed the handover.
+    if (world.replacedHosts.size() >= world.scenario.hostCount()
+        || world.trace.hasReached(RareState.LOG_TRUNCATED)) {
+      // Each owner may have lost its copy after it had confirmed the handover.
       replica.group.discardDestroyedWrites();
     } else {
       world.hosts.forEach(

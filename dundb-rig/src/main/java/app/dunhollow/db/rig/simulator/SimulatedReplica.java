@@ -35,8 +35,8 @@ abstract class SimulatedReplica {
   /** Returns the writes that this replica is known to hold; none for a joiner. */
   abstract BitSet getHeldWrites();
 
-  /** Returns the held writes that other machines must accept from this one. */
-  BitSet getDeliverableWrites() {
+  /** Returns the held writes that other machines must accept from this one, given the {@code restricted} authors. */
+  BitSet getDeliverableWrites(Set<MachineId> restricted) {
     return getHeldWrites();
   }
 
@@ -79,7 +79,7 @@ abstract class SimulatedReplica {
     return machine + group.nameSuffix;
   }
 
-  private GateRecord readGate() {
+  final GateRecord readGate() {
     return new RecordStore(getStore())
         .getMessageOrEmpty(RecordType.GATE.createKey(), GateRecord.parser());
   }

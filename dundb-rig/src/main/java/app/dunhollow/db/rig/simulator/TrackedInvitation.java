@@ -16,6 +16,7 @@ import java.util.Set;
 record TrackedInvitation(
     IssuedInvitation issued,
     InvitationOptions options,
+    MachineId inviter,
     int hostCount,
     BitSet inviterWrites,
     Set<MachineId> admittedDevices) {}

@@ -1,5 +1,6 @@
 package app.dunhollow.db.rig.simulator;
 
+import java.util.HashSet;
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
@@ -39,7 +40,11 @@ final class World {
   /** Whether a disk has been erased, restored or cloned. */
   boolean hasReplacedDisks;
 
-  int hostDiskLossCount;
+  /** The hosts and the devices whose disks have been erased, restored or cloned. */
+  final Set<MachineId> replacedHosts = new HashSet<>();
+
+  final Set<MachineId> replacedDevices = new HashSet<>();
+
   int createdDeviceCount;
 
   World(
@@ -93,7 +98,7 @@ final class World {
   /** Records that the disk of {@code machine} was destroyed, with all that only it held. */
   void recordDiskLoss(SimulatedMachine machine, RareState kind) {
     hasReplacedDisks = true;
-    hostDiskLossCount += machine instanceof SimulatedHost ? 1 : 0;
+    (machine instanceof SimulatedHost ? replacedHosts : replacedDevices).add(machine.getId());
     trace.logEvent(machine + ": " + kind);
     trace.countState(kind);
     groups.forEach(SimulatedGroup::discardDestroyedWrites);
