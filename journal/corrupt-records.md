@@ -40,4 +40,5 @@ appends all items at once, and signs a snapshot for the lost one.
 | --- | --- | --- |
 | 578, 625 | The new snapshot was later than a running join's target, so the joiner could not prove that it held the target. | It asks for a new target. |
 | 1175 | A joiner deleted a partly installed snapshot with a corrupt chunk, and the repair of that chunk reloaded the group. | No repair is needed. |
+| 16009 | A control record that was corrupt during a replay stayed unapplied, so the device never built a snapshot again. | It counts as applied once it is readable. |
 | By reading | A corrupt chunk stopped the installation of a received snapshot after its log item was appended, so the rows stayed incomplete. | The chunks are verified first. |

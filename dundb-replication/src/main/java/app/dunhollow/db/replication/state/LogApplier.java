@@ -277,7 +277,10 @@ public final class LogApplier {
       return;
     }
     Entry entry = Entry.parse(groupId, item.getEntry());
-    if (!entry.isControl()) {
+    if (entry.isControl()) {
+      // It was deferred while it was corrupt.
+      markApplied(position);
+    } else {
       applyCommit(entry, position, keyRing);
     }
   }

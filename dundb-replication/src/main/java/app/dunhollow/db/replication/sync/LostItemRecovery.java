@@ -47,13 +47,10 @@ final class LostItemRecovery {
     snapshots = state.getSnapshots();
   }
 
-  /**
-   * Takes the next step for the unanswered {@code requests}, by ascending record key. The log must
-   * be durable.
-   */
+  /** Takes the next step for the unanswered {@code requests}, by ascending record key. */
   void recoverRecords(SortedMap<ByteString, RepairRequest> requests) {
-    // The end of a build reassigns the log items that existed at its start.
-    if (scheduler.isBuilding()) {
+    // A build reads only committed rows, and reassigns the log items that existed at its start.
+    if (state.getStore().hasChanges() || scheduler.isBuilding()) {
       return;
     }
     for (Map.Entry<ByteString, RepairRequest> request : requests.entrySet()) {

@@ -1,10 +1,10 @@
 package app.dunhollow.db.rig.simulator;
 
-import app.dunhollow.db.replication.ConnectedPeer;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.ConnectedPeer;
 import app.dunhollow.db.replication.JoinState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -154,7 +154,9 @@ final class Connectivity {
     Map<SimulatedReplica, BitSet> writes = new HashMap<>();
     Set<MachineId> restricted = findRestrictedAuthors();
     LostRecords lostRecords = new LostRecords(this);
-    getReplicas().forEach(replica -> writes.put(replica, lostRecords.findDeliverableWrites(replica, restricted)));
+    getReplicas()
+        .forEach(
+            replica -> writes.put(replica, lostRecords.findDeliverableWrites(replica, restricted)));
     return writes;
   }
 
@@ -183,7 +185,10 @@ final class Connectivity {
         && (knowsAddress(target, dialer) || !settledDevices.contains(dialer));
   }
 
-  /** A device need not dial members if its upstream reaches all other hosts. That is its best-ranked reachable host, or the host on which it has already settled. */
+  /**
+   * A device need not dial members if its upstream reaches all other hosts. That is its best-ranked
+   * reachable host, or the host on which it has already settled.
+   */
   private boolean hasSufficientUpstream(DeviceReplica device) {
     List<Endpoint> knownHosts = device.getMembership().getHosts();
     List<HostReplica> runningHosts =
@@ -199,7 +204,12 @@ final class Connectivity {
     return runningHosts.size() == knownHosts.size()
         && runningHosts.stream()
             .filter(host -> isLinked(device, host))
-            .filter(host -> host.getId().equals(onlyPeer) || runningHosts.stream().takeWhile(better -> !better.equals(host)).noneMatch(better -> isLinked(device, better)))
+            .filter(
+                host ->
+                    host.getId().equals(onlyPeer)
+                        || runningHosts.stream()
+                            .takeWhile(better -> !better.equals(host))
+                            .noneMatch(better -> isLinked(device, better)))
             .anyMatch(upstream -> runningHosts.stream().allMatch(host -> isLinked(upstream, host)));
   }
 

@@ -126,6 +126,7 @@ final class DeviceReplica extends SimulatedReplica {
   boolean hasErasedRows() {
     return group.deleted
         && (group.readMembership(List.of(this)).isDeleted()
+            || hasDetachedItems()
             || (!corruptKeys.isEmpty() && getDatabase().hasUnappliedItems()));
   }
 
@@ -169,8 +170,10 @@ final class DeviceReplica extends SimulatedReplica {
           missing.isEmpty() || mayRebuild(), () -> this + " has lost " + missing);
       Invariant.WRITABLE_ONCE_SYNCED.check(
           getState() == JoinState.WRITABLE
-              || (getState() == JoinState.READ_ONLY && getMembership().getRole(getId()) == Role.READER)
-              || (getState() == JoinState.REMOVED && group.findRestrictedDevices().contains(getId())),
+              || (getState() == JoinState.READ_ONLY
+                  && getMembership().getRole(getId()) == Role.READER)
+              || (getState() == JoinState.REMOVED
+                  && group.findRestrictedDevices().contains(getId())),
           () -> this + " had synced, and is now " + getState());
     } else if (isMember()) {
       checkOpenedGate(current);
@@ -234,7 +237,9 @@ final class DeviceReplica extends SimulatedReplica {
 
   /** A reader that holds a refused commit of a removed device erases its copy and syncs again. */
   private boolean mayRebuild() {
-    return (reader || getState() == JoinState.READ_ONLY) && readGate().getErasedForCount() > 0 && !group.findRestrictedDevices().isEmpty();
+    return (reader || getState() == JoinState.READ_ONLY)
+        && readGate().getErasedForCount() > 0
+        && !group.findRestrictedDevices().isEmpty();
   }
 
   private Set<ByteString> readControlHashes() {

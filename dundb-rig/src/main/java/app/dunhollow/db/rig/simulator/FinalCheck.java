@@ -164,12 +164,16 @@ final class FinalCheck {
             // No lifetime ends in a simulation, but the admitters can lose their count of the uses.
             case "INVITATION_EXPIRED" ->
                 limited
-                    && (!world.replacedHosts.isEmpty() || world.replacedDevices.contains(invitation.inviter())
+                    && (!world.replacedHosts.isEmpty()
+                        || world.replacedDevices.contains(invitation.inviter())
                         || world.trace.hasReached(RareState.CLOCK_JUMPED)
-                        || world.trace.hasReached(RareState.FLEET_ADDED_TO_GROUP) || (world.hostList != null && world.hostList.getVersion() > 1));
+                        || world.trace.hasReached(RareState.FLEET_ADDED_TO_GROUP)
+                        || (world.hostList != null && world.hostList.getVersion() > 1));
             case "GROUP_DELETED" -> group.deleted;
-            default -> group.revokedInvitationIds.contains(invitation.issued().invitationId())
- || group.findRestrictedDevices().contains(invitation.inviter()) || group.findRestrictedDevices().contains(device.getId());
+            default ->
+                group.revokedInvitationIds.contains(invitation.issued().invitationId())
+                    || group.findRestrictedDevices().contains(invitation.inviter())
+                    || group.findRestrictedDevices().contains(device.getId());
           };
       Invariant.JOIN_COMPLETES.check(justified, () -> device + " was rejected with " + code);
       world.trace.countState(

@@ -1,9 +1,9 @@
 package app.dunhollow.db.rig.simulator;
 
-import app.dunhollow.db.replication.membership.InvitationView;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.membership.Founding;
+import app.dunhollow.db.replication.membership.InvitationView;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.state.ReplicaState;

@@ -35,7 +35,10 @@ abstract class SimulatedReplica {
   /** Returns the writes that this replica is known to hold; none for a joiner. */
   abstract BitSet getHeldWrites();
 
-  /** Returns the held writes that other machines must accept from this one, given the {@code restricted} authors. */
+  /**
+   * Returns the held writes that other machines must accept from this one, given the {@code
+   * restricted} authors.
+   */
   BitSet getDeliverableWrites(Set<MachineId> restricted) {
     return getHeldWrites();
   }

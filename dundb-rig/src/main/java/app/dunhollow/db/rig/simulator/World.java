@@ -1,6 +1,5 @@
 package app.dunhollow.db.rig.simulator;
 
-import java.util.HashSet;
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
@@ -12,6 +11,7 @@ import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.replication.fleet.HostList;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -38,8 +38,12 @@ final class WriteLedger {
   }
 
   void recordAcknowledgement(Write write, ByteString entryHash) {
-    writesByEntryHash.put(entryHash, write);
+    recordEntry(write, entryHash);
     requiredWrites.set(write.number());
+  }
+
+  void recordEntry(Write write, ByteString entryHash) {
+    writesByEntryHash.put(entryHash, write);
   }
 
   /** Returns the acknowledged writes whose last copy has not been destroyed. */
