@@ -42,6 +42,7 @@ final class DeviceTopology extends Topology {
   private final long startMillis;
   private final FleetHandover handover;
   private final MemberTree tree;
+private final UpstreamHistory history;
 
   private final MemberSelector memberSelector;
   private final Comparator<MachineId> rankOrder =
@@ -63,13 +64,19 @@ final class DeviceTopology extends Topology {
     handover = new FleetHandover(context);
     tree = new MemberTree(context);
 
-    memberSelector = new MemberSelector(context, rankOrder, tree);
+    history = new UpstreamHistory(context);
+memberSelector = new MemberSelector(context, rankOrder, tree, history);
     startMillis = context.getNowMillis();
     upstreamSinceMillis = startMillis;
     settledMillis = startMillis;
   }
 
   @Override
+void detectChanges() {
+context.markTopologyChangedIf(memberSelector.isSearchPostponed() && !context.holdings.wasIdleAt(context.getNowMillis()));
+}
+
+@Override
   void update() {
     hosts = context.state.getMembership().getHosts();
     Map<PeerInstance, Session> sessionsByPeer = new LinkedHashMap<>();
@@ -80,7 +87,8 @@ final class DeviceTopology extends Topology {
     selectUpstream(sessionsByPeer);
     // A member behind a one-way link can open a session, which must not end the search for others.
     searching = upstream == null || (searching && !upstream.getChannel().isAnswered());
-    memberSelector.update(searching ? null : upstream, sessionsByPeer.values());
+    history.recordUpstream(searching ? null : upstream);
+memberSelector.update(searching ? null : upstream, sessionsByPeer.values());
     List<Endpoint> uninformedHosts = handover.listUninformedHosts();
     settled = isSettled();
     List<Candidate> candidates = new ArrayList<>(settled ? List.of() : listCandidates());
@@ -257,7 +265,7 @@ final class DeviceTopology extends Topology {
   /** Returns whether {@code peer} is a host, and the better ones are probably unreachable. */
   private boolean isExpectedHost(Endpoint peer) {
     return hosts.contains(peer)
-        && (peer.id().equals(memberSelector.getPreviousUpstream())
+        && (peer.id().equals(history.getPreviousUpstream())
             || hosts.subList(0, hosts.indexOf(peer)).stream()
                 .map(Endpoint::id)
                 .allMatch(context::hasDialFailed));

@@ -61,7 +61,8 @@ final class HostTopology extends Topology {
    * Requests a sync if a device has added an entry or a snapshot or awaits a majority, or a record
    * is corrupt.
    */
-  void detectChanges() {
+  @Override
+void detectChanges() {
     long version = computeContentVersion();
     if (!syncRequested
         && context.usedByDevice

@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.sync;
 
+import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.link.DialPriority;
@@ -23,15 +24,13 @@ import org.jspecify.annotations.Nullable;
 final class MemberSelector {
   private static final int BEST_RANKED_COUNT = 3;
 
-  /** When all connections fail, each of the remaining ones is the upstream for a moment. */
-  private static final long MIN_UPSTREAM_MILLIS = 1_000;
-
   /** The rest of a sweep that was running when the first member answered, and a connection. */
   private static final long LINGER_MILLIS = 5_000;
 
   private final SyncContext context;
   private final Comparator<MachineId> rankOrder;
   private final MemberTree tree;
+private final UpstreamHistory history;
   private final MemberSample sample;
 
   /** The other devices that have an address, as of {@link #membershipVersion}. */
@@ -46,12 +45,10 @@ final class MemberSelector {
   private int deviceCount;
 
   private long searchStartMillis;
-  private @Nullable MachineId presentUpstream;
-  private long upstreamSinceMillis;
-  private @Nullable MachineId previousUpstream;
+private boolean searchPostponed;
 
-  MemberSelector(SyncContext context, Comparator<MachineId> rankOrder, MemberTree tree) {
-    this.context = context;
+  MemberSelector(SyncContext context, Comparator<MachineId> rankOrder, MemberTree tree, UpstreamHistory history) { this.context = context;
+this.history = history;
     this.rankOrder = rankOrder;
     this.tree = tree;
 
@@ -68,20 +65,11 @@ final class MemberSelector {
       tree.clear();
     }
     sample.recordUpstream(upstream);
-    MachineId upstreamId = upstream == null ? null : upstream.getPeer();
-    if (!Objects.equals(upstreamId, presentUpstream)) {
-      if (presentUpstream != null
-          && context.getNowMillis() - upstreamSinceMillis >= MIN_UPSTREAM_MILLIS) {
-        previousUpstream = presentUpstream;
-      }
-      presentUpstream = upstreamId;
-      upstreamSinceMillis = context.getNowMillis();
-    }
-  }
+searchPostponed = false;
+}
 
-  @Nullable MachineId getPreviousUpstream() {
-    return previousUpstream;
-  }
+/** Returns whether a new entry must start the search that this device has left to others. */
+boolean isSearchPostponed() { return searchPostponed; }
 
   /** Returns the members to connect to, best first. A member can occur more than once. */
   List<Candidate> selectMembers(@Nullable Session upstream) {
@@ -96,8 +84,9 @@ final class MemberSelector {
       return List.of();
     }
     List<Candidate> selected = Candidate.listOf(listLikelyUpstreams(upstream), DialPriority.NORMAL);
-    updateSearch();
-    selected.addAll(Candidate.listOf(findDevices(searchEndMillis.keySet()), DialPriority.LOW));
+    searchPostponed = canAwaitSearchOfOthers();
+if (searchPostponed) { searchEndMillis.clear(); return selected; }
+updateSearch(); selected.addAll(Candidate.listOf(findDevices(searchEndMillis.keySet()), DialPriority.LOW));
     return selected;
   }
 
@@ -125,11 +114,18 @@ final class MemberSelector {
         .removeIf(endMillis -> endMillis != Long.MAX_VALUE && context.isDue(endMillis));
   }
 
-  private List<Endpoint> listLikelyUpstreams(@Nullable Session upstream) {
+  /** A member whose log differs is not idle or was in another tree, so it dials this device. Otherwise each idle group would answer every short outage with a dial to every member. */
+private boolean canAwaitSearchOfOthers() {
+return context.holdings.wasIdleAt(context.getNowMillis())
+ && context.machine.network().getLocalAddresses().stream().anyMatch(Address::isRelayed)
+ && history.wasRecentlyInPrimaryTree();
+}
+
+private List<Endpoint> listLikelyUpstreams(@Nullable Session upstream) {
     if (upstream != null && (upstream.isPeerHost() || isFounder(upstream.getPeer()))) {
       return List.of();
     }
-    MachineId hint = upstream == null ? previousUpstream : upstream.getPeerHub().id();
+    MachineId hint = upstream == null ? history.getPreviousUpstream() : upstream.getPeerHub().id();
     List<Endpoint> likely = new ArrayList<>(isFounder(context.self) ? List.of() : bestRanked);
     if (hint != null && !hint.equals(context.self)) {
       likely.addAll(findDevices(List.of(hint)));

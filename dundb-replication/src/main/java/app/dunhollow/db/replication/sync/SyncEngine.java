@@ -265,9 +265,7 @@ public final class SyncEngine {
 
   private void updateSessions(Topology currentTopology) {
     context.holdings.detectChanges();
-    if (hostTopology != null) {
-      hostTopology.detectChanges();
-    }
+    currentTopology.detectChanges();
     if (context.hasTopologyChanged()) {
       context.markTopologyUpdated();
       context.sessions.forEach(Session::updateTrust);

@@ -1,0 +1,63 @@
+package app.dunhollow.db.replication.sync;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.membership.Membership;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+
+/** What a device remembers of its earlier upstreams. */
+final class UpstreamHistory {
+  /** When all connections fail, each of the remaining ones is the upstream for a moment. */
+  private static final long MIN_UPSTREAM_MILLIS = 1_000;
+
+  /** Shorter than the time for which a new entry keeps its holders from being idle. */
+  private static final long PRIMARY_TREE_MEMORY_MILLIS = 45_000;
+
+  private final SyncContext context;
+  private @Nullable MachineId present;
+  private @Nullable MachineId previous;
+  private long sinceMillis;
+  private long primaryTreeExpiryMillis;
+
+  UpstreamHistory(SyncContext context) {
+    this.context = context;
+    primaryTreeExpiryMillis = context.getNowMillis();
+  }
+
+  /** Records the present {@code upstream}, which must have worked in both directions. */
+  void recordUpstream(@Nullable Session upstream) {
+    long nowMillis = context.getNowMillis();
+    MachineId upstreamId = upstream == null ? null : upstream.getPeer();
+    if (!Objects.equals(upstreamId, present)) {
+      if (present != null && nowMillis - sinceMillis >= MIN_UPSTREAM_MILLIS) {
+        previous = present;
+      }
+      present = upstreamId;
+      sinceMillis = nowMillis;
+    }
+    primaryTreeExpiryMillis =
+        upstream != null && upstream.isCaughtUp() && isPrimaryRoot(upstream)
+            ? Long.MAX_VALUE
+            : Math.min(primaryTreeExpiryMillis, nowMillis + PRIMARY_TREE_MEMORY_MILLIS);
+  }
+
+  @Nullable MachineId getPreviousUpstream() {
+    return previous;
+  }
+
+  /**
+   * Returns whether this device has recently been caught up in the <em>primary tree</em>: below a
+   * host that reaches the other hosts or, without hosts, below the founder. Idle devices for which
+   * this holds have the same entries.
+   */
+  boolean wasRecentlyInPrimaryTree() {
+    return primaryTreeExpiryMillis == Long.MAX_VALUE || !context.isDue(primaryTreeExpiryMillis);
+  }
+
+  private boolean isPrimaryRoot(Session upstream) {
+    Membership membership = context.state.getMembership();
+    return membership.getHosts().isEmpty()
+        ? upstream.getPeer().equals(membership.getFounding().getFounder())
+        : upstream.isPeerHost() && upstream.getPeerRoute().getUnreachableHostsCount() == 0;
+  }
+}
