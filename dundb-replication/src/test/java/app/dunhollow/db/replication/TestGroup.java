@@ -39,6 +39,7 @@ public final class TestGroup {
   public long quotaBytes = FleetCredential.DEFAULT_QUOTA_BYTES;
 
   private int machineCount;
+  private boolean relayed;
 
   public TestGroup(int hostCount, long delayMillis) {
     network.setDefaultDelayMillis(delayMillis);
@@ -102,6 +103,11 @@ public final class TestGroup {
     assertWithin(30_000, () -> members.stream().allMatch(TestMachine::isWritable));
     waitUntilQuiet();
     return members;
+  }
+
+  /** Makes later machines reachable only through a relay. */
+  public void useRelay() {
+    relayed = true;
   }
 
   public TestMachine addMember() {
@@ -173,6 +179,7 @@ public final class TestGroup {
   }
 
   private TestMachine createMachine(Identity identity, boolean host) {
-    return new TestMachine(this, identity, Address.parse("machine-" + machineCount++ + ":1"), host);
+    String address = relayed ? "relay+tcp://relay:1" : "machine-" + machineCount++ + ":1";
+    return new TestMachine(this, identity, Address.parse(address), host);
   }
 }

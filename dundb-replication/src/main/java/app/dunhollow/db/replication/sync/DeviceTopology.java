@@ -42,7 +42,7 @@ final class DeviceTopology extends Topology {
   private final long startMillis;
   private final FleetHandover handover;
   private final MemberTree tree;
-private final UpstreamHistory history;
+  private final UpstreamHistory history;
 
   private final MemberSelector memberSelector;
   private final Comparator<MachineId> rankOrder =
@@ -65,18 +65,19 @@ private final UpstreamHistory history;
     tree = new MemberTree(context);
 
     history = new UpstreamHistory(context);
-memberSelector = new MemberSelector(context, rankOrder, tree, history);
+    memberSelector = new MemberSelector(context, rankOrder, tree, history);
     startMillis = context.getNowMillis();
     upstreamSinceMillis = startMillis;
     settledMillis = startMillis;
   }
 
   @Override
-void detectChanges() {
-context.markTopologyChangedIf(memberSelector.isSearchPostponed() && !context.holdings.wasIdleAt(context.getNowMillis()));
-}
+  void detectChanges() {
+    context.markTopologyChangedIf(
+        memberSelector.isSearchPostponed() && !context.holdings.wasIdleAt(context.getNowMillis()));
+  }
 
-@Override
+  @Override
   void update() {
     hosts = context.state.getMembership().getHosts();
     Map<PeerInstance, Session> sessionsByPeer = new LinkedHashMap<>();
@@ -88,7 +89,7 @@ context.markTopologyChangedIf(memberSelector.isSearchPostponed() && !context.hol
     // A member behind a one-way link can open a session, which must not end the search for others.
     searching = upstream == null || (searching && !upstream.getChannel().isAnswered());
     history.recordUpstream(searching ? null : upstream);
-memberSelector.update(searching ? null : upstream, sessionsByPeer.values());
+    memberSelector.update(searching ? null : upstream, sessionsByPeer.values());
     List<Endpoint> uninformedHosts = handover.listUninformedHosts();
     settled = isSettled();
     List<Candidate> candidates = new ArrayList<>(settled ? List.of() : listCandidates());

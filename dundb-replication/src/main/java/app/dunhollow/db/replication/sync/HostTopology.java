@@ -62,7 +62,7 @@ final class HostTopology extends Topology {
    * is corrupt.
    */
   @Override
-void detectChanges() {
+  void detectChanges() {
     long version = computeContentVersion();
     if (!syncRequested
         && context.usedByDevice

@@ -1,7 +1,7 @@
 package app.dunhollow.db.replication.sync;
 
-import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.link.DialPriority;
 import java.util.ArrayList;
@@ -30,7 +30,7 @@ final class MemberSelector {
   private final SyncContext context;
   private final Comparator<MachineId> rankOrder;
   private final MemberTree tree;
-private final UpstreamHistory history;
+  private final UpstreamHistory history;
   private final MemberSample sample;
 
   /** The other devices that have an address, as of {@link #membershipVersion}. */
@@ -45,10 +45,15 @@ private final UpstreamHistory history;
   private int deviceCount;
 
   private long searchStartMillis;
-private boolean searchPostponed;
+  private boolean searchPostponed;
 
-  MemberSelector(SyncContext context, Comparator<MachineId> rankOrder, MemberTree tree, UpstreamHistory history) { this.context = context;
-this.history = history;
+  MemberSelector(
+      SyncContext context,
+      Comparator<MachineId> rankOrder,
+      MemberTree tree,
+      UpstreamHistory history) {
+    this.context = context;
+    this.history = history;
     this.rankOrder = rankOrder;
     this.tree = tree;
 
@@ -65,11 +70,13 @@ this.history = history;
       tree.clear();
     }
     sample.recordUpstream(upstream);
-searchPostponed = false;
-}
+    searchPostponed = false;
+  }
 
-/** Returns whether a new entry must start the search that this device has left to others. */
-boolean isSearchPostponed() { return searchPostponed; }
+  /** Returns whether a new entry must start the search that this device has left to others. */
+  boolean isSearchPostponed() {
+    return searchPostponed;
+  }
 
   /** Returns the members to connect to, best first. A member can occur more than once. */
   List<Candidate> selectMembers(@Nullable Session upstream) {
@@ -85,8 +92,12 @@ boolean isSearchPostponed() { return searchPostponed; }
     }
     List<Candidate> selected = Candidate.listOf(listLikelyUpstreams(upstream), DialPriority.NORMAL);
     searchPostponed = canAwaitSearchOfOthers();
-if (searchPostponed) { searchEndMillis.clear(); return selected; }
-updateSearch(); selected.addAll(Candidate.listOf(findDevices(searchEndMillis.keySet()), DialPriority.LOW));
+    if (searchPostponed) {
+      searchEndMillis.clear();
+      return selected;
+    }
+    updateSearch();
+    selected.addAll(Candidate.listOf(findDevices(searchEndMillis.keySet()), DialPriority.LOW));
     return selected;
   }
 
@@ -114,14 +125,17 @@ updateSearch(); selected.addAll(Candidate.listOf(findDevices(searchEndMillis.key
         .removeIf(endMillis -> endMillis != Long.MAX_VALUE && context.isDue(endMillis));
   }
 
-  /** A member whose log differs is not idle or was in another tree, so it dials this device. Otherwise each idle group would answer every short outage with a dial to every member. */
-private boolean canAwaitSearchOfOthers() {
-return context.holdings.wasIdleAt(context.getNowMillis())
- && context.machine.network().getLocalAddresses().stream().anyMatch(Address::isRelayed)
- && history.wasRecentlyInPrimaryTree();
-}
+  /**
+   * A member whose log differs is not idle or was in another tree, so it dials this device.
+   * Otherwise each idle group would answer every short outage with a dial to every member.
+   */
+  private boolean canAwaitSearchOfOthers() {
+    return context.holdings.wasIdleAt(context.getNowMillis())
+        && context.machine.network().getLocalAddresses().stream().anyMatch(Address::isRelayed)
+        && history.wasRecentlyInPrimaryTree();
+  }
 
-private List<Endpoint> listLikelyUpstreams(@Nullable Session upstream) {
+  private List<Endpoint> listLikelyUpstreams(@Nullable Session upstream) {
     if (upstream != null && (upstream.isPeerHost() || isFounder(upstream.getPeer()))) {
       return List.of();
     }

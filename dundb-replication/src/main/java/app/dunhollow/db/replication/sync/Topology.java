@@ -23,8 +23,8 @@ abstract class Topology {
   /** Runs after a session, a route, the membership or a deadline has changed. */
   abstract void update();
 
-/** Runs in every pass, and marks the topology as changed if the log requires an update. */
-abstract void detectChanges();
+  /** Runs in every pass, and marks the topology as changed if the log requires an update. */
+  abstract void detectChanges();
 
   /** Returns the oldest session with each present host or member. */
   final Map<MachineId, Session> indexSessions() {

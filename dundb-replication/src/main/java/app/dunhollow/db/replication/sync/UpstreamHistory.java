@@ -2,8 +2,8 @@ package app.dunhollow.db.replication.sync;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.membership.Membership;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** What a device remembers of its earlier upstreams. */
 final class UpstreamHistory {
