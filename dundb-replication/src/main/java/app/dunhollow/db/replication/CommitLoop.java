@@ -91,11 +91,14 @@ final class CommitLoop {
   }
 
   void flush() {
-    SyncEngine currentEngine = getEngine();
+    SyncEngine currentEngine = loadEngine();
     try {
       currentEngine.prepareCommit();
-      if (currentEngine.getState().getStore().hasChanges() || store.hasUncommittedRows()) {
-        currentEngine.getState().getLog().commit();
+      ReplicaState state = currentEngine.getState();
+      if (state.getStore().hasChanges()
+          || store.hasUncommittedRows()
+          || !state.getUnsignedCommits().isEmpty()) {
+        state.getUnsignedCommits().commitLog();
       }
     } catch (RuntimeException e) {
       throw discardUnflushed(e);
@@ -193,7 +196,15 @@ final class CommitLoop {
     return engine != null;
   }
 
+  /** Returns the engine with a log that has every local commit. */
   SyncEngine getEngine() {
+    SyncEngine loaded = loadEngine();
+    appendStagedCommits();
+    return loaded;
+  }
+
+  /** Returns the engine, whose log may lack the staged local commits. */
+  SyncEngine loadEngine() {
     if (isClosed()) {
       throw createClosedException();
     }
@@ -217,6 +228,12 @@ final class CommitLoop {
       }
     }
     return engine;
+  }
+
+  private void appendStagedCommits() {
+    if (engine != null) {
+      engine.getState().getUnsignedCommits().appendEntries();
+    }
   }
 
   private void publishChanges(SyncEngine currentEngine) {
@@ -262,7 +279,11 @@ final class CommitLoop {
 
   /** Runs {@code event}, and queues the flush of its changes. */
   void runEvent(Runnable event) {
-    runGuarded(event);
+    runGuarded(
+        () -> {
+          appendStagedCommits();
+          event.run();
+        });
     if (engine != null) {
       queueFlush();
     }

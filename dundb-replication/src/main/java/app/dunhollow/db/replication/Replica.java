@@ -19,6 +19,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,6 +143,15 @@ public final class Replica {
     return loop.getEngine().getState().appendCommit(payload, needsAdmin);
   }
 
+  /**
+   * Like {@link #appendCommit} for a commit that needs no admin, but the next flush may sign it
+   * during its fsync. So the result is available only after that flush.
+   */
+  public Supplier<LocalCommit> stageCommit(ByteString payload) {
+    createPermissions().checkCommit(false);
+    return loop.loadEngine().getState().getUnsignedCommits().stageCommit(payload);
+  }
+
   /** Appends a control record. It is not durable until the next flush. */
   public LocalCommit appendControl(ByteString record) {
     createPermissions().checkMember();
@@ -210,6 +220,6 @@ public final class Replica {
   }
 
   private WritePermissions createPermissions() {
-    return new WritePermissions(loop.getEngine().getState(), self, getStatus().state());
+    return new WritePermissions(loop.loadEngine().getState(), self, getStatus().state());
   }
 }

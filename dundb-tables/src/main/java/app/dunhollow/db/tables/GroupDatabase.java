@@ -302,6 +302,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
             : committedGroupName;
     if (merger.hasLargeMerge()) {
       checkpointer.commitWithoutCheckpoint();
+
     } else {
       connection.commit();
     }

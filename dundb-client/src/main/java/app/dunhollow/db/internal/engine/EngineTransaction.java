@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A write transaction. It owns the group's executor until it ends. */
@@ -160,37 +161,39 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
   synchronized CompletableFuture<CommitReceipt> commitAsync(boolean expectsWrites) {
     checkNotEnded();
     try {
-      CommitReceipt receipt = appendToLog();
+      Supplier<CommitReceipt> receipt = appendToLog();
       // The next writer could be waiting for the memory of large results.
       if ((expectsWrites || replica.getExecutor().hasWaitingThreads()) && !hasLargeResults) {
-        return replica.whenFlushed().thenApply(flushed -> receipt);
+        return replica.whenFlushed().thenApply(flushed -> receipt.get());
       }
       replica.flush();
-      return CompletableFuture.completedFuture(receipt);
+      return CompletableFuture.completedFuture(receipt.get());
     } finally {
       close();
     }
   }
 
-  private CommitReceipt appendToLog() {
+  /** Returns the receipt, which is available after the next flush. */
+  private Supplier<CommitReceipt> appendToLog() {
     if (earlierHash != null) {
       transaction.rollback();
-      return new CommitReceipt(earlierHash, Long.MAX_VALUE, true, results);
+      CommitReceipt duplicate = new CommitReceipt(earlierHash, Long.MAX_VALUE, true, results);
+      return () -> duplicate;
     }
     ByteString encodedResults =
         idempotencyKey == null ? ByteString.EMPTY : IdempotencyRecord.encodeResults(results);
     LocalTransaction.Output output = transaction.finish();
     try {
-      LocalCommit commit =
-          output == null ? new LocalCommit(ByteString.EMPTY, 0) : appendEntries(output);
+      Supplier<LocalCommit> commit =
+          output == null ? () -> new LocalCommit(ByteString.EMPTY, 0) : appendEntries(output);
       if (idempotencyKey != null) {
         database.saveIdempotencyRecord(
             idempotencyKey,
-            new IdempotencyRecord(requestHash, commit.hash()).toByteString(),
+            new IdempotencyRecord(requestHash, commit.get().hash()).toByteString(),
             encodedResults);
       }
       transaction.release();
-      return new CommitReceipt(commit.hash(), commit.position(), false, results);
+      return () -> new CommitReceipt(commit.get().hash(), commit.get().position(), false, results);
     } catch (PermissionDeniedException e) {
       // Refused before anything was appended.
       throw e;
@@ -201,11 +204,16 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
     }
   }
 
-  private LocalCommit appendEntries(LocalTransaction.Output output) {
+  private Supplier<LocalCommit> appendEntries(LocalTransaction.Output output) {
+    // An idempotency record contains the commit's id, and so needs the signature before the fsync.
+    if (!output.needsAdmin() && idempotencyKey == null) {
+      return replica.stageCommit(output.payload());
+    }
     output
         .precedingPayloads()
         .forEach(payload -> replica.appendCommit(payload, output.needsAdmin()));
-    return replica.appendCommit(output.payload(), output.needsAdmin());
+    LocalCommit commit = replica.appendCommit(output.payload(), output.needsAdmin());
+    return () -> commit;
   }
 
   private void checkNotEnded() {

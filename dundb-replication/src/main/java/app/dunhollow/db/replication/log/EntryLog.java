@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.runtime.Scheduler;
 import app.dunhollow.db.replication.proto.BranchPoint;
 import app.dunhollow.db.replication.proto.BranchRecord;
 import app.dunhollow.db.replication.proto.LogItem;
@@ -250,6 +251,7 @@ public final class EntryLog {
         store.deleteRecord(type.createKey(removed));
       }
     }
+    store.deleteRecords(RecordType.UNSIGNED);
     ancestry.truncate(position);
     lastItem = getItem(position - 1).toBuilder().clearEntry().clearHash().build();
     clearCache();
@@ -260,6 +262,32 @@ public final class EntryLog {
   public void commit() {
     ancestry.saveBranches(lastItem);
     store.commit();
+    durableEnd = getEnd();
+  }
+
+  /**
+   * Like {@link #commit}, while {@code appendEntries} appends entries that the committed records
+   * determine; see {@link RecordStore#commitWhileDeriving}.
+   */
+  public void commitWhileAppending(Scheduler scheduler, Runnable appendEntries) {
+    ancestry.saveBranches(lastItem);
+    store.commitWhileDeriving(
+        scheduler,
+        () -> {
+          appendEntries.run();
+          ancestry.saveBranches(lastItem);
+        });
+    durableEnd = getEnd();
+  }
+
+  /**
+   * Lets {@code appendEntries} repeat, in a log that was just loaded, what {@link
+   * #commitWhileAppending} did.
+   */
+  public void recoverEntries(Runnable appendEntries) {
+    appendEntries.run();
+    ancestry.saveBranches(lastItem);
+    store.markChangesDerived();
     durableEnd = getEnd();
   }
 

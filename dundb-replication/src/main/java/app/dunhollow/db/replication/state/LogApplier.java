@@ -195,6 +195,10 @@ public final class LogApplier {
     }
   }
 
+  boolean isWaitingForCommits() {
+    return awaitedCommitCount != null;
+  }
+
   /** Applies the commits that waited for the present commit count. */
   void handleLongerHistory(KeyRing keyRing) {
     if (awaitedCommitCount != null && hasCommitCount(awaitedCommitCount)) {

@@ -56,6 +56,7 @@ public final class ReplicaState {
   private final @Nullable LogApplier applier;
   private final LogEraser eraser;
   private final DetachedItems detachedItems;
+  private final UnsignedCommits unsignedCommits;
   private @Nullable Membership membership;
   private @Nullable Attestations attestations;
   private @Nullable KeyRing keyRing;
@@ -79,6 +80,10 @@ public final class ReplicaState {
             : new LogApplier(groupId, machine, log, store, snapshots, deletion, tables);
     eraser = new LogEraser(this, machine.environment().clock());
     detachedItems = new DetachedItems(this, machine.identity().getId());
+    unsignedCommits = new UnsignedCommits(this, machine);
+    if (tables != null) {
+      log.recoverEntries(unsignedCommits::recoverEntries);
+    }
     if (!gate.getFounding().isEmpty()) {
       initializeMembership(Founding.parseTrusted(gate.getFounding()));
       log.readControlItems().forEach(item -> addControlItem(getMembership(), item));
@@ -117,6 +122,10 @@ public final class ReplicaState {
 
   public DeletionProgress getDeletion() {
     return deletion;
+  }
+
+  public UnsignedCommits getUnsignedCommits() {
+    return unsignedCommits;
   }
 
   public LogEraser getEraser() {
@@ -256,10 +265,15 @@ public final class ReplicaState {
           new MembershipEditor(getMembership(), machine.identity().getId())
               .createDropAuthorization(drop));
     }
-    ByteString ciphertext =
-        requireNonNull(getKeyRing().findKey(keyId)).encrypt(payload, groupId.bytes(), random);
     return appendOwnEntry(
-        needsAdmin ? Entry.KIND_ADMIN_COMMIT : Entry.KIND_COMMIT, keyId, ciphertext);
+        needsAdmin ? Entry.KIND_ADMIN_COMMIT : Entry.KIND_COMMIT,
+        keyId,
+        encryptPayload(keyId, payload));
+  }
+
+  ByteString encryptPayload(ByteString keyId, ByteString payload) {
+    return requireNonNull(getKeyRing().findKey(keyId))
+        .encrypt(payload, groupId.bytes(), machine.environment().random());
   }
 
   /** Appends and applies a validated {@code entry} that the log does not contain. */
@@ -345,7 +359,7 @@ public final class ReplicaState {
     membershipVersion++;
   }
 
-  private LocalCommit appendOwnEntry(int kind, ByteString keyId, ByteString payload) {
+  LocalCommit appendOwnEntry(int kind, ByteString keyId, ByteString payload) {
     List<EntryId> tips =
         getAncestry().getTips(new ChainId(machine.identity().getId(), kind == Entry.KIND_CONTROL));
     Entry entry = Entry.sign(groupId, machine.identity(), kind, tips, keyId, payload);

@@ -1,6 +1,8 @@
 package app.dunhollow.db.replication.store;
 
 import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.runtime.Scheduler;
+import app.dunhollow.db.core.runtime.SpeculativeTask;
 import app.dunhollow.db.core.storage.GroupStore;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class RecordStore {
   private final GroupStore store;
   private SortedMap<ByteString, ByteString> changes = new TreeMap<>(Bytes.ORDER);
+  private boolean hasChanges;
+  private boolean deriving;
 
   public RecordStore(GroupStore store) {
     this.store = store;
@@ -31,6 +35,9 @@ public final class RecordStore {
   public @Nullable ByteString findBytes(ByteString key) {
     ByteString stored = changes.get(key);
     if (stored == null) {
+      if (deriving) {
+        throw new IllegalStateException("The store cannot be read during its commit");
+      }
       stored = store.get(key);
     }
     return stored == null || stored.isEmpty() ? null : verifyChecksum(key, stored);
@@ -114,7 +121,7 @@ public final class RecordStore {
     byte[] stored = new byte[value.size() + Integer.BYTES];
     value.copyTo(stored, 0);
     ByteBuffer.wrap(stored).putInt(value.size(), computeChecksum(key, value));
-    changes.put(key, Bytes.wrap(stored));
+    bufferChange(key, Bytes.wrap(stored));
   }
 
   public void putMessage(ByteString key, MessageLite message) {
@@ -122,11 +129,12 @@ public final class RecordStore {
   }
 
   public void deleteRecord(ByteString key) {
-    changes.put(key, ByteString.EMPTY);
+    bufferChange(key, ByteString.EMPTY);
   }
 
-  /** Deletes every committed record of {@code type}, corrupt ones included. */
+  /** Deletes every record of {@code type}, corrupt ones included. */
   public void deleteRecords(RecordType type) {
+    changes.subMap(type.createKey(), type.createEndKey()).clear();
     store.scan(
         type.createKey(),
         type.createEndKey(),
@@ -142,7 +150,7 @@ public final class RecordStore {
         type.createKey(),
         type.createEndKey(),
         (key, stored) -> {
-          changes.put(key, stored);
+          bufferChange(key, stored);
           return true;
         });
   }
@@ -155,14 +163,51 @@ public final class RecordStore {
             == computeChecksum(key, stored.substring(0, length));
   }
 
+  /** Returns whether a buffered change is lost without a commit. */
   public boolean hasChanges() {
-    return !changes.isEmpty();
+    return hasChanges;
   }
 
   /** Makes the buffered changes durable, together with the open row changes of a device. */
   public void commit() {
     store.commit(changes);
     changes = new TreeMap<>(Bytes.ORDER);
+    hasChanges = false;
+  }
+
+  /**
+   * Like {@link #commit}, while {@code deriveRecords} runs, possibly on another thread. It must not
+   * read, and may write only records that a restart derives again. Those stay buffered until a
+   * later commit. After a failure, this object must be discarded.
+   */
+  public void commitWhileDeriving(Scheduler scheduler, Runnable deriveRecords) {
+    SortedMap<ByteString, ByteString> committed = changes;
+    changes = new TreeMap<>(Bytes.ORDER);
+    deriving = true;
+    SpeculativeTask<Boolean> task =
+        SpeculativeTask.submit(
+            scheduler,
+            () -> {
+              deriveRecords.run();
+              return true;
+            });
+    try {
+      store.commit(committed);
+    } finally {
+      task.getResult();
+      deriving = false;
+    }
+    markChangesDerived();
+  }
+
+  /** Declares that a restart derives all buffered changes again, so that they need no commit. */
+  public void markChangesDerived() {
+    hasChanges = false;
+  }
+
+  private void bufferChange(ByteString key, ByteString stored) {
+    changes.put(key, stored);
+    hasChanges = true;
   }
 
   private static <T> T parseMessage(ByteString key, ByteString value, Parser<T> parser) {

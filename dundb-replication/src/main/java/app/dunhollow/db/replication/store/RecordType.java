@@ -20,6 +20,9 @@ public enum RecordType {
   CHUNK('K'),
   /** Snapshot slot to {@code SnapshotRecord}. */
   MANIFEST('M'),
+  /** On a device: index in a batch to the log position, key id and ciphertext of an own commit. */
+  UNSIGNED('N'),
+
   /** Machine id to {@code CursorRecord}. */
   CURSOR('P'),
   /** On a host that accepted the group after a fleet change: its {@code GroupAuthorization}. */

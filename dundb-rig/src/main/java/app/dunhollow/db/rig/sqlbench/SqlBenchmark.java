@@ -51,10 +51,7 @@ final class SqlBenchmark implements AutoCloseable {
     targets.put("transaction", new TransactionTarget(directory.resolve("transaction")));
     targets.put("jdbc", new JdbcTarget(directory.resolve("jdbc")));
     targets.put("http", new HttpTarget(directory.resolve("http")));
-    for (int remaining = rowCount; remaining > 0; remaining -= BULK_ROW_COUNT) {
-      List<Object[]> rows = workload.generateInserts(Math.min(remaining, BULK_ROW_COUNT));
-      Tasks.runInParallel(targets.values(), target -> target.writeRows(SqlWorkload.INSERT, rows));
-    }
+    workload.insertRows(targets.values(), rowCount);
     compareTargets(
         "query of one row", 2_000, () -> createQuery(SqlWorkload.SELECT_ROW, workload.drawKey()));
     compareTargets(
@@ -86,7 +83,7 @@ final class SqlBenchmark implements AutoCloseable {
     checkEqual(
         "final rows", targets.values().stream().map(createQuery(SqlWorkload.SELECT_SUMS)).toList());
     close();
-    return new SqlReport(rowCount, seed, millis, openMillis, measureRemoteRows(), failures);
+    return new SqlReport(rowCount, seed, millis, openMillis, measureRemoteRows(rowCount), failures);
   }
 
   @Override
@@ -148,15 +145,15 @@ final class SqlBenchmark implements AutoCloseable {
     return Distribution.of(times.subList(times.size() / 2, times.size()), time -> time);
   }
 
-  private Map<String, Distribution> measureRemoteRows() {
-    try (JavaTarget writer = openJavaTarget()) {
-      return new RemoteApplyBenchmark(writer, directory.resolve("follower"), workload, failures)
-          .measureRates(this::isSelected);
+  private Map<String, Distribution> measureRemoteRows(int rowCount) throws SQLException {
+    try (RemoteApplyBenchmark remote =
+        new RemoteApplyBenchmark(directory, new SqlWorkload(seed), failures)) {
+      return remote.measureRates(rowCount, this::isSelected);
     }
   }
 
   /** Waits for the snapshots that earlier writes have caused, which take long for a large table. */
-  private static void awaitIdleProcess() {
+  static void awaitIdleProcess() {
     Duration before;
     do {
       before = getProcessCpuTime();

@@ -1,6 +1,8 @@
 package app.dunhollow.db.rig.sqlbench;
 
+import app.dunhollow.db.rig.cluster.Tasks;
 import app.dunhollow.db.rig.dataset.ValueGenerator;
+import java.util.Collection;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -37,6 +39,14 @@ final class SqlWorkload {
     random = new SplittableRandom(seed);
   }
 
+  /** Inserts the same {@code count} new rows into each of {@code targets}. */
+  void insertRows(Collection<SqlTarget> targets, int count) {
+    for (int remaining = count; remaining > 0; remaining -= SqlBenchmark.BULK_ROW_COUNT) {
+      List<Object[]> rows = generateInserts(Math.min(remaining, SqlBenchmark.BULK_ROW_COUNT));
+      Tasks.runInParallel(targets, target -> target.writeRows(INSERT, rows));
+    }
+  }
+
   /** Returns the parameters of {@link #INSERT} for {@code count} new rows. */
   List<Object[]> generateInserts(int count) {
     return Stream.generate(this::generateInsert).limit(count).toList();
@@ -54,6 +64,18 @@ final class SqlWorkload {
         .distinct()
         .limit(Math.min(count, rowCount))
         .mapToObj(index -> new Object[] {random.nextLong(1L << 40), getKey(index)})
+        .toList();
+  }
+
+  /**
+   * Returns the parameters of {@link #UPDATE} for the distinct rows of {@code drawCount} Zipf
+   * draws.
+   */
+  List<Object[]> generateSkewedUpdates(int drawCount) {
+    return Stream.generate(this::drawKey)
+        .limit(drawCount)
+        .distinct()
+        .map(key -> new Object[] {random.nextLong(1L << 40), key})
         .toList();
   }
 

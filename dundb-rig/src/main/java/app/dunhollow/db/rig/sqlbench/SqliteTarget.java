@@ -1,6 +1,7 @@
 package app.dunhollow.db.rig.sqlbench;
 
 import app.dunhollow.db.rig.storage.CachingConnection;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -17,8 +18,9 @@ class SqliteTarget implements SqlTarget {
   SqliteTarget(Path file) throws SQLException {
     SQLiteConfig config = new SQLiteConfig();
     config.enableFullSync(true);
+    List<String> schema = Files.exists(file) ? List.of() : SqlWorkload.SCHEMA;
     connection = new CachingConnection(file, config);
-    for (String sql : SqlWorkload.SCHEMA) {
+    for (String sql : schema) {
       getStatement(sql).execute();
     }
   }
@@ -51,6 +53,12 @@ class SqliteTarget implements SqlTarget {
     } catch (SQLException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  /** Enlarges the page cache and postpones the checkpoint, as DunDB does for a large merge. */
+  void prepareForBulkWrite() throws SQLException {
+    getStatement("PRAGMA cache_size = -65536").execute();
+    getStatement("PRAGMA wal_autocheckpoint = 0").executeQuery().close();
   }
 
   /** Called last in each transaction. */

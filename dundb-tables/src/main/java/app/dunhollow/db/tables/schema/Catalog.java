@@ -21,7 +21,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The schema that a set of {@link SchemaChange}s gives, whatever their arrival order. Immutable.
+ * The schema that a set of {@link SchemaChange}s gives, whatever their arrival order. Immutable,
+ * except for {@link #markReplaced}.
  *
  * <p>A table has the union of its columns, each with its earliest definition. An index or a view
  * has its latest definition. Tables win name collisions.
@@ -45,6 +46,8 @@ public final class Catalog {
   private final List<ByteString> dropIds = new ArrayList<>();
 
   private final Map<ByteString, DropMarks> dropMarks = new HashMap<>();
+
+  private volatile boolean replaced;
 
   /**
    * Merges {@code allChanges}.
@@ -101,6 +104,16 @@ public final class Catalog {
   /** Returns the name of the dropped table with {@code id} while it is hidden. */
   public static String getHiddenName(ByteString id) {
     return Names.INTERNAL_PREFIX + "dropped_" + formatId(id);
+  }
+
+  /** Call before the file's schema changes. */
+  public void markReplaced() {
+    replaced = true;
+  }
+
+  /** Returns whether a statement that has already started may have seen a later schema. */
+  public boolean isReplaced() {
+    return replaced;
   }
 
   /** Returns the changes in version order. */

@@ -18,10 +18,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyValueTable {
   private final SqlConnection connection;
+  private final BatchedInsert inserts;
   private RecentRecords recent;
 
   public KeyValueTable(SqlConnection connection) {
     this.connection = connection;
+    inserts =
+        new BatchedInsert(
+            connection, "_dundb_store", 2, " ON CONFLICT DO UPDATE SET value = excluded.value");
     recent = new RecentRecords(connection);
   }
 
@@ -32,7 +36,7 @@ public final class KeyValueTable {
 
   public @Nullable ByteString readValue(ByteString key) {
     // After a failure the buffer can hold records that are not on disk; the query then throws.
-    ByteString value = connection.isAborted() ? null : recent.getRecords().get(key);
+    ByteString value = connection.isAborted() ? null : recent.findValue(key);
     return value != null
         ? value
         : (ByteString) connection.queryValue("SELECT value FROM _dundb_store WHERE key = ?", key);
@@ -66,20 +70,20 @@ public final class KeyValueTable {
   /** Writes {@code changes} in the open transaction. An empty value deletes its key. */
   public void writeChanges(SortedMap<ByteString, ByteString> changes) {
     if (!recent.tryAppend(changes)) {
+      inserts.discardRows();
       recent.getRecords().forEach(this::storeRecord);
       recent.clearRecords(changes.containsValue(ByteString.EMPTY));
       changes.forEach(this::storeRecord);
+      inserts.flushRows();
     }
   }
 
   private void storeRecord(ByteString key, ByteString value) {
     if (value.isEmpty()) {
+      inserts.flushRows();
       connection.execute("DELETE FROM _dundb_store WHERE key = ?", key);
     } else {
-      connection.execute(
-          "INSERT INTO _dundb_store VALUES (?, ?) ON CONFLICT DO UPDATE SET value = excluded.value",
-          key,
-          value);
+      inserts.addRow(key, value);
     }
   }
 

@@ -21,6 +21,8 @@ final class NativeStatement {
 
   private final CoreStatement statement;
   private final int parameterCount;
+  private @Nullable Catalog namedSchema;
+  private List<String> columnNames = List.of();
   private @Nullable Catalog profiledSchema;
   private StatementProfile profile = StatementProfile.SINGLE_VALUE;
 
@@ -56,8 +58,16 @@ final class NativeStatement {
     return statement.pointer.safeRunInt(DB::column_count);
   }
 
-  List<String> readColumnNames() throws SQLException {
-    return List.of(statement.pointer.<String[], SQLException>safeRun(DB::column_names));
+  /**
+   * Returns the column names after {@link #start} under {@code schema} or a later one; null is any
+   * schema.
+   */
+  List<String> readColumnNames(@Nullable Catalog schema) throws SQLException {
+    if (schema == null || schema != namedSchema || schema.isReplaced()) {
+      columnNames = List.of(statement.pointer.<String[], SQLException>safeRun(DB::column_names));
+      namedSchema = schema;
+    }
+    return columnNames;
   }
 
   /** Returns a value of the present row, a BLOB as a {@code byte[]}, and counts its memory. */

@@ -4,10 +4,12 @@ import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.tables.row.BinaryReader;
 import app.dunhollow.db.tables.row.BinaryWriter;
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A buffer of key-value records, in memory and in {@code _dundb_recent}. That table is a ring of
@@ -25,8 +27,9 @@ final class RecentRecords {
   private static final int FRAMING_BYTES = 16;
 
   private final SqlConnection connection;
-  private final NavigableMap<ByteString, ByteString> records = new TreeMap<>(Bytes.ORDER);
+  private final Map<ByteString, ByteString> records = new HashMap<>();
   private final BinaryWriter slot = new BinaryWriter();
+  private @Nullable NavigableMap<ByteString, ByteString> sortedRecords;
   private long slotIndex;
   private long generation;
   private boolean hasUnwrittenRecords;
@@ -50,8 +53,16 @@ final class RecentRecords {
     }
   }
 
+  @Nullable ByteString findValue(ByteString key) {
+    return records.get(key);
+  }
+
   NavigableMap<ByteString, ByteString> getRecords() {
-    return records;
+    if (sortedRecords == null) {
+      sortedRecords = new TreeMap<>(Bytes.ORDER);
+      sortedRecords.putAll(records);
+    }
+    return sortedRecords;
   }
 
   /** Appends all of {@code changes}, or none if one is a deletion or they do not fit. */
@@ -80,6 +91,7 @@ final class RecentRecords {
       return;
     }
     records.clear();
+    sortedRecords = null;
     generation++;
     startSlot(0);
     hasUnwrittenRecords = true;
@@ -108,6 +120,7 @@ final class RecentRecords {
 
   private void addRecord(ByteString key, ByteString value) {
     records.put(key, value);
+    sortedRecords = null;
     slot.writeBytes(key);
     slot.writeBytes(value);
   }

@@ -47,7 +47,9 @@ public final class RowCursor implements AutoCloseable {
   /** Returns the column names. Call it before {@link #close}. */
   public List<String> readColumnNames() {
     try {
-      return statement == null || columnCount == 0 ? List.of() : statement.readColumnNames();
+      return statement == null || columnCount == 0
+          ? List.of()
+          : statement.readColumnNames(execution == null ? null : execution.getSchema());
     } catch (SQLException e) {
       throw handleFailure(e);
     }

@@ -239,6 +239,7 @@ public final class TableStore {
 
   /** Reloads the caches after a rollback. */
   public void reload() {
+    catalog.markReplaced();
     dropTriggers();
     load();
   }
@@ -339,6 +340,7 @@ public final class TableStore {
 
   private void replaceCatalog(Collection<SchemaChange> changes) {
     Catalog oldCatalog = catalog;
+    oldCatalog.markReplaced();
     catalog = new Catalog(groupId, changes, voidDropIds, this::hasRows);
     rowsByTable.clear();
     if (!triggeredTables.isEmpty()) {

@@ -74,6 +74,10 @@ public final class UserExecution {
     return new RowCursor(connection, execution.sql, values, execution);
   }
 
+  Catalog getSchema() {
+    return schema;
+  }
+
   /** Call before the statement is compiled, to which the length limit also applies. */
   void prepareCompilation() {
     connection.setLengthLimit(getMaxValueBytes());

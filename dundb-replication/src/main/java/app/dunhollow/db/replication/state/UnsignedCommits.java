@@ -1,0 +1,115 @@
+package app.dunhollow.db.replication.state;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.replication.LocalCommit;
+import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.log.ChainId;
+import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.store.RecordType;
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+
+/**
+ * Small local commits that are signed and appended to the log on another thread, while the store
+ * syncs their rows. See journal/sql-benchmark.md.
+ *
+ * <p>That store commit holds their ciphertexts and log positions, and the next one their log
+ * records. Ed25519 is deterministic, so after a crash in between, {@link #recoverEntries} derives
+ * the very entries that were acknowledged or sent.
+ */
+public final class UnsignedCommits {
+  /** For a larger payload, storing it twice costs more than its signature. */
+  private static final int MAX_PAYLOAD_BYTES = 2 * 1024;
+
+  private final ReplicaState state;
+  private final Machine machine;
+  private final ChainId ownChain;
+  private final List<StagedCommit> stagedCommits = new ArrayList<>(0);
+
+  private record StagedCommit(
+      ByteString keyId, ByteString ciphertext, AtomicReference<LocalCommit> result) {}
+
+  UnsignedCommits(ReplicaState state, Machine machine) {
+    this.state = state;
+    this.machine = machine;
+    ownChain = new ChainId(machine.identity().getId(), false);
+  }
+
+  /**
+   * Takes a commit that needs no admin, and returns its result, which is available after the next
+   * {@link #commitLog} or {@link #appendEntries}.
+   */
+  public Supplier<LocalCommit> stageCommit(ByteString payload) {
+    ByteString keyId = state.getKeyRing().getEncryptionKeyId();
+
+    if (keyId == null
+        || payload.size() > MAX_PAYLOAD_BYTES
+        || requireNonNull(state.getApplier()).isWaitingForCommits()) {
+      appendEntries();
+      LocalCommit commit = state.appendCommit(payload, false);
+      return () -> commit;
+    }
+    AtomicReference<LocalCommit> result = new AtomicReference<>();
+    stagedCommits.add(new StagedCommit(keyId, state.encryptPayload(keyId, payload), result));
+    return () -> requireNonNull(result.get());
+  }
+
+  /** Appends the staged commits now. Call it before anything else uses the log. */
+  public void appendEntries() {
+    for (StagedCommit commit : stagedCommits) {
+      commit
+          .result()
+          .set(state.appendOwnEntry(Entry.KIND_COMMIT, commit.keyId(), commit.ciphertext()));
+    }
+    stagedCommits.clear();
+  }
+
+  public boolean isEmpty() {
+    return stagedCommits.isEmpty();
+  }
+
+  /** Makes the log and the staged commits durable, and appends those. */
+  public void commitLog() {
+    EntryLog log = state.getLog();
+    // An append to a forked chain reads the store, which the other thread must not do.
+    if (isEmpty() || state.getAncestry().getBranchEnds(ownChain).size() > 1) {
+      appendEntries();
+      log.commit();
+      return;
+    }
+    for (int index = 0; index < stagedCommits.size(); index++) {
+      StagedCommit commit = stagedCommits.get(index);
+      ByteBuffer record =
+          ByteBuffer.allocate(Long.BYTES + 1 + commit.keyId().size() + commit.ciphertext().size());
+      commit
+          .keyId()
+          .copyTo(record.putLong(log.getEnd() + 1 + index).put((byte) commit.keyId().size()));
+      commit.ciphertext().copyTo(record);
+      state.getStore().putBytes(RecordType.UNSIGNED.createKey(index), Bytes.wrap(record.array()));
+    }
+    log.commitWhileAppending(machine.environment().scheduler(), this::appendEntries);
+  }
+
+  /**
+   * Appends the stored commits that the stored log lacks. Other records are from earlier batches.
+   */
+  void recoverEntries() {
+    for (int index = 0; ; index++) {
+      ByteString record = state.getStore().findBytes(RecordType.UNSIGNED.createKey(index));
+      if (record == null
+          || record.asReadOnlyByteBuffer().getLong() != state.getLog().getEnd() + 1) {
+        return;
+      }
+      int keyEnd = Long.BYTES + 1 + record.byteAt(Long.BYTES);
+      state.appendOwnEntry(
+          Entry.KIND_COMMIT, record.substring(Long.BYTES + 1, keyEnd), record.substring(keyEnd));
+    }
+  }
+}

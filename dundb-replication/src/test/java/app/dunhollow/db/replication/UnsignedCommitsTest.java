@@ -1,0 +1,79 @@
+package app.dunhollow.db.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.membership.MembershipEditor;
+import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.replication.store.RecordType;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** Local commits that are signed during the fsync of their rows. */
+class UnsignedCommitsTest {
+  private final TestGroup group = new TestGroup(3, 50);
+  private final TestMachine member = group.addMember();
+
+  @Test
+  void crashAfterTheAcknowledgementLosesNoCommit() {
+    group.network.isolateMachine(member.transport);
+    List.of("a", "b", "c").forEach(this::stageRow);
+    member.replica.flush();
+    int commitCount = member.disk.commitCount;
+    stageRow("d");
+    Supplier<LocalCommit> last = stageRow("e");
+    member.replica.flush();
+    member.replica.flush();
+    assertThat(member.disk.commitCount).isEqualTo(commitCount + 1);
+    ByteString key = RecordType.LOG.createKey(last.get().position());
+    assertThat(member.disk.get(key)).isNull();
+
+    member.restartWith(member.disk.copy());
+    group.network.healAllLinks();
+    group.waitUntilQuiet();
+
+    assertThat(new RecordStore(member.disk).getMessage(key, LogItem.parser()).getHash())
+        .isEqualTo(last.get().hash());
+    assertThat(new EntryLog(new RecordStore(member.disk)).getEnd())
+        .isEqualTo(last.get().position());
+    assertThat(group.founder.disk.getRows()).containsOnly("catalog", "a", "b", "c", "d", "e");
+  }
+
+  @Test
+  void laterEntryFollowsAStagedCommit() {
+    Supplier<LocalCommit> small = stageRow("small");
+    Supplier<LocalCommit> large = stageRow("large".repeat(1_000));
+    Supplier<LocalCommit> last = stageRow("last");
+    LocalCommit departure =
+        member.replica.appendControl(
+            new MembershipEditor(member.replica.getMembership(), member.identity.getId())
+                .createLeave());
+
+    assertThat(List.of(small.get(), large.get(), last.get(), departure))
+        .extracting(LocalCommit::position)
+        .isSorted();
+  }
+
+  @Test
+  void failedFlushDiscardsTheCommit() {
+    stageRow("refused");
+    member.disk.full = true;
+    assertThatThrownBy(member.replica::flush).isInstanceOf(StorageException.class);
+    member.disk.full = false;
+    stageRow("stored");
+    member.replica.flush();
+    group.waitUntilQuiet();
+
+    assertThat(group.founder.disk.getRows()).containsOnly("catalog", "stored");
+  }
+
+  private Supplier<LocalCommit> stageRow(String row) {
+    member.disk.applyCommit(member.identity.getId(), ByteString.copyFromUtf8(row), false);
+    return member.replica.stageCommit(ByteString.copyFromUtf8(row));
+  }
+}
