@@ -183,7 +183,7 @@ public final class RowCursor implements AutoCloseable {
     for (long index = 0; hasRow && index < deliveredRowCount; index++) {
       hasRow = started.stepToNextRow();
     }
-    columnCount = hasRow || execution != null ? started.readColumnCount() : 0;
+    columnCount = started.readColumnCount();
     changedRowCount = execution != null && columnCount == 0 ? started.readChangedRowCount() : 0;
   }
 
