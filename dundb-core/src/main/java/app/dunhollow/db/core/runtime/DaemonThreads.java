@@ -1,6 +1,5 @@
 package app.dunhollow.db.core.runtime;
 
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -40,7 +39,7 @@ public final class DaemonThreads {
             maxThreadCount,
             idleTimeoutSeconds,
             TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
+            new TaskQueue(),
             factory);
     pool.allowCoreThreadTimeOut(true);
     return pool;
