@@ -1,5 +1,6 @@
 package app.dunhollow.db.core.runtime;
 
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -39,7 +40,7 @@ public final class DaemonThreads {
             maxThreadCount,
             idleTimeoutSeconds,
             TimeUnit.SECONDS,
-            new TaskQueue(),
+            new LinkedBlockingQueue<>(),
             factory);
     pool.allowCoreThreadTimeOut(true);
     return pool;
