@@ -1,5 +1,8 @@
 package app.dunhollow.db.transport;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.util.concurrent.ThreadLocalRandom;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Scheduler;
 import app.dunhollow.db.transport.packet.EventLoops;
@@ -9,12 +12,12 @@ import io.netty.util.concurrent.EventExecutor;
 
 /** Runs each task on the caller's event loop if it has one, which wakes no thread. */
 final class EventLoopScheduler implements Scheduler {
-  private final EventLoopGroup loops;
+  private final List<EventLoop> loops = new ArrayList<>();
   private final Scheduler scheduler;
 
   /** {@code scheduler} runs the timers and the background tasks. */
-  EventLoopScheduler(EventLoopGroup loops, Scheduler scheduler) {
-    this.loops = loops;
+  EventLoopScheduler(EventLoopGroup group, Scheduler scheduler) {
+    group.forEach(loop -> loops.add((EventLoop) loop));
     this.scheduler = scheduler;
   }
 
@@ -34,11 +37,12 @@ final class EventLoopScheduler implements Scheduler {
   }
 
   private EventLoop selectLoop() {
-    for (EventExecutor loop : loops) {
+    for (EventLoop loop : loops) {
       if (loop.inEventLoop()) {
-        return (EventLoop) loop;
+        return loop;
       }
     }
-    return loops.next();
+    // EventLoopGroup.next would count the task as a socket; see EventLoopChooser.
+    return loops.get(ThreadLocalRandom.current().nextInt(loops.size()));
   }
 }

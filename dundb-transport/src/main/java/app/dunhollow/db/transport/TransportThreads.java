@@ -1,5 +1,7 @@
 package app.dunhollow.db.transport;
 
+import java.util.List;
+import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.DaemonThreads;
 import app.dunhollow.db.transport.socket.HostResolver;
@@ -36,7 +38,7 @@ public final class TransportThreads {
     int handshakeThreadCount = Math.max(1, coreCount / 2);
     eventLoops =
         new MultiThreadIoEventLoopGroup(
-            coreCount, new DefaultThreadFactory("dundb-network", true), NioIoHandler.newFactory());
+            coreCount, new ThreadPerTaskExecutor(new DefaultThreadFactory("dundb-network", true)), loops -> new EventLoopChooser(List.of(loops), Clock.SYSTEM), NioIoHandler.newFactory());
     handshakeExecutor = createExecutor("dundb-handshake", handshakeThreadCount);
     resolverExecutor = createExecutor("dundb-resolver", RESOLVER_THREAD_COUNT);
     handshakeQueue =
