@@ -1,8 +1,9 @@
 package app.dunhollow.db.replication.link;
 
 import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.Scheduler;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,8 @@ final class LinkTimer {
 
   private final Scheduler scheduler;
   private final Runnable tickHandler;
-  private final BooleanSupplier hasPeers;
+  private final IntSupplier peerCount;
+  private final TickPhase phase;
   private volatile long tickTimeMillis;
   private volatile long probeEndMillis;
   private volatile long fastTicksEndMillis;
@@ -29,10 +31,15 @@ final class LinkTimer {
   private @Nullable Cancellable scheduledTick;
   private long generation;
 
-  LinkTimer(Scheduler scheduler, Runnable tickHandler, BooleanSupplier hasPeers) {
-    this.scheduler = scheduler;
+  LinkTimer(Environment environment, Runnable tickHandler, IntSupplier peerCount) {
+    scheduler = environment.scheduler();
     this.tickHandler = tickHandler;
-    this.hasPeers = hasPeers;
+    this.peerCount = peerCount;
+    phase = new TickPhase(environment.clock(), peerCount);
+  }
+
+  TickPhase getPhase() {
+    return phase;
   }
 
   long getTickTimeMillis() {
@@ -78,10 +85,12 @@ final class LinkTimer {
   }
 
   synchronized void startIfNeeded() {
-    if (scheduledTick == null && hasPeers.getAsBoolean()) {
+    if (scheduledTick == null && peerCount.getAsInt() > 0) {
       long periodMillis = isTickingSlowly() ? BACKGROUND_TICK_MILLIS : TICK_MILLIS;
       long tickGeneration = generation;
-      scheduledTick = scheduler.schedule(periodMillis, () -> runTick(tickGeneration, periodMillis));
+      scheduledTick =
+          scheduler.schedule(
+              phase.startPeriod(periodMillis), () -> runTick(tickGeneration, periodMillis));
     }
   }
 

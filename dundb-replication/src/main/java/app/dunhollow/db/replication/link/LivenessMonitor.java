@@ -43,6 +43,8 @@ final class LivenessMonitor {
   private boolean announcedRequestsSlow;
   private boolean announcedSendsSlow;
   private boolean reportingSilence;
+  private int peerAdvanceMillis;
+  private long nextAlignmentTickMillis;
 
   LivenessMonitor(LinkTimer timer, Clock clock) {
     this.timer = timer;
@@ -57,6 +59,9 @@ final class LivenessMonitor {
   }
 
   void recordReceivedFrame(LinkFrame frame, int byteCount) {
+    if (frame.getHeartbeatAdvanceMillis() > 0) {
+      timer.getPhase().requestAdvance(frame.getHeartbeatAdvanceMillis());
+    }
     if (frame.getSendsSlowHeartbeats() && !announcedRequestsSlow) {
       // The peer has not heard of the mode change, so it would notice a one-way cut only in a
       // minute.
@@ -77,6 +82,13 @@ final class LivenessMonitor {
     }
   }
 
+  /** Compares a heartbeat that has just arrived with this machine's {@link TickPhase}. */
+  void measureHeartbeatPhase() {
+    if (!peerRequestsSlow && timer.getTickTimeMillis() >= nextAlignmentTickMillis) {
+      peerAdvanceMillis = timer.getPhase().computePeerAdvanceMillis();
+    }
+  }
+
   /** Sets the heartbeat flags of {@code frame}, which the caller sends at once. */
   void stampFrame(LinkFrame.Builder frame) {
     boolean requestsSlow = isRequestingSlow();
@@ -89,6 +101,11 @@ final class LivenessMonitor {
     frame.setRequestsSlowHeartbeats(announcedRequestsSlow);
     frame.setSendsSlowHeartbeats(announcedSendsSlow);
     frame.setReportsSilence(reportingSilence);
+    if (peerAdvanceMillis > 0) {
+      frame.setHeartbeatAdvanceMillis(peerAdvanceMillis);
+      peerAdvanceMillis = 0;
+      nextAlignmentTickMillis = timer.getTickTimeMillis() + TickPhase.MIN_ADVANCE_INTERVAL_MILLIS;
+    }
   }
 
   boolean isHeartbeatDue() {

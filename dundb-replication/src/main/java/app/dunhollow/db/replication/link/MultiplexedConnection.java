@@ -299,6 +299,8 @@ final class MultiplexedConnection implements ConnectionListener {
       rank = frame.getRank();
     } else if (state == State.UNCONFIRMED) {
       receiveConfirmation(frame);
+    } else if (!relayed && frame.getSegmentsCount() == 0) {
+      liveness.measureHeartbeatPhase();
     }
     liveness.recordReceivedFrame(frame, byteCount);
     peerSilenceMillis =

@@ -33,10 +33,7 @@ public final class MultiplexedNetwork implements PeerNetwork, AutoCloseable {
 
   public MultiplexedNetwork(Transport transport, Environment environment) {
     LinkTimer timer =
-        new LinkTimer(
-            environment.scheduler(),
-            () -> updateAllLinks(PeerLink::handleTick),
-            () -> !links.isEmpty());
+        new LinkTimer(environment, () -> updateAllLinks(PeerLink::handleTick), links::size);
     context =
         new LinkContext(
             transport,
