@@ -254,6 +254,21 @@ class JoinTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void writeOfAnEarlierMemberIsNotBatchedInABurstOfJoins(int hostCount) {
+    TestGroup group = new TestGroup(hostCount, 50);
+    List<TestMachine> members = group.addMembers(10).subList(0, 2);
+    Invitation invitation = group.founder.createInvitation();
+    group.waitUntilQuiet();
+
+    for (int index = 0; index < 24; index++) {
+      group.startJoin(invitation);
+      members.get(0).writeRow("row " + index);
+      group.assertConvergence(110, members);
+    }
+  }
+
   /** Writes 400 KB, and waits for the snapshot and the invitation to spread. */
   private static Invitation loadGroup(TestGroup group) {
     group.founder.writeRows("row", 40, 10_000);

@@ -108,7 +108,7 @@ final class Donor {
     Session session =
         new Session(context, channel, Route.getDefaultInstance(), Session.ACTIVE_ROUTE);
     session.markJoinTarget();
-    pacer.recordJoin();
+    pacer.recordJoin(channel.getPeer());
     context.lastJoinMillis = context.getNowMillis();
     session.getExchange().applyHoldings(request.getHoldings());
     StoredSnapshot snapshot = selectSnapshot(request);

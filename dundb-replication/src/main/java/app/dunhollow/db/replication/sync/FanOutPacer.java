@@ -1,12 +1,15 @@
 package app.dunhollow.db.replication.sync;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.log.EntryId;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /**
- * Batches a donor's live entries during a burst of joins. Each admission and each first write would
- * otherwise cost every member a packet and an fsync; see journal/classroom-cpu.md. At other times
- * no entry waits.
+ * Batches a donor's control records and its new members' commits during a burst of joins. Each
+ * admission and each first write would otherwise cost every member a packet and an fsync; see
+ * journal/classroom-cpu.md. Any other commit is sent at once, with the entries before it.
  */
 final class FanOutPacer {
   private static final int BURST_JOIN_COUNT = 16;
@@ -17,7 +20,11 @@ final class FanOutPacer {
   private static final long BATCH_INTERVAL_MILLIS = 600;
 
   private final SyncContext context;
-  private final Deque<Long> joinTimes = new ArrayDeque<>(0);
+
+  /** The time of each join within the last {@link #BURST_MILLIS}, oldest first. */
+  private final Map<MachineId, Long> joinTimes = new LinkedHashMap<>();
+
+  private long inspectedLogEnd;
   private long releasedLogEnd;
   private long nextReleaseMillis = Long.MIN_VALUE;
 
@@ -25,11 +32,8 @@ final class FanOutPacer {
     this.context = context;
   }
 
-  void recordJoin() {
-    joinTimes.add(context.getNowMillis());
-    if (joinTimes.size() > BURST_JOIN_COUNT) {
-      joinTimes.remove();
-    }
+  void recordJoin(MachineId joiner) {
+    joinTimes.putIfAbsent(joiner, context.getNowMillis());
   }
 
   /**
@@ -47,18 +51,35 @@ final class FanOutPacer {
       return true;
     }
     long nowMillis = context.getNowMillis();
-    if (nowMillis < nextReleaseMillis && !context.isDue(nextReleaseMillis)) {
+    if (nowMillis < nextReleaseMillis
+        && !hasUrgentCommit(logEnd)
+        && !context.isDue(nextReleaseMillis)) {
       return false;
     }
     releasedLogEnd = logEnd;
+    inspectedLogEnd = logEnd;
     if (isInBurst()) {
       nextReleaseMillis = nowMillis + BATCH_INTERVAL_MILLIS;
     }
     return true;
   }
 
+  /** Inspects the entries that are new since the previous call or release. */
+  private boolean hasUrgentCommit(long logEnd) {
+    long startPosition = inspectedLogEnd;
+    inspectedLogEnd = logEnd;
+    return startPosition != logEnd
+        && context.state.getAncestry().getTipsAfter(startPosition).stream()
+            .map(EntryId::chain)
+            .anyMatch(chain -> !chain.control() && !joinTimes.containsKey(chain.author()));
+  }
+
   private boolean isInBurst() {
-    return joinTimes.size() == BURST_JOIN_COUNT
-        && context.getNowMillis() - joinTimes.element() < BURST_MILLIS;
+    long expiryMillis = context.getNowMillis() - BURST_MILLIS;
+    Iterator<Long> times = joinTimes.values().iterator();
+    while (times.hasNext() && times.next() <= expiryMillis) {
+      times.remove();
+    }
+    return joinTimes.size() >= BURST_JOIN_COUNT;
   }
 }
