@@ -32,7 +32,7 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     sortOptions = false,
     description =
-        "Times the catch-up after a reconnect, and the propagation of a write, in a hosted group.")
+        "Times the catch-up after a reconnect, and the propagation of a write.")
 final class ReconnectBenchCommand implements Callable<Integer> {
   private static final int HOST_COUNT = 3;
   private static final int DEVICES_PER_PROCESS = 100;
@@ -69,6 +69,9 @@ final class ReconnectBenchCommand implements Callable<Integer> {
           propagationExcessMillis.formatLine("propagation - delay (ms)", 1));
     }
   }
+
+  @Option(names = "--no-hosts", description = "Connects the devices through a relay instead.")
+  boolean withoutHosts;
 
   @Option(names = "--members", description = "Devices that reconnect, all at once.")
   int memberCount = 5;
@@ -127,7 +130,11 @@ final class ReconnectBenchCommand implements Callable<Integer> {
   }
 
   private Setup prepareGroup(Testbed testbed) {
-    testbed.startHosts(HOST_COUNT);
+    if (withoutHosts) {
+      testbed.startRelays(1);
+    } else {
+      testbed.startHosts(HOST_COUNT);
+    }
     EmulatedDevice writer = testbed.startNode("writer", testbed.getFleetOptions());
     NotesGroup group = new NotesGroup(writer);
     for (int authorIndex = 0; authorIndex < pastAuthorCount; authorIndex += DEVICES_PER_PROCESS) {
@@ -158,12 +165,14 @@ final class ReconnectBenchCommand implements Callable<Integer> {
     String groupId = setup.group().getGroupId();
     Set<EmulatedMachine> machines =
         Set.copyOf(setup.members().stream().map(EmulatedDevice::machine).toList());
-    Cancellable partition = setup.network().partitionMachines(machines);
+    Cancellable partition = setup.network().cutLinks((sender, receiver) -> machines.contains(sender) || machines.contains(receiver));
     setup.network().resetLinks(machines::contains);
     for (int index = 0; index < commitCount; index++) {
       setup.group().writeNote(setup.writer(), random);
     }
-    setup.writer().awaitReplicated(groupId);
+    if (!withoutHosts) {
+      setup.writer().awaitReplicated(groupId);
+    }
     setup.members().forEach(member -> awaitDisconnected(member, groupId));
     machines.forEach(EmulatedMachine::resetCounters);
     partition.cancel();

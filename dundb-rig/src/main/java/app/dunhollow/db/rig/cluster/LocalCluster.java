@@ -29,6 +29,14 @@ import org.jspecify.annotations.Nullable;
  * them. Thread-safe.
  */
 public final class LocalCluster implements AutoCloseable {
+  /** The options that bin/dundb gives a host. */
+  private static final List<String> HOST_JVM_OPTIONS =
+      List.of(
+          "-XX:MaxGCPauseMillis=20",
+          "-XX:MaxTenuringThreshold=2",
+          "-XX:FreqInlineSize=75",
+          "-XX:InlineSmallCode=700");
+
   private static final String LOOPBACK = "127.0.0.1";
   private static final int MIN_PORT = 10_000;
   private static final int FIRST_EPHEMERAL_PORT = 32_768;
@@ -260,10 +268,13 @@ public final class LocalCluster implements AutoCloseable {
     if (closed) {
       throw new IllegalStateException("Cannot start process " + name + ": the cluster is closed");
     }
+    List<String> options =
+        new ArrayList<>(arguments.get(0).equals("host") ? HOST_JVM_OPTIONS : List.of());
+    options.addAll(jvmOptions);
     return new ChildProcess(
         name,
         commandPrefixes.getOrDefault(name, List.of()),
-        jvmOptions,
+        options,
         arguments,
         Map.of(ApiToken.ENVIRONMENT_VARIABLE, apiToken),
         logDirectory.resolve(name + ".log"));

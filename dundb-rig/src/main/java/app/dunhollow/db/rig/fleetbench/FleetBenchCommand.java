@@ -24,14 +24,10 @@ import picocli.CommandLine.Option;
     description =
         "Runs open-loop joins, reconnects and writes over Zipf-skewed groups on real hosts.")
 public final class FleetBenchCommand implements Callable<Integer> {
-  /** The heap of the systemd unit, and the options that bin/dundb gives a host. */
+  /** The heap of the systemd unit. */
   private static final List<String> HOST_JVM_OPTIONS =
       List.of(
-          "-Xmx4g",
-          "-XX:MaxGCPauseMillis=20",
-          "-XX:MaxTenuringThreshold=2",
-          "-XX:FreqInlineSize=75",
-          "-XX:InlineSmallCode=700");
+          "-Xmx4g");
 
   /**
    * The members of a group verify the same signatures, which was over half of the generator's CPU.
