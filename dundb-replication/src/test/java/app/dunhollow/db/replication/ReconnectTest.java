@@ -3,12 +3,11 @@ package app.dunhollow.db.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * The bytes that a device of a hosted group exchanges after an outage. Handshakes are not counted.
- */
+/** The bytes that a device exchanges after an outage. Handshakes are not counted. */
 class ReconnectTest {
   private TestGroup group;
   private TestMachine member;
@@ -44,13 +43,51 @@ class ReconnectTest {
     assertThat(countBytes() - initialBytes).isLessThan(1_000);
   }
 
+  @Test
+  void fallbackHostsThatWereDialedBeforeTheOutageSendNoDuplicates() {
+    startGroup(50, 3);
+    disconnectMember();
+    group.network.healAllLinks();
+    group.scheduler.advanceTime(1_500);
+    group.partition(List.of(member), group.hosts.subList(1, 3));
+    group.scheduler.advanceTime(3_000);
+    disconnectMember();
+    group.founder.writeRows("missed", 10, 4_000);
+    group.waitUntilQuiet();
+    long initialBytes = countBytes();
+
+    group.network.healAllLinks();
+
+    group.assertConvergence(1_200, List.of(group.founder, member));
+    group.scheduler.advanceTime(10_000);
+    assertThat(countBytes() - initialBytes).isLessThan(50_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {14, 28})
+  void memberCatchesUpWithAnEqualFounderForAtMostOneSmallFrontier(int authorCount) {
+    startGroup(0, 50, authorCount);
+    member.transport.setDirectlyReachable(false);
+    disconnectMember();
+    long initialBytes = countBytes(group.founder);
+
+    group.network.healAllLinks();
+
+    group.assertWithin(1_200, () -> member.getStatus().caughtUp());
+    assertThat(countBytes(group.founder) - initialBytes).isLessThan(1_600);
+  }
+
   private void startGroup(int delayMillis, int authorCount) {
-    group = new TestGroup(3, delayMillis);
+    startGroup(3, delayMillis, authorCount);
+    group.founder.transport.setDirectlyReachable(false);
+  }
+
+  private void startGroup(int hostCount, int delayMillis, int authorCount) {
+    group = new TestGroup(hostCount, delayMillis);
     List<TestMachine> authors = group.addMembers(authorCount);
     authors.forEach(author -> author.writeRow("row of " + author.identity.getId()));
     member = group.addMember();
     authors.forEach(TestMachine::powerOff);
-    group.founder.transport.setDirectlyReachable(false);
   }
 
   private void disconnectMember() {
@@ -59,11 +96,10 @@ class ReconnectTest {
   }
 
   private long countBytes() {
-    return group.hosts.stream()
-        .mapToLong(
-            host ->
-                group.getLink(host, member).getByteCount()
-                    + group.getLink(member, host).getByteCount())
-        .sum();
+    return group.hosts.stream().mapToLong(this::countBytes).sum();
+  }
+
+  private long countBytes(TestMachine peer) {
+    return group.getLink(peer, member).getByteCount() + group.getLink(member, peer).getByteCount();
   }
 }

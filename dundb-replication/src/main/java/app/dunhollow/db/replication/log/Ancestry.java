@@ -35,11 +35,14 @@ public final class Ancestry {
   /** Branches that changed since {@link #saveBranches}. */
   private final Set<Integer> changedBranches = new HashSet<>();
 
+  private int tipCount;
+
   Ancestry(RecordStore store) {
     this.store = store;
     branches = store.readMessages(RecordType.BRANCH, 0, Long.MAX_VALUE, BranchRecord.parser());
     for (int branch = 0; branch < branches.size(); branch++) {
       registerBranch(getLastId(branch).chain(), branch);
+      tipCount += branches.get(branch).getTip() ? 1 : 0;
     }
   }
 
@@ -94,6 +97,11 @@ public final class Ancestry {
       }
     }
     return tips;
+  }
+
+  /** Returns the size of the frontier. */
+  public int getTipCount() {
+    return tipCount;
   }
 
   /** Returns the XOR of the first 16 bytes of each tip's hash, which no arrival order changes. */
@@ -326,7 +334,8 @@ public final class Ancestry {
   }
 
   private void replaceBranch(int branch, BranchRecord.Builder record) {
-    branches.set(branch, record.build());
+    BranchRecord previous = branches.set(branch, record.build());
+    tipCount += (record.getTip() ? 1 : 0) - (previous.getTip() ? 1 : 0);
     changedBranches.add(branch);
   }
 

@@ -12,6 +12,7 @@ import app.dunhollow.db.replication.proto.Holdings;
 import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
+import java.util.HashSet;
 import java.util.List;
 
 /** Describes this machine's log to a peer: by its frontier, its changes, or only a hash. */
@@ -26,6 +27,9 @@ final class HoldingsDescriber {
   private static final long IDLE_MILLIS = 60_000;
 
   private static final int MAX_SMALL_TIP_COUNT = 32;
+
+  /** With the handshake, this many tips stay below 2 KB. */
+  private static final int MAX_EMPTY_RECONNECT_TIP_COUNT = 16;
 
   /** The first answer arrives within this time at 900 ms of delay. */
   private static final long STARTUP_MILLIS = 4_000;
@@ -85,14 +89,23 @@ final class HoldingsDescriber {
   /** Lists the tips that changed since the last session with {@code peer}, if there was one. */
   Holdings.Builder describeChanges(MachineId peer) {
     CursorRecord cursor = progress.getCursor(peer);
-    return describeTips(
-        cursor,
-        !cursor.hasReceived()
-            || (state.getApplier() != null
-                && !isStarting()
-                && (cursor.getConfirmedPosition() < progress.getUnreplicatedEnd()
-                    || !state.getMembership().isHost(peer))
-                && isFrontierSmall()));
+    return describeTips(cursor, !cursor.hasReceived() || isFrontierWorthSending(peer, cursor));
+  }
+
+  /** For a {@code peer} whose log has just been recorded as equal: names only its end. */
+  Holdings.Builder describeEqualLog(MachineId peer) {
+    return describeTips(progress.getCursor(peer), false);
+  }
+
+  /** The frontier saves a round trip if the disk of {@code peer} has been restored or cloned. */
+  private boolean isFrontierWorthSending(MachineId peer, CursorRecord cursor) {
+    if (state.getApplier() == null || isStarting()) {
+      return false;
+    }
+    return cursor.getConfirmedPosition() < progress.getUnreplicatedEnd()
+        ? isFrontierSmall()
+        : !state.getMembership().isHost(peer)
+            && state.getAncestry().getTipCount() <= MAX_EMPTY_RECONNECT_TIP_COUNT;
   }
 
   /**
@@ -105,7 +118,7 @@ final class HoldingsDescriber {
 
   /** A complete frontier also works if a restored or cloned disk has made the cursor void. */
   boolean isFrontierSmall() {
-    return state.getAncestry().getTipsAfter(0).size() <= MAX_SMALL_TIP_COUNT;
+    return state.getAncestry().getTipCount() <= MAX_SMALL_TIP_COUNT;
   }
 
   /**
@@ -129,28 +142,34 @@ final class HoldingsDescriber {
   }
 
   boolean isFrontierHuge() {
-    return state.getAncestry().getTipsAfter(0).size() > MIN_HUGE_TIP_COUNT;
+    return state.getAncestry().getTipCount() > MIN_HUGE_TIP_COUNT;
   }
 
+  /** Returns whether the hash or the complete tips in {@code peerHoldings} equal this frontier. */
   boolean matchesFrontier(Holdings peerHoldings) {
-    return peerHoldings.hasFrontierHash()
-        && peerHoldings.getFrontierHash().equals(getFrontierHash());
+    if (peerHoldings.hasFrontierHash()) {
+      return peerHoldings.getFrontierHash().equals(getFrontierHash());
+    }
+    return peerHoldings.getComplete()
+        && peerHoldings.getTipsCount() == state.getAncestry().getTipCount()
+        && new HashSet<>(peerHoldings.getTipsList()).containsAll(listTipsAfter(0));
   }
 
   /**
    * Returns {@code peerHoldings} with their tips, if they are the hash of this machine's frontier.
    */
   Holdings expandHash(Holdings peerHoldings) {
-    return matchesFrontier(peerHoldings)
+    return peerHoldings.hasFrontierHash() && matchesFrontier(peerHoldings)
         ? peerHoldings.toBuilder().setComplete(true).addAllTips(listTipsAfter(0)).build()
         : peerHoldings;
   }
 
   private Holdings.Builder describeTips(CursorRecord cursor, boolean complete) {
+    LogPosition logEnd = state.getLog().getLastItem().getPosition();
     Holdings.Builder holdings =
         Holdings.newBuilder()
             .setComplete(complete)
-            .setLogEnd(LogPosition.newBuilder().setPosition(state.getLog().getEnd()))
+            .setLogEnd(complete ? logEnd : logEnd.toBuilder().clearRunningHash().build())
             .setSnapshotWeight(state.getSnapshots().getCurrentWeight())
             .addAllTips(listTipsAfter(complete ? 0 : cursor.getConfirmedPosition()));
     if (holdings.getTipsCount() > 0) {

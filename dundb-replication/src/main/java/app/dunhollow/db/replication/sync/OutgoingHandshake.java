@@ -67,7 +67,8 @@ final class OutgoingHandshake implements ChannelHandler {
   }
 
   void refreshOpeningMessage() {
-    if (state.getLog().getEnd() != describedLogEnd && context.isDue(refreshMillis)) {
+    if ((state.getLog().getEnd() != describedLogEnd && context.isDue(refreshMillis))
+        || (!openingMessage.getState().getHoldings().hasFrontierHash() && isFallbackHost())) {
       openingMessage = createOpeningMessage();
     }
   }
@@ -121,9 +122,16 @@ final class OutgoingHandshake implements ChannelHandler {
     if (route.getActive()) {
       return context.holdings.describeChanges(peer.id());
     }
-    return state.getMembership().isHost(peer.id()) && route.getUpstream().isEmpty()
+    return isFallbackHost()
         ? context.holdings.describeByHash()
         : context.holdings.describeBriefly(peer.id());
+  }
+
+  /** The upstream in {@link #route} may have been lost since the dial began. */
+  private boolean isFallbackHost() {
+    return !route.getActive()
+        && (route.getUpstream().isEmpty() || context.defaultRoute.getUpstream().isEmpty())
+        && state.getMembership().isHost(peer.id());
   }
 
   private SyncMessage createOpeningMessage() {

@@ -95,12 +95,12 @@ final class StateExchange {
     receiver.inspectHoldings(holdings);
     context.sources.recordHoldings(session, holdings);
     context.sources.update();
-    if (!holdings.hasFrontierHash()) {
-      sendState(describeHoldings(needsCompleteAnswer(holdings)));
-    } else if (context.holdings.matchesFrontier(holdings)) {
+    if (context.holdings.matchesFrontier(holdings)) {
       context.progress.recordEqualLog(
           session.getPeer(), holdings.getLogEnd(), /* durable= */ false);
-      sendState(describeHoldings(false));
+      sendState(context.holdings.describeEqualLog(session.getPeer()));
+    } else if (!holdings.hasFrontierHash()) {
+      sendState(describeHoldings(needsCompleteAnswer(holdings)));
     } else {
       hashMismatch = true;
       sendState(isWorthComparing() ? describeHoldings(context.holdings.isFrontierSmall()) : null);
