@@ -1,14 +1,13 @@
 package app.dunhollow.db.transport;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.concurrent.ThreadLocalRandom;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Scheduler;
 import app.dunhollow.db.transport.packet.EventLoops;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Runs each task on the caller's event loop if it has one, which wakes no thread. */
 final class EventLoopScheduler implements Scheduler {

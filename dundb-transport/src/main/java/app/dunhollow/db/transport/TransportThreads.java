@@ -1,7 +1,5 @@
 package app.dunhollow.db.transport;
 
-import java.util.List;
-import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.DaemonThreads;
 import app.dunhollow.db.transport.socket.HostResolver;
@@ -9,6 +7,8 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.ThreadPerTaskExecutor;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +38,10 @@ public final class TransportThreads {
     int handshakeThreadCount = Math.max(1, coreCount / 2);
     eventLoops =
         new MultiThreadIoEventLoopGroup(
-            coreCount, new ThreadPerTaskExecutor(new DefaultThreadFactory("dundb-network", true)), loops -> new EventLoopChooser(List.of(loops), Clock.SYSTEM), NioIoHandler.newFactory());
+            coreCount,
+            new ThreadPerTaskExecutor(new DefaultThreadFactory("dundb-network", true)),
+            loops -> new EventLoopChooser(List.of(loops), Clock.SYSTEM),
+            NioIoHandler.newFactory());
     handshakeExecutor = createExecutor("dundb-handshake", handshakeThreadCount);
     resolverExecutor = createExecutor("dundb-resolver", RESOLVER_THREAD_COUNT);
     handshakeQueue =

@@ -31,8 +31,7 @@ import picocli.CommandLine.Option;
     name = "reconnect",
     showDefaultValues = true,
     sortOptions = false,
-    description =
-        "Times the catch-up after a reconnect, and the propagation of a write.")
+    description = "Times the catch-up after a reconnect, and the propagation of a write.")
 final class ReconnectBenchCommand implements Callable<Integer> {
   private static final int HOST_COUNT = 3;
   private static final int DEVICES_PER_PROCESS = 100;
@@ -165,7 +164,11 @@ final class ReconnectBenchCommand implements Callable<Integer> {
     String groupId = setup.group().getGroupId();
     Set<EmulatedMachine> machines =
         Set.copyOf(setup.members().stream().map(EmulatedDevice::machine).toList());
-    Cancellable partition = setup.network().cutLinks((sender, receiver) -> machines.contains(sender) || machines.contains(receiver));
+    Cancellable partition =
+        setup
+            .network()
+            .cutLinks(
+                (sender, receiver) -> machines.contains(sender) || machines.contains(receiver));
     setup.network().resetLinks(machines::contains);
     for (int index = 0; index < commitCount; index++) {
       setup.group().writeNote(setup.writer(), random);
