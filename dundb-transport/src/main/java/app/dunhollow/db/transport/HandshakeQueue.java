@@ -37,6 +37,10 @@ final class HandshakeQueue {
     availableBytes = capacityBytes;
   }
 
+  synchronized int getRequestCount() {
+    return requests.size();
+  }
+
   /** The other half is for the sockets that are accepted and have not sent their requests yet. */
   synchronized boolean isHalfFull() {
     return availableBytes < capacityBytes / 2;

@@ -13,6 +13,7 @@ import app.dunhollow.db.transport.discovery.LanDiscovery;
 import app.dunhollow.db.transport.noise.Handshaker;
 import app.dunhollow.db.transport.packet.EventLoops;
 import app.dunhollow.db.transport.relay.RelayRegistrations;
+import app.dunhollow.db.transport.socket.AcceptThrottle;
 import app.dunhollow.db.transport.socket.Proxy;
 import app.dunhollow.db.transport.socket.ServerLocation;
 import app.dunhollow.db.transport.socket.SocketDialer;
@@ -29,6 +30,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +79,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
                 builder.listenAddress,
                 threads.getEventLoops(),
                 new SocketLimit(builder.maxIncomingCount, threads.getHandshakeQueue()::isHalfFull),
+                builder.workQueueDepth == null ? null : createThrottle(builder.workQueueDepth),
                 socket -> responder.acceptChannel(socket, socket::markEstablished));
     localAddresses = listLocalAddresses();
   }
@@ -180,6 +183,13 @@ public final class NettyTransport implements Transport, AutoCloseable {
     threads.release();
   }
 
+  private AcceptThrottle createThrottle(IntSupplier workQueueDepth) {
+    HandshakeQueue handshakes = threads.getHandshakeQueue();
+    return new AcceptThrottle(
+        () -> handshakes.getRequestCount() + workQueueDepth.getAsInt(),
+        Runtime.getRuntime().availableProcessors());
+  }
+
   private List<Address> listLocalAddresses() {
     List<Address> addresses = new ArrayList<>(advertisedAddresses);
     if (addresses.isEmpty() && server != null) {
@@ -195,6 +205,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private final Set<Address> advertisedAddresses = new LinkedHashSet<>();
     private final Set<Address> relays = new LinkedHashSet<>();
     private @Nullable Address listenAddress;
+    private @Nullable IntSupplier workQueueDepth;
     private int maxIncomingCount = SocketLimit.DEFAULT_MAX_SOCKET_COUNT;
     private @Nullable Proxy proxy;
     private @Nullable SSLContext sslContext;
@@ -212,6 +223,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
     /** Closes each direct incoming connection while {@code count} others are open. */
     public Builder maxIncomingConnections(int count) {
       maxIncomingCount = count;
+      return this;
+    }
+
+    /** Installs an {@link AcceptThrottle} that counts {@code queueDepth} and waiting handshakes. */
+    public Builder throttleAccepts(IntSupplier queueDepth) {
+      workQueueDepth = queueDepth;
       return this;
     }
 

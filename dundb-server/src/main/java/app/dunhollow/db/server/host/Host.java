@@ -60,7 +60,7 @@ public final class Host implements MeterBinder, AutoCloseable {
       resources.addResource(storage);
       scheduler = new ThreadPoolScheduler(WORKER_COUNT, BACKGROUND_THREAD_COUNT);
       resources.addResource(scheduler);
-      transport = transportBuilder.open();
+      transport = transportBuilder.throttleAccepts(scheduler::getQueueDepth).open();
       resources.addResource(transport);
       Environment environment = Environment.forProduction(scheduler);
       // On the workers, a host link with thousands of streams would get the share of one device.

@@ -24,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A listening port that accepts packet sockets, over raw TCP and over WebSocket. */
 public final class SocketServer implements AutoCloseable {
@@ -42,12 +43,14 @@ public final class SocketServer implements AutoCloseable {
         listenAddress,
         loops,
         new SocketLimit(SocketLimit.DEFAULT_MAX_SOCKET_COUNT, () -> false),
+        null,
         acceptor);
   }
 
   /**
    * Binds {@code listenAddress}, whose port may be 0.
    *
+   * @param throttle null to accept every socket at once
    * @param acceptor sets the listener of each accepted socket, on its event loop
    * @throws InvalidRequestException if the address cannot be bound
    */
@@ -55,6 +58,7 @@ public final class SocketServer implements AutoCloseable {
       Address listenAddress,
       EventLoopGroup loops,
       SocketLimit limit,
+      @Nullable AcceptThrottle throttle,
       Consumer<PacketSocket> acceptor) {
     ServerLocation location = ServerLocation.parse(listenAddress);
     if (listenAddress.isRelayed() || location.usesTls()) {
@@ -74,7 +78,7 @@ public final class SocketServer implements AutoCloseable {
             .group(loops)
             .channelFactory((ChannelFactory<ListeningChannel>) ListeningChannel::new)
             .handler(limit)
-            .option(ChannelOption.SO_BACKLOG, BACKLOG)
+            .option(ChannelOption.SO_BACKLOG, throttle == null ? BACKLOG : AcceptThrottle.BACKLOG)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childHandler(
                 new ChannelInitializer<Channel>() {
@@ -94,6 +98,9 @@ public final class SocketServer implements AutoCloseable {
           bound.cause());
     }
     serverChannel = (ListeningChannel) bound.channel();
+    if (throttle != null) {
+      serverChannel.pipeline().addFirst(throttle);
+    }
     address = location.formatAddress(location.host(), getSocketAddress().getPort());
   }
 

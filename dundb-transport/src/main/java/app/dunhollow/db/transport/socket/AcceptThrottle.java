@@ -1,0 +1,50 @@
+package app.dunhollow.db.transport.socket;
+
+import app.dunhollow.db.transport.packet.EventLoops;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.function.IntSupplier;
+
+/**
+ * Accepts sockets only as fast as the server's queues drain. The excess overflows a short listen
+ * backlog, so the kernel drops it at the first packet, before either end has computed a handshake.
+ * One instance serves one port. See journal/fleet-overload.md.
+ */
+public final class AcceptThrottle extends ChannelInboundHandlerAdapter {
+  /** Holds a classroom of 300 devices, and takes 8 cores about 60 ms. */
+  static final int BACKLOG = 512;
+
+  /** About 30 ms of work. */
+  static final int MAX_QUEUE_DEPTH_PER_CORE = 32;
+
+  /** Leaves new connections about a sixth of the CPU if established ones keep the queues full. */
+  static final int MAX_PAUSE_CORE_MILLIS = 100;
+
+  private final IntSupplier queueDepth;
+  private final int maxQueueDepth;
+  private final int maxPauseMillis;
+
+  /** {@code queueDepth} counts the server's tasks that wait for a thread, and must not block. */
+  public AcceptThrottle(IntSupplier queueDepth, int coreCount) {
+    this.queueDepth = queueDepth;
+    maxQueueDepth = MAX_QUEUE_DEPTH_PER_CORE * coreCount;
+    maxPauseMillis = Math.max(1, MAX_PAUSE_CORE_MILLIS / coreCount);
+  }
+
+  /** Netty calls this after at most 16 sockets. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    pauseWhileBusy(context.channel(), maxPauseMillis);
+    context.fireChannelReadComplete();
+  }
+
+  private void pauseWhileBusy(Channel listener, int remainingMillis) {
+    boolean paused = remainingMillis > 0 && queueDepth.getAsInt() > maxQueueDepth;
+    listener.config().setAutoRead(!paused);
+    if (paused) {
+      EventLoops.scheduleTask(
+          listener.eventLoop(), 1, () -> pauseWhileBusy(listener, remainingMillis - 1));
+    }
+  }
+}
