@@ -10,6 +10,7 @@ import static app.dunhollow.db.TestDevices.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import app.dunhollow.db.core.files.Directories;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.NotFoundException;
 import app.dunhollow.db.error.PermissionDeniedException;
@@ -75,6 +76,25 @@ class MemberManagementTest {
     assertThat(devices.joinGroup("second", revoked).getStatus().lastError().code())
         .isEqualTo("INVITATION_REVOKED");
     assertThat(founder.getInvitations()).extracting(InvitationInfo::useCount).containsExactly(1, 0);
+  }
+
+  @Test
+  void inviterRestoredFromABackupAdmitsNoSurplusDevice() {
+    InvitationOptions singleUse = InvitationOptions.DEFAULT.withMaxUses(1);
+    IssuedInvitation invitation = devices.foundGroup().createInvitation(singleUse);
+    Directories.copyTree(devices.getDirectory("founder"), devices.getDirectory("backup"));
+    assertThat(devices.joinGroup("first", invitation).getStatus().state())
+        .isEqualTo(GroupState.WRITABLE);
+    devices.getDevice("first").close();
+    devices.getDevice("founder").close();
+
+    Directories.copyTree(devices.getDirectory("backup"), devices.getDirectory("founder"));
+    Group founder = devices.restartDevice("founder");
+
+    assertThat(devices.joinGroup("second", invitation).getStatus().lastError().code())
+        .isEqualTo("INVITATION_EXPIRED");
+    assertThat(devices.joinGroup("second", founder.createInvitation(singleUse)).getStatus().state())
+        .isEqualTo(GroupState.WRITABLE);
   }
 
   @Test

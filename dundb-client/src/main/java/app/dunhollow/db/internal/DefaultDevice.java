@@ -5,9 +5,11 @@ import app.dunhollow.db.Group;
 import app.dunhollow.db.RecoverableGroup;
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.files.DataDirectory;
+import app.dunhollow.db.core.files.RestoreDetector;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.ResourceStack;
 import app.dunhollow.db.error.NotFoundException;
@@ -45,6 +47,10 @@ public final class DefaultDevice implements Device {
       DataDirectory directory =
           DataDirectory.open(options.dataDirectory, "device", DIRECTORY_FORMAT_VERSION);
       resources.addResource(directory);
+
+      long restoredAtMillis =
+          RestoreDetector.readLossMillis(
+              directory.getPath(), /* initialMillis= */ 0, Clock.SYSTEM.getWallMillis());
       GroupFiles files = new GroupFiles(directory.getPath().resolve("groups"));
       List<GroupId> groupIds = files.recoverGroups();
       warmUp = new JoinWarmUp(directory.getPath().resolve("warm-up"));
@@ -63,7 +69,9 @@ public final class DefaultDevice implements Device {
           DeviceKeys.loadIdentity(directory.getPath(), options.keyStore, environment.random());
       network = new DeviceNetwork(options, identity, environment);
       resources.addResource(network::close);
-      machine = new Machine(identity, environment, network.getPeerNetwork());
+      machine =
+          new Machine(identity, environment, network.getPeerNetwork())
+              .withDiskCreatedAt(restoredAtMillis);
       registry = new GroupRegistry(machine, files, executors, options.fleet);
       resources.addResource(registry::close);
       registry.resumeGroups(groupIds);

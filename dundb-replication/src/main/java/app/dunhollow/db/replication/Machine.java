@@ -8,7 +8,8 @@ import app.dunhollow.db.replication.link.PeerNetwork;
  * What all replicas of one process share.
  *
  * @param startedAtMillis the wall time since which the process has owned its disk
- * @param diskCreatedAtMillis on a host, the wall time at which its disk was empty
+ * @param diskCreatedAtMillis the wall time at which its files were found restored or, on a host,
+ *     absent
  */
 public record Machine(
     Identity identity,

@@ -10,8 +10,9 @@ import java.util.Set;
 
 /**
  * Notices that this machine's disk may lack what the machine once stored, so that it does not count
- * the uses of an invitation twice. An entry of its own that arrives from a peer proves a restore or
- * a clone, and a join may follow an erasure.
+ * the uses of an invitation twice. {@link Machine#diskCreatedAtMillis} covers a restore of its
+ * files. An entry of its own that arrives from a peer proves a restored or cloned disk image, and a
+ * join may follow an erasure.
  */
 public final class RollbackDetector {
   private final Machine machine;

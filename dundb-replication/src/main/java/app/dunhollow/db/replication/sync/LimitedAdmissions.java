@@ -51,11 +51,11 @@ final class LimitedAdmissions {
     PendingJoin pending = pendingJoins.get(channel);
     AdmissionRequest request = pending == null ? newRequest : pending.request();
     LimitedUse use = request.findLimitedUse();
-    if (pending == null && use != null && !recoveryWindow.allowsDecision(use.createdAtMillis())) {
-      return new AdmissionDecision.Park();
-    }
     if (use != null && use.hasSoleAdmitter() && context.state.getRollbacks().hasLostCount(use)) {
       return AdmissionDecision.Reject.USE_COUNT_LOST;
+    }
+    if (pending == null && use != null && !recoveryWindow.allowsDecision(use.createdAtMillis())) {
+      return new AdmissionDecision.Park();
     }
     UseLimit limit = request.findUseLimit();
     AdmissionDecision decision =

@@ -3,7 +3,9 @@ package app.dunhollow.db.server.host;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.files.DataDirectory;
+import app.dunhollow.db.core.files.RestoreDetector;
 import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.ResourceStack;
 import app.dunhollow.db.core.runtime.ThreadPoolScheduler;
@@ -55,7 +57,9 @@ public final class Host implements MeterBinder, AutoCloseable {
       HostList hostList = listFiles.readNewestList(options.hostList());
       listFiles.saveList(hostList);
       Path storageDirectory = directory.getPath().resolve("groups");
-      long createdAtMillis = CreationTimeFile.readOrCreate(storageDirectory);
+      long startMillis = Clock.SYSTEM.getWallMillis();
+      long createdAtMillis =
+          RestoreDetector.readLossMillis(storageDirectory, startMillis, startMillis);
       storage = new RocksDbEngine(storageDirectory);
       resources.addResource(storage);
       scheduler = new ThreadPoolScheduler(WORKER_COUNT, BACKGROUND_THREAD_COUNT);
