@@ -12,9 +12,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Keeps a revocation from voiding earlier records that it does not list as seen. Other machines
- * attest that they had stored them before it. That covers all that a revocation omits, because its
- * author chooses that list freely, and the removals that a removed admin had already delivered. See
+ * Keeps a resignation from voiding earlier records that it does not list as seen. Its author
+ * chooses that list freely, so other machines attest that they had stored those records first. See
  * journal/membership-resolution.md.
  */
 public final class Attestations {
@@ -37,7 +36,8 @@ public final class Attestations {
     List<ByteString> records = new ArrayList<>(0);
     for (; reviewedCount < graph.revocations.size(); reviewedCount++) {
       Revocation revocation = graph.revocations.get(reviewedCount);
-      List<ByteString> omittedIds = listOmittedIds(revocation);
+      List<ByteString> omittedIds =
+          revocation.isResignation() ? listOmittedIds(revocation) : List.of();
       if (!omittedIds.isEmpty() && isWitness(self)) {
         records.add(
             membership
@@ -73,8 +73,7 @@ public final class Attestations {
     }
     hostsById.forEach(
         (id, hosts) -> {
-          if (graph.fleets.values().stream()
-              .anyMatch(fleet -> resolution.isValid(fleet.source) && fleet.hasMajorityIn(hosts))) {
+          if (resolution.hasHostMajorityIn(hosts)) {
             attestedIds.add(id);
           }
         });
@@ -93,6 +92,7 @@ public final class Attestations {
             .noneMatch(grant -> resolution.isProtected(grant, authority));
   }
 
+  /** Lists no deletion, so that a stale witness cannot let a former admin delete the group. */
   private static List<ByteString> listOmittedIds(Revocation revocation) {
     int arrivalIndex = revocation.source().arrivalIndex;
     Set<ByteString> ids = new LinkedHashSet<>();
@@ -102,30 +102,19 @@ public final class Attestations {
       for (Node dependent : grant.dependents) {
         if (dependent instanceof RecordNode record
             && record.arrivalIndex < arrivalIndex
-            && canAttest(record, revocation)) {
+            && !record.content.hasDeletion()) {
           ids.add(record.id);
         }
       }
     }
     for (InvitationGrant invitation : revocation.invitations()) {
       for (DeviceGrant grant : invitation.admitted) {
-        if (revocation.isResignation()
-            && ((RecordNode) grant.dependencies.get(0)).arrivalIndex < arrivalIndex) {
+        if (((RecordNode) grant.dependencies.get(0)).arrivalIndex < arrivalIndex) {
           ids.add(grant.id);
         }
       }
     }
     ids.removeAll(revocation.seenIds());
     return List.copyOf(ids);
-  }
-
-  /**
-   * A deletion is never attested, so a stale witness cannot let a former admin delete the group.
-   */
-  private static boolean canAttest(RecordNode record, Revocation revocation) {
-    List<ByteString> removedGrants = record.content.getRevocation().getDeviceGrantsList();
-    return revocation.isResignation()
-        ? !record.content.hasDeletion()
-        : !removedGrants.isEmpty() && !removedGrants.contains(record.content.getDeviceGrant());
   }
 }

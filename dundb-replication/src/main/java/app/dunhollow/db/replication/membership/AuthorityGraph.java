@@ -52,6 +52,9 @@ final class AuthorityGraph {
   /** Keyed by the record id of the revocation. */
   final Map<ByteString, List<RecordNode>> attestations = new HashMap<>();
 
+  /** Keyed by the record id of the revocation. */
+  final Map<ByteString, List<RecordNode>> revocationReceipts = new HashMap<>();
+
   /** For each device with a key request: the invitations that it presented. */
   final Map<MachineId, Set<ByteString>> presentedInvitationIds = new HashMap<>();
 

@@ -59,43 +59,9 @@ public final class KeyAccess {
     return listEntitled(true);
   }
 
-  /**
-   * Returns the entitled holders to which this device seals keys. That excludes exhausted
-   * invitations, and the targets of unsettled revocations.
-   */
+  /** Returns the entitled holders other than exhausted invitations, which need no new keys. */
   public Set<MachineId> getRecipients() {
-    Set<MachineId> recipients = listEntitled(false);
-    Resolution resolution = membership.getResolution();
-    for (Revocation revocation : listUnsettledRevocations()) {
-      revocation.invitations().forEach(invitation -> recipients.remove(invitation.publicKey));
-      for (DeviceGrant grant : revocation.devices()) {
-        if (resolution.isActive(grant) && !resolution.isProtected(grant, revocation.author())) {
-          recipients.remove(grant.device);
-        }
-      }
-    }
-    return recipients;
-  }
-
-  /** Returns the record ids of the void revocations that attestations in transit may restore. */
-  public Set<ByteString> listUnsettledIds() {
-    Set<ByteString> ids = new HashSet<>();
-    listUnsettledRevocations().forEach(revocation -> ids.add(revocation.source().id));
-    return ids;
-  }
-
-  /** Stops withholding keys because of the revocations with {@code recordIds}. */
-  public void markSettled(Set<ByteString> recordIds) {
-    membership.markSettled(recordIds);
-  }
-
-  private List<Revocation> listUnsettledRevocations() {
-    List<Revocation> revocations = new ArrayList<>(graph.revocations);
-    revocations.removeIf(
-        revocation ->
-            membership.getResolution().isValid(revocation.source())
-                || !membership.isUnsettled(revocation));
-    return revocations;
+    return listEntitled(false);
   }
 
   private Set<MachineId> listEntitled(boolean includeExhausted) {

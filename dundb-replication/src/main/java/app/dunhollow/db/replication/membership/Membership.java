@@ -19,11 +19,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,9 +39,6 @@ public final class Membership {
   private final Map<ByteString, RecordNode> records = new LinkedHashMap<>();
   private @Nullable Resolution resolution;
   private long keyVersion;
-
-  /** Local to this process, and without effect on the resolution; see {@link KeyAccess}. */
-  private final Set<ByteString> settledIds = new HashSet<>();
 
   public Membership(Founding founding) {
     this.founding = founding;
@@ -153,6 +148,13 @@ public final class Membership {
    */
   public boolean isRemoved(MachineId device) {
     return !graph.getGrants(device).isEmpty() && getResolution().findAuthority(device) == null;
+  }
+
+  /** Returns whether a valid removal by another device names every grant of {@code device}. */
+  public boolean isRemovedByOther(MachineId device) {
+    return graph.revocations.stream()
+        .filter(removal -> !removal.isResignation() && getResolution().isValid(removal.source()))
+        .anyMatch(removal -> removal.devices().containsAll(graph.getGrants(device)));
   }
 
   /** Returns whether {@code device} is one of {@link MemberView#unconfirmedDevices}. */
@@ -336,16 +338,6 @@ public final class Membership {
     return resolution;
   }
 
-  /** Without hosts, the witness may be offline for long, so no device waits for it. */
-  boolean isUnsettled(Revocation revocation) {
-    return !getHosts().isEmpty() && !settledIds.contains(revocation.source().id);
-  }
-
-  void markSettled(Set<ByteString> recordIds) {
-    settledIds.addAll(recordIds);
-    keyVersion++;
-  }
-
   long getKeyVersion() {
     return keyVersion;
   }
@@ -402,7 +394,7 @@ public final class Membership {
     return latest;
   }
 
-  private static @Nullable ControlRecord parseRecord(ByteString payload) {
+  static @Nullable ControlRecord parseRecord(ByteString payload) {
     try {
       return ControlRecord.parseFrom(payload);
     } catch (InvalidProtocolBufferException e) {

@@ -9,6 +9,7 @@ import app.dunhollow.db.replication.membership.wire.ControlRecord;
 import app.dunhollow.db.replication.membership.wire.HostListRecord;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.membership.wire.KeyShares;
+import app.dunhollow.db.replication.membership.wire.RevocationReceipt;
 import app.dunhollow.db.replication.membership.wire.RevocationRecord;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
@@ -88,6 +89,7 @@ final class RecordLinker {
         graph.confirmations.add(record);
       }
       case ATTESTATION -> linkAttestation(record, content.getAttestation());
+      case REVOCATION_RECEIPT -> linkRevocationReceipt(record, content.getRevocationReceipt());
       case DROP -> {
         attachRecord(record, findAuthority(record, Role.ADMIN));
         graph.drops.add(record);
@@ -167,13 +169,7 @@ final class RecordLinker {
 
     // An admission by the recovery key does not depend on its donor, whom a thief could remove.
     if (!invitation.isRecovery()) {
-      if (donorIsHost) {
-        record.addDependency(findById(graph.hostGrants, record.author.bytes()));
-      } else {
-        attachRecord(
-            record,
-            findAuthority(record, invitation.terms.getLinkDevice() ? Role.READER : Role.WRITER));
-      }
+      attachToHostOrMember(record, invitation.terms.getLinkDevice() ? Role.READER : Role.WRITER);
     }
     record.addDependency(invitation.source);
     ByteString grantId = DeviceGrant.deriveId(invitation.source.id, device, generation);
@@ -260,6 +256,24 @@ final class RecordLinker {
         .attestations
         .computeIfAbsent(content.getRevocationRecord(), id -> new ArrayList<>())
         .add(record);
+  }
+
+  private void linkRevocationReceipt(RecordNode record, RevocationReceipt content)
+      throws UnknownIdException {
+    attachToHostOrMember(record, Role.WRITER);
+    for (ByteString id : content.getRevocationRecordsList()) {
+      graph.revocationReceipts.computeIfAbsent(id, unused -> new ArrayList<>(1)).add(record);
+    }
+  }
+
+  /** A host names no grant in its records. */
+  private void attachToHostOrMember(RecordNode record, Role requiredRole)
+      throws UnknownIdException {
+    if (record.content.getDeviceGrant().isEmpty()) {
+      record.addDependency(findById(graph.hostGrants, record.author.bytes()));
+    } else {
+      attachRecord(record, findAuthority(record, requiredRole));
+    }
   }
 
   private void linkHostList(RecordNode record, HostListRecord content) throws UnknownIdException {

@@ -48,7 +48,10 @@ final class Resolution {
    */
   boolean tryInclude(RecordNode record) {
     ControlRecord content = record.content;
-    if (content.hasRevocation() || content.hasConfirmation() || content.hasAttestation()) {
+    if (content.hasRevocation()
+        || content.hasConfirmation()
+        || content.hasAttestation()
+        || content.hasRevocationReceipt()) {
       return false;
     }
     for (Node dependency : record.dependencies) {
@@ -144,6 +147,12 @@ final class Resolution {
   boolean isAdmin(DeviceGrant grant) {
     Authority authority = findAuthority(grant);
     return authority != null && getRole(authority) == Role.ADMIN;
+  }
+
+  /** Returns whether {@code machines} has a majority of the hosts of any valid host list. */
+  boolean hasHostMajorityIn(Set<MachineId> machines) {
+    return graph.fleets.values().stream()
+        .anyMatch(fleet -> isValid(fleet.source) && fleet.hasMajorityIn(machines));
   }
 
   /** A second admission can change seniority, and a new admin decides which revocations apply. */

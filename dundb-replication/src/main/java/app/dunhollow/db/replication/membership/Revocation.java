@@ -25,4 +25,15 @@ record Revocation(
   boolean isResignation() {
     return devices.contains(author.device()) || roles.contains(author.role());
   }
+
+  /** Returns whether this only takes rights away, and is no resignation. */
+  boolean isRestriction() {
+    RevocationRecord content = source.content.getRevocation();
+    return !isResignation()
+        && roles.stream()
+            .allMatch(
+                grant ->
+                    grant.member != author.device().member
+                        && Role.fromCode(content.getNewRole()).compareTo(grant.role) > 0);
+  }
 }

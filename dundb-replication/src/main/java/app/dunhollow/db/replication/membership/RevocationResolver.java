@@ -2,20 +2,23 @@ package app.dunhollow.db.replication.membership;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.membership.wire.ConfirmationRecord;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
  * Computes the {@link Resolution} of a graph. Revocations apply in the order of their authors'
  * seniority. Each excludes the records of the revoked grants that its author had not seen, which
- * include any revocation that the target wrote in return. No revocation affects a more senior
- * admin, so a later step never invalidates an earlier one.
+ * include any revocation that the target wrote in return, unless it has {@link RevocationReceipts}.
+ * No revocation affects a more senior admin, so a later step never invalidates an earlier one.
  */
 final class RevocationResolver {
   /** A resignation precedes its author's other revocations, so that it excludes later ones. */
@@ -29,13 +32,20 @@ final class RevocationResolver {
   /** The device grants that valid confirmations name, and the records that they keep excluded. */
   private final Set<ByteString> confirmationIds;
 
+  /** The machines with a valid receipt, by the record of the revocation. No set is empty. */
+  private final Map<RecordNode, Set<MachineId>> receiptSigners;
+
   private final Resolution resolution;
   private final Set<Node> pinnedNodes = new HashSet<>();
   private final List<Revocation> adminResignations = new ArrayList<>();
 
   private RevocationResolver(
-      AuthorityGraph graph, Set<ByteString> confirmationIds, Set<DeviceGrant> surplusGrants) {
+      AuthorityGraph graph,
+      Set<ByteString> confirmationIds,
+      Map<RecordNode, Set<MachineId>> receiptSigners,
+      Set<DeviceGrant> surplusGrants) {
     this.graph = graph;
+    this.receiptSigners = receiptSigners;
     this.confirmationIds = confirmationIds;
     resolution = new Resolution(graph);
     if (resolution.surplusGrants.addAll(surplusGrants)) {
@@ -49,10 +59,13 @@ final class RevocationResolver {
     revocations.sort(APPLICATION_ORDER);
     Set<ByteString> confirmationIds = new HashSet<>();
     Set<DeviceGrant> surplusGrants = new HashSet<>();
+    Map<RecordNode, Set<MachineId>> receiptSigners = new HashMap<>();
     while (true) {
-      RevocationResolver pass = new RevocationResolver(graph, confirmationIds, surplusGrants);
+      RevocationResolver pass =
+          new RevocationResolver(graph, confirmationIds, receiptSigners, surplusGrants);
       pass.applyRevocations(revocations);
-      if (pass.collectConfirmations()
+      if (pass.collectReceipts(revocations)
+          || pass.collectConfirmations()
           || pass.collectAttestations(revocations)
           || surplusGrants.addAll(SurplusAdmissions.findGrants(graph, pass.resolution))) {
         continue;
@@ -77,6 +90,22 @@ final class RevocationResolver {
         ConfirmationRecord content = confirmation.content.getConfirmation();
         changed |= confirmationIds.addAll(content.getDeviceGrantsList());
         changed |= confirmationIds.addAll(content.getExcludedRecordsList());
+      }
+    }
+    return changed;
+  }
+
+  /** Returns whether an excluded revocation has a receipt that this pass did not know of. */
+  private boolean collectReceipts(List<Revocation> revocations) {
+    boolean changed = false;
+    for (Revocation revocation : revocations) {
+      if (resolution.excludedNodes.contains(revocation.source())) {
+        for (MachineId signer : RevocationReceipts.findSigners(graph, resolution, revocation)) {
+          changed |=
+              receiptSigners
+                  .computeIfAbsent(revocation.source(), unused -> new HashSet<>())
+                  .add(signer);
+        }
       }
     }
     return changed;
@@ -140,6 +169,7 @@ final class RevocationResolver {
       // What the target wrote as a more senior admin, before it lost that role, stays valid.
       findUnseenRecords(target, revocation).stream()
           .filter(record -> !requireNonNull(record.authority).isAdminSeniorTo(author))
+          .filter(record -> !isKeptByReceipts(record, revocation))
           .forEach(excluded::add);
     }
     for (InvitationGrant invitation : revocation.invitations()) {
@@ -153,6 +183,15 @@ final class RevocationResolver {
       pinSeniorGrants(author);
       resolution.recomputeValidity(pinnedNodes);
     }
+  }
+
+  /**
+   * No senior admin limits what a departed admin can remove, so that takes more than one receipt.
+   */
+  private boolean isKeptByReceipts(RecordNode record, Revocation revocation) {
+    Set<MachineId> signers = receiptSigners.get(record);
+    return signers != null
+        && (!revocation.isResignation() || resolution.hasHostMajorityIn(signers));
   }
 
   private void revokeInvitation(

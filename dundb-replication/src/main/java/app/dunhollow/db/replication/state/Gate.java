@@ -84,9 +84,17 @@ public final class Gate {
   }
 
   /** Records a removal that the control record {@code removal} completed. */
-  public void markRemoved(EntryId removal) {
+  public void markRemoved(EntryId removal, boolean removedByOther) {
     saveRecord(
-        record.toBuilder().setPhase(GateRecord.Phase.REMOVED).setRemoval(removal.toMessage()));
+        record.toBuilder()
+            .setPhase(GateRecord.Phase.REMOVED)
+            .setRemoval(removal.toMessage())
+            .setRemovedByOther(removedByOther));
+  }
+
+  /** Returns whether the removal named this device, and was no departure or void admission. */
+  public boolean isRemovedByOther() {
+    return record.getRemovedByOther();
   }
 
   public EntryReference getRemoval() {

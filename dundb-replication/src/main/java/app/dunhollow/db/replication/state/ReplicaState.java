@@ -25,6 +25,7 @@ import app.dunhollow.db.replication.membership.Attestations;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.MembershipEditor;
+import app.dunhollow.db.replication.membership.RevocationReceipts;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.membership.wire.DropRecord;
 import app.dunhollow.db.replication.proto.GateRecord;
@@ -59,6 +60,7 @@ public final class ReplicaState {
   private final UnsignedCommits unsignedCommits;
   private @Nullable Membership membership;
   private @Nullable Attestations attestations;
+  private @Nullable RevocationReceipts receipts;
   private @Nullable KeyRing keyRing;
   private long commitBytesAtEarlyRotation = -1;
   private long membershipVersion;
@@ -87,7 +89,7 @@ public final class ReplicaState {
     if (!gate.getFounding().isEmpty()) {
       initializeMembership(Founding.parseTrusted(gate.getFounding()));
       log.readControlItems().forEach(item -> addControlItem(getMembership(), item));
-      attestations = new Attestations(getMembership());
+      skipReviewedRevocations();
     }
   }
 
@@ -220,13 +222,12 @@ public final class ReplicaState {
     return appended;
   }
 
-  /** Attests what new revocations omit. A joiner knows only its donor's order, so it does not. */
-  public void attestOmittedRecords() {
-    List<ByteString> records =
-        requireNonNull(attestations).createRecords(machine.identity().getId());
-    if (gate.getPhase() != GateRecord.Phase.JOINING) {
-      records.forEach(this::appendControl);
-    }
+  /** Appends the receipts and attestations that this machine owes for new revocations. */
+  public void reviewRevocations() {
+    appendRevocationReceipt();
+    requireNonNull(attestations)
+        .createRecords(machine.identity().getId())
+        .forEach(this::appendUnlessJoining);
   }
 
   /**
@@ -280,6 +281,9 @@ public final class ReplicaState {
   public void appendReceivedEntry(Entry entry) {
     if (applier != null && log.getEnd() == 0) {
       applier.discardEarlyInstall();
+    }
+    if (entry.isControl() && requireNonNull(receipts).isDueBefore(entry.getPayload())) {
+      appendRevocationReceipt();
     }
     appendEntry(entry, false);
     rollbacks.inspectReceivedEntry(entry.getAuthor(), getMembership());
@@ -355,8 +359,25 @@ public final class ReplicaState {
 
   private void initializeMembership(Founding founding) {
     membership = new Membership(founding);
-    attestations = new Attestations(membership);
+    skipReviewedRevocations();
     membershipVersion++;
+  }
+
+  /** Every stored revocation was committed together with its receipt or attestation. */
+  private void skipReviewedRevocations() {
+    attestations = new Attestations(getMembership());
+    receipts = new RevocationReceipts(getMembership());
+  }
+
+  private void appendRevocationReceipt() {
+    appendUnlessJoining(requireNonNull(receipts).createRecord(machine.identity().getId()));
+  }
+
+  /** A joiner knows only its donor's order of arrival, so it states none. */
+  private void appendUnlessJoining(@Nullable ByteString record) {
+    if (record != null && gate.getPhase() != GateRecord.Phase.JOINING) {
+      appendControl(record);
+    }
   }
 
   LocalCommit appendOwnEntry(int kind, ByteString keyId, ByteString payload) {

@@ -110,16 +110,21 @@ final class LogReceiver {
 
   private void appendEntries(List<Entry> entries) {
     long previousEnd = state.getLog().getEnd();
+    int appendedCount = 0;
     for (Entry entry : entries) {
       if (!state.getAncestry().containsEntry(entry.getId()) && acceptsEntry(entry)) {
         state.appendReceivedEntry(entry);
+        appendedCount++;
         if (!context.isHost()) {
           context.progress.recordReceivedItem(peer);
         }
       }
       sender.markHeldByPeer(entry.getId());
     }
-    sender.skipReceivedItems(previousEnd);
+    // A revocation can add a receipt of this machine, which the peer lacks.
+    if (state.getLog().getEnd() == previousEnd + appendedCount) {
+      sender.skipReceivedItems(previousEnd);
+    }
   }
 
   private boolean acceptsEntry(Entry entry) {

@@ -3,7 +3,6 @@ package app.dunhollow.db.replication.sync;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.replication.invitation.Invitation;
-import app.dunhollow.db.replication.membership.KeyAccess;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -21,15 +20,10 @@ final class MemberDuties {
 
   private static final int MAX_GRANT_DELAY_MILLIS = 5_000;
 
-  /** The time in which a revocation reaches the other hosts and their attestations return. */
-  private static final long ATTESTATION_TIMEOUT_MILLIS = 10_000;
-
   private final SyncContext context;
   private final List<Cancellable> relayRegistrations = new ArrayList<>();
   private boolean started;
-  private Set<ByteString> unsettledIds = Set.of();
-  private long unsettledSinceMillis;
-  private long unsettledPosition;
+
   private long grantMillis = Long.MAX_VALUE;
 
   MemberDuties(SyncContext context) {
@@ -66,12 +60,7 @@ final class MemberDuties {
               relay -> relayRegistrations.add(context.machine.network().registerAtRelay(relay)));
     }
     appendIfPresent(state.getKeyRing().createRequestRecord());
-    Set<ByteString> ids = new KeyAccess(state.getMembership()).listUnsettledIds();
-    if (!unsettledIds.containsAll(ids)) {
-      unsettledSinceMillis = context.getNowMillis();
-      unsettledPosition = state.getLog().getEnd();
-    }
-    unsettledIds = ids;
+
     if (grantMillis == Long.MAX_VALUE && state.getKeyRing().isGrantNeeded()) {
       int rangeMillis =
           Math.min(
@@ -84,12 +73,7 @@ final class MemberDuties {
 
   /** Grants the keys that no other member has granted during the delay. */
   void grantKeysIfDue() {
-    if (!unsettledIds.isEmpty()
-        && context.sessions.stream().anyMatch(this::hasDeliveredAttestations)) {
-      new KeyAccess(context.state.getMembership()).markSettled(unsettledIds);
-      unsettledIds = Set.of();
-      update();
-    }
+
     if (grantMillis != Long.MAX_VALUE && context.isDue(grantMillis)) {
       grantMillis = Long.MAX_VALUE;
       appendIfPresent(
@@ -101,19 +85,6 @@ final class MemberDuties {
     relayRegistrations.forEach(Cancellable::cancel);
     relayRegistrations.clear();
     started = false;
-  }
-
-  /** A sole host attests in the commit that stores a revocation, so its confirmation suffices. */
-  private boolean hasDeliveredAttestations(Session session) {
-    boolean confirmedBySoleHost =
-        context.state.getMembership().getHosts().size() == 1
-            && session.getConfirmations().getPeerStoredPosition() >= unsettledPosition;
-    return session.isPeerHost()
-        && session.isCaughtUp()
-        && (confirmedBySoleHost
-            || context.isDue(
-                Math.max(session.getStartMillis(), unsettledSinceMillis)
-                    + ATTESTATION_TIMEOUT_MILLIS));
   }
 
   private void appendIfPresent(@Nullable ByteString record) {

@@ -2,8 +2,11 @@ package app.dunhollow.db.replication.sync;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.error.PermissionDeniedException;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.EntryReference;
 import app.dunhollow.db.replication.proto.GateRecord;
@@ -13,13 +16,19 @@ import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Lets a removed device find out that its removal has lost its effect, which happens when a senior
  * admin concurrently removed the remover. Only a peer that holds the removal, or knows that its
  * author is no longer an admin, can answer.
+ *
+ * <p>A device whose admission is valid again resumes. One that was removed by name stays removed:
+ * it leaves, so that the other machines agree.
  */
 final class ReinstatementProbe implements ChannelHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(ReinstatementProbe.class);
   private static final long INITIAL_INTERVAL_MILLIS = 2_000;
   private static final long MAX_INTERVAL_MILLIS = 300_000;
   private static final long ANSWER_TIMEOUT_MILLIS = 6_000;
@@ -65,6 +74,9 @@ final class ReinstatementProbe implements ChannelHandler {
     Gate gate = context.state.getGate();
     if (message.hasReinstatement() && gate.getPhase() == GateRecord.Phase.REMOVED) {
       gate.markSynced();
+      if (gate.isRemovedByOther()) {
+        appendDeparture();
+      }
       channels.forEach(Channel::close);
     }
   }
@@ -72,6 +84,15 @@ final class ReinstatementProbe implements ChannelHandler {
   @Override
   public void handleClose() {
     // A peer closes the stream when the removal is in effect, or when it cannot tell.
+  }
+
+  private void appendDeparture() {
+    MembershipEditor editor = new MembershipEditor(context.state.getMembership(), context.self);
+    try {
+      context.state.appendControl(editor.createDeviceRemoval(context.self));
+    } catch (PermissionDeniedException | InvalidRequestException e) {
+      LOG.debug("Device {} cannot replace its void removal: {}", context.self, e.getMessage());
+    }
   }
 
   /** A removed admin's last records may have reached nobody but the device that it removed. */

@@ -65,7 +65,9 @@ final class RemovalNotice {
     }
     state
         .getGate()
-        .markRemoved(Entry.parse(state.getGroupId(), entries.get(entries.size() - 1)).getId());
+        .markRemoved(
+            Entry.parse(state.getGroupId(), entries.get(entries.size() - 1)).getId(),
+            evidence.getMembership().isRemovedByOther(context.self));
     // The session ended with the removal, possibly before the peer confirmed the last commits.
     ChainId commits = new ChainId(context.self, false);
     if (EntryId.fromMessages(request.getHeldCommitsList())

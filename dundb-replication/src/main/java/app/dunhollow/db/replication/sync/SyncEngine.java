@@ -231,7 +231,7 @@ public final class SyncEngine {
   private void handleMembershipChange() {
     membershipVersion = state.getMembershipVersion();
     context.markTopologyChanged();
-    state.attestOmittedRecords();
+    state.reviewRevocations();
     state.retryUnapplied();
     if (context.hostPolicy != null) {
       ByteString record =

@@ -63,7 +63,7 @@ final class ControlRecordTarget implements FuzzTarget {
     for (ControlReplica host : group.hosts.subList(0, 2)) {
 
       host.syncFrom(founder);
-      host.attestOmittedRecords();
+      host.reviewRevocations();
       founder.syncFrom(host);
     }
     history = founder.getEntries();

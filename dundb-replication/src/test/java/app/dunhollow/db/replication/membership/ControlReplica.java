@@ -17,6 +17,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -31,6 +32,7 @@ public final class ControlReplica {
   private final Environment environment;
   private final List<Invitation> redeemed = new ArrayList<>();
   private final Attestations attestations;
+  private final RevocationReceipts receipts;
   private KeyRing keyRing;
 
   ControlReplica(Identity identity, Founding founding, Environment environment) {
@@ -38,6 +40,7 @@ public final class ControlReplica {
     this.environment = environment;
     membership = new Membership(founding);
     attestations = new Attestations(membership);
+    receipts = new RevocationReceipts(membership);
     keyRing = new KeyRing(membership, identity, redeemed);
   }
 
@@ -112,7 +115,8 @@ public final class ControlReplica {
     completeJoin(invitation, host, (AdmissionDecision.Admit) request.createAdmission());
   }
 
-  public void attestOmittedRecords() {
+  public void reviewRevocations() {
+    Optional.ofNullable(receipts.createRecord(getId())).ifPresent(this::appendRecord);
     attestations.createRecords(getId()).forEach(this::appendRecord);
   }
 
@@ -126,8 +130,7 @@ public final class ControlReplica {
 
   /** Returns whether a grant was needed. */
   public boolean grantKeys() {
-    KeyAccess access = new KeyAccess(membership);
-    access.markSettled(access.listUnsettledIds());
+
     ByteString grant = keyRing.createGrantRecord(environment.random());
     if (grant != null) {
       appendRecord(grant);

@@ -55,7 +55,8 @@ class MembershipPropertyTest {
           } else {
             runRandomOperation(device);
           }
-          group.hosts.forEach(ControlReplica::attestOmittedRecords);
+          group.hosts.forEach(ControlReplica::reviewRevocations);
+          devices.forEach(ControlReplica::reviewRevocations);
         });
   }
 

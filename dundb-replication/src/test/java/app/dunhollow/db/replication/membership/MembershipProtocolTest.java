@@ -13,7 +13,6 @@ import app.dunhollow.db.replication.TestMachine;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
-import app.dunhollow.db.replication.keys.KeyRing;
 import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -184,45 +183,6 @@ class MembershipProtocolTest {
     healAfterQuietPeriod();
 
     assertThat(group.founder.getStatus().lastError().code()).isEqualTo("INVITATION_REVOKED");
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void removalThatReachedTheHostsOutlastsItsAuthorsConcurrentRemoval(int hostCount) {
-    group = new TestGroup(hostCount, 50);
-    TestMachine admin = addMember(group.founder, Role.ADMIN);
-    TestMachine writer = group.addMember();
-    group.network.isolateMachine(group.founder.transport);
-    removeDevice(group.founder, admin);
-    removeDevice(admin, writer);
-    admin.writeRow("secret");
-
-    healAfterQuietPeriod();
-
-    Membership membership = group.founder.replica.getMembership();
-    assertThat(membership.getMembers()).hasSize(1);
-    assertThat(group.founder.disk.getRows()).contains("secret");
-    assertThat(
-            new KeyRing(membership, writer.identity, List.of())
-                .findKey(admin.replica.getKeyRing().getEncryptionKeyId()))
-        .isNull();
-  }
-
-  @Test
-  void deviceReturnsWhenItsRemoverWasRemovedConcurrently() {
-    group = new TestGroup(0, 50);
-    TestMachine admin = addMember(group.founder, Role.ADMIN);
-    TestMachine writer = group.addMember();
-    group.network.isolateMachine(group.founder.transport);
-    removeDevice(group.founder, admin);
-    removeDevice(admin, writer);
-    group.assertWithin(10_000, () -> writer.getStatus().state() == JoinState.REMOVED);
-    group.network.healAllLinks();
-
-    group.assertWithin(30_000, writer::isWritable);
-    writer.writeRow("reinstated");
-    group.assertConvergence(10_000, List.of(group.founder, writer));
-    assertThat(admin.getStatus().state()).isEqualTo(JoinState.REMOVED);
   }
 
   @Test

@@ -10,6 +10,7 @@ import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.wire.ControlRecord;
 import app.dunhollow.db.replication.membership.wire.DeletionRecord;
+import app.dunhollow.db.replication.membership.wire.RevocationReceipt;
 import app.dunhollow.db.replication.membership.wire.RevocationRecord;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -181,6 +182,31 @@ class SeniorityTest {
     }
 
     assertThat(removed).containsExactly(true, false, false);
+  }
+
+  @Test
+  void lateRemovalNeedsTheReceiptOfAnotherPresentWriter() {
+    ControlReplica reader = group.addMember(founder, Role.READER);
+    syncMembers();
+    founder.applyEdit(
+        editor -> editor.createRoleChange(membership.getMemberId(junior.getId()), Role.WRITER));
+    ControlReplica lateInvitee = group.addMember(junior, Role.WRITER);
+    appendUncheckedRemoval(junior, writer);
+    ByteString removalId = junior.membership.getGraph().revocations.get(0).source().id;
+
+    List<Boolean> removed = new ArrayList<>();
+    for (ControlReplica signer : List.of(lateInvitee, junior, reader, senior)) {
+      signer.appendRecord(
+          signer
+              .createUncheckedRecord()
+              .setRevocationReceipt(RevocationReceipt.newBuilder().addRevocationRecords(removalId))
+              .build()
+              .toByteString());
+      syncAll(founder, junior, signer);
+      removed.add(membership.isRemoved(writer.getId()));
+    }
+
+    assertThat(removed).containsExactly(false, false, false, true);
   }
 
   @Test

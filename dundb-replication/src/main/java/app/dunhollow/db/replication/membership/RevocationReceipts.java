@@ -1,0 +1,115 @@
+package app.dunhollow.db.replication.membership;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.membership.wire.ControlRecord;
+import app.dunhollow.db.replication.membership.wire.RevocationReceipt;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a removal, demotion or revocation of an invitation in effect although its author loses its
+ * own role concurrently. A former admin can backdate such a record, so it counts only if a host or
+ * another writer stored it while it was valid. See journal/membership-resolution.md.
+ */
+public final class RevocationReceipts {
+  /** Keeps a receipt within the size limit of a control record. */
+  private static final int MAX_IDS_PER_RECEIPT = 10_000;
+
+  private final Membership membership;
+  private final AuthorityGraph graph;
+  private int reviewedCount;
+
+  /** Reviews the revocations that are added to {@code membership} from now on. */
+  public RevocationReceipts(Membership membership) {
+    this.membership = membership;
+    graph = membership.getGraph();
+    reviewedCount = graph.revocations.size();
+  }
+
+  /**
+   * Returns whether {@link #createRecord} must run before the control record {@code payload} is
+   * stored. A receipt then precedes the key that its revocation caused, so no reader of this log
+   * passes that key to the removed device. Receipts of others go first, as they may suffice.
+   */
+  public boolean isDueBefore(ByteString payload) {
+    if (reviewedCount == graph.revocations.size()) {
+      return false;
+    }
+    ControlRecord content = Membership.parseRecord(payload);
+    return content == null || !content.hasRevocationReceipt();
+  }
+
+  /**
+   * Returns the receipt that {@code self} owes for the revocations since the last call, or null.
+   */
+  public @Nullable ByteString createRecord(MachineId self) {
+    List<ByteString> ids = new ArrayList<>(0);
+    while (reviewedCount < graph.revocations.size() && ids.size() < MAX_IDS_PER_RECEIPT) {
+      Revocation revocation = graph.revocations.get(reviewedCount++);
+      if (needsReceipt(revocation, self)) {
+        ids.add(revocation.source().id);
+      }
+    }
+    if (ids.isEmpty()) {
+      return null;
+    }
+    return membership
+        .createRecordBuilder(
+            membership.isHost(self) ? null : membership.getResolution().findAuthority(self))
+        .setRevocationReceipt(RevocationReceipt.newBuilder().addAllRevocationRecords(ids))
+        .build()
+        .toByteString();
+  }
+
+  /**
+   * Returns the hosts, and the writers of other members, with a valid receipt for {@code
+   * revocation}.
+   */
+  static Set<MachineId> findSigners(
+      AuthorityGraph graph, Resolution resolution, Revocation revocation) {
+    Set<MachineId> signers = new HashSet<>();
+    for (RecordNode receipt :
+        graph.revocationReceipts.getOrDefault(revocation.source().id, List.of())) {
+      if (resolution.isValid(receipt) && canSign(revocation, receipt.author)) {
+        signers.add(receipt.author);
+      }
+    }
+    return signers;
+  }
+
+  private static boolean canSign(Revocation revocation, MachineId machine) {
+    return revocation.isRestriction()
+        && revocation.author().device().member.devices.stream()
+            .noneMatch(grant -> grant.device.equals(machine));
+  }
+
+  private boolean needsReceipt(Revocation revocation, MachineId self) {
+    // Only the recovery key outranks the founder's first device.
+    boolean mostSenior =
+        revocation.author().device().invitation == null
+            && revocation.author().role().source == graph.root
+            && membership.getFounding().getRecoveryKey() == null;
+    boolean eligible =
+        membership.isHost(self)
+            || (!mostSenior && membership.isWriter(self) && !membership.isUnconfirmed(self));
+    Resolution resolution = membership.getResolution();
+    return eligible
+        && canSign(revocation, self)
+        && resolution.isValid(revocation.source())
+        && findSigners(graph, resolution, revocation).stream()
+            .noneMatch(signer -> replacesReceipt(signer, self, revocation.author()));
+  }
+
+  /** Every host signs. A writer relies on a host, or on an admin that outranks {@code author}. */
+  private boolean replacesReceipt(MachineId signer, MachineId self, Authority author) {
+    if (signer.equals(self) || membership.isHost(self)) {
+      return signer.equals(self);
+    }
+    Authority authority = membership.getResolution().findAuthority(signer);
+    return membership.isHost(signer) || (authority != null && authority.isAdminSeniorTo(author));
+  }
+}
