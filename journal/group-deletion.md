@@ -27,16 +27,33 @@ group has no timer on a host, so the daily scrub ends its retention.
 
 The price: a group with any former member or lost phone keeps its ciphertext for 30 days.
 
+## Who may erase after the timeout
+
+The first rule let every machine erase after 30 days, once it had converged for 10 s with any peer but the deleter.
+That failed both ways. A remover that returned later restored the group without the writes that it lacked. And in a
+group of more than 9 devices, passive sessions end before 10 s, so a device never erased (seeds 48151, 48711, 93601).
+
+| Option | Assessment |
+| --- | --- |
+| The hosts make the deletion final after 30 days | Nothing is restored in part, but the remover erases the last copy. Two modified hosts and any former admin could erase every device. |
+| Seal the log to the senior admins, and forget the key | Loses nothing, but never frees a byte, and needs a second key protocol. |
+| No timeout | One former member keeps the log on every host forever. |
+| No machine erases while a senior admin is silent | A founder's replaced phone outranks the new one, so hosts would often never erase. |
+| Only devices with commits of their own wait for the senior admins | Chosen. Every write stays with its author, and hosts still erase after 30 days. The rule reads receipts, not sessions. |
+
+The price: after a junior admin's deletion, writers keep their encrypted logs for at least 30 days, and until they
+forget the group if a senior admin's device is lost or has detected a clone.
+
 ## What no rule can provide
 
-A remover that stays offline looks like a lost phone. Any rule that ever erases despite a lost phone therefore also
-erases despite a long enough absence. After 30 days, the group is restored from the machines that knew of the removal,
-without the writes that they lacked. A device that could deliver its commits only to the deleting member keeps its log
-beyond that.
+In run 1, an admin deletes the group, and device D is lost. In run 2, D is offline, and holds the deleter's departure
+or has applied the recovery key. All other machines receive the same messages in both runs. A rule that ever erases in
+run 1 therefore erases in run 2. Likewise, a receipt proves a key and not a disk, so a clone that has never seen an entry
+of its original signs for both. Waiting for every device that might hold such a record is the rule without a timeout.
 
 ## Faults found
 
 | Found by | Fault | Fix |
 | --- | --- | --- |
-| Simulator, seed 769 | A clone of the remover signed the receipt for their common key, and all other machines erased. | A device that has ever received an entry of its own signs none. A clone that has never seen one is indistinguishable from the remover. Treating its receipt as final was rejected: the remover would erase the last copy. |
+| Simulator, seed 769 | A clone of the remover signed the receipt for their common key, and all other machines erased. | A device that has ever received an entry of its own signs none. A clone that has never seen one is indistinguishable from the remover. So writers keep their logs for 30 days after a junior admin's deletion, whatever the receipts say. |
 | Simulator, seed 450 | One corrupt entry made the replay fail forever. | The entry is deferred and fetched again. |

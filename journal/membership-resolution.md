@@ -27,8 +27,8 @@ admission has 169 bytes and is included in constant time. A load from disk verif
   key of its own with a smaller sequence, and outrank its peers.
 - **The recovery key is fixed at founding.** With a later record, the thief of the founder's phone writes a competing
   one, and nothing in the records tells which came first. As an invitation it needs almost no code of its own.
-- **A removed admin's unseen removals are void, unless the hosts had stored them.** Keeping all would let a former
-  admin remove members forever. So `REMOVED` is not final: the device asks again, with backoff, and believes a peer
+- **A removed admin's unseen removals are void, unless a host or writer had stored them**; see
+  [below](#a-removal-by-an-admin-that-is-being-removed). A `REMOVED` device asks again, with backoff, and believes a peer
   that holds the removal or knows that its author is no longer an admin.
 - **A deletion can be void too**; see [group-deletion.md](group-deletion.md).
 - **A removal rotates the key only if a commit followed the remover's last rotation.** Removing 300 members one by
@@ -82,13 +82,35 @@ admin could void everyone that it had invited. Only another machine knows the or
 A departure is thus final once its witnesses have it. Until then its author can still invite, as it could before it
 left. It cannot delete, because a deletion is never attested.
 
-The same records keep a removal that the hosts stored before its author was removed. Without them, two honest admins
-could readmit a removed member by accident.
-
 | Found by | Fault | Fix |
 | --- | --- | --- |
 | Review | A second resignation with a smaller sequence voided the first, and could remove other members. | All resignations of one author apply, and may name only its own member. |
-| Protocol test | In the round trip before the attestations, the removed member counted as present, and was granted the new key. | First fix: withhold keys where the removal had arrived first. The remover's senior gets the records in the other order, and still granted. Now every device withholds for 10 s of a host session. |
+| Protocol test | In the round trip before the attestations, the removed member counted as present, and was granted the new key. | First fix: withhold keys where the removal had arrived first. The remover's senior gets the records in the other order, and still granted. Then every device withheld for 10 s, until receipts replaced that. |
 | Protocol test | A device removed by a former admin stayed removed if nobody else had that record. | A peer also answers if it knows that the author is no longer an admin. |
 | Simulator, seed 8704 | An invitation that an unconfirmed device had presented got no new keys, and its next joiner got no grant either. Two places decided whether an invitation has the keys. | Both use one rule. |
 | Simulator, seed 9517 | A device that left offline and joined again waited forever: the donor saw a member, and wrote no admission. | The join proof lists the grants that the joiner knows to have ended. |
+
+## A removal by an admin that is being removed
+
+A junior admin removes a member while a senior one removes the junior. The member must stay removed. The first rule
+needed a majority of the hosts to attest, after the senior's record had arrived. Without hosts, or with one of three
+reachable, the member came back. And until the attestations arrived, every device had to withhold keys, for 10 s.
+
+| Option | Assessment |
+| --- | --- |
+| Keep every removal | A demoted admin stays connected, and could remove members forever. |
+| A void removal leaves its target unconfirmed | No leak, but that admin could stop every member's keys again and again. |
+| Any host or writer attests once the author's removal arrives | Keeps the 10 s. |
+| Any host or writer signs a receipt as it stores the removal | Chosen. It is the rule for late writes. The receipt precedes the new key in the signer's log, so nobody waits. |
+
+It costs three small records per removal with hosts. Without hosts it costs up to one per writer, and none for a founder
+without a recovery key. Demotions and revoked invitations are kept in the same way. The price is that one stale writer
+lets a former admin remove members, which an admin repairs with an invitation. A readmitted member's reads cannot be
+repaired.
+
+If only the target has seen the removal, no receipt exists. The target then leaves as soon as a peer treats it as a
+member, so it is never writable again, and the others agree.
+
+No rule can keep a removal that reached nobody. In run 1, the junior removes the member offline, and then learns of its
+own demotion. In run 2, it learns first, and writes the same record from a backup. Every other machine receives the same
+bytes in the same order, and run 2 is an out-of-role entry.

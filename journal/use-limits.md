@@ -62,6 +62,7 @@ That wait does not help if the admitted device is offline. An admitter now refus
 | Sign | Proves |
 | --- | --- |
 | A host's storage directory is newer than the invitation | An erased disk |
+| A marker file has another inode number or change time than the last start recorded | A copied directory, or restored files |
 | A device receives the invitation during its own join | An erased disk, or a forgotten group |
 | A peer sends the machine an entry of its own | A restored or cloned disk |
 
@@ -74,14 +75,21 @@ The age of the group's copy on a host was rejected as a sign, because a host nor
 invitation. The directory's age errs only if the inviter's clock precedes the installation of two hosts, and then
 towards refusal.
 
+The marker came last, because this entry had wrongly claimed that no restore is detectable without a peer. The kernel
+sets a file's change time, so no tool that copies files can preserve it. The marker is renewed at each start, because an
+incremental restore would skip a constant file. Its fingerprint omits the device number, which can change at a reboot.
+It costs no fsync: a torn record reads as a restore, which errs towards refusal.
+
 ## What cannot be detected
 
-Take an invitation with one use, and a backup of every admitter from before that use. In run 1, the admitters restart
+Take an invitation with one use, and a disk image of every admitter from before that use. In run 1, the admitters restart
 and device B asks. In run 2, device A is admitted and goes offline before any other machine learns of it; the
 admitters are restored, restart at the same time as in run 1, and B asks. Disks, clocks and messages are equal in both
 runs, so any protocol answers B alike. Refusing in both would end every limited invitation at each restart. Only a
-counter that a restore cannot reset would separate the runs, and ordinary disks and phones offer an app none. The same
+counter that an image cannot reset would separate the runs, and ordinary disks and phones offer an app none. The same
 argument holds for two clones that cannot reach each other.
+
+Withholding the key until an admin confirms would not help: that admin sees the same in both runs.
 
 So the effect is bounded instead. Membership never contains more than `max_uses` devices of one invitation: once the
 records meet, the later admissions are void on every machine, and the next write uses a key that they cannot derive.
