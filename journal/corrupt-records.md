@@ -36,9 +36,13 @@ appends all items at once, and signs a snapshot for the lost one.
 
 ## Faults found on the way
 
+Of 4,986 seeds with corruption, 263 replaced an item by a snapshot, but only 8 truncated a log. "Biased" seeds ran with
+seven times the corruption rate, mostly on the latest items, and twice the share of membership changes.
+
 | Seed | Cause | Fix |
 | --- | --- | --- |
 | 578, 625 | The new snapshot was later than a running join's target, so the joiner could not prove that it held the target. | It asks for a new target. |
 | 1175 | A joiner deleted a partly installed snapshot with a corrupt chunk, and the repair of that chunk reloaded the group. | No repair is needed. |
 | 16009 | A control record that was corrupt during a replay stayed unapplied, so the device never built a snapshot again. | It counts as applied once it is readable. |
+| 1752 (biased) | **My first version** left the replaced entry in the log's cache. A later recovery therefore found no item that named the snapshot, and deleted it. | The cache is cleared. |
 | By reading | A corrupt chunk stopped the installation of a received snapshot after its log item was appended, so the rows stayed incomplete. | The chunks are verified first. |

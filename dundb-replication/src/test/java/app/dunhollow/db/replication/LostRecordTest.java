@@ -2,6 +2,8 @@ package app.dunhollow.db.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.replication.membership.MembershipEditor;
+import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
@@ -117,6 +119,46 @@ class LostRecordTest {
   }
 
   @Test
+  void readerDeliversItsCorruptWriteWhenItIsAWriterAgain() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine member = group.addMember();
+    group.partition(List.of(member), List.of(group.founder));
+    member.writeRow("corrupt");
+    ByteString key = findLastItemKey(member);
+    member.writeRow("later");
+    restartWithCorruptRecord(member, key);
+    changeRole(group.founder, member, Role.READER);
+    group.network.healAllLinks();
+    group.assertWithin(
+        RECOVERY_TIMEOUT_MILLIS, () -> member.disk.get(RecordType.DETACHED.createKey(1)) != null);
+
+    changeRole(group.founder, member, Role.WRITER);
+
+    group.assertWithin(
+        RECOVERY_TIMEOUT_MILLIS, () -> group.founder.disk.getRows().contains("later"));
+    assertThat(group.founder.disk.getRows()).contains("corrupt");
+  }
+
+  @Test
+  void substitutedSnapshotIsReplacedIfItBecomesCorruptToo() {
+    TestGroup group = new TestGroup(0, 50);
+    List<TestMachine> members = group.addMembers(2);
+    members.forEach(TestMachine::powerOff);
+    group.founder.writeRow("not cached");
+    group.founder.restartWith(group.founder.disk.copy());
+    group.founder.writeRow("corrupt");
+    group.founder.disk.corruptRecord(findLastItemKey(group.founder));
+    members.get(0).start();
+    group.assertConvergence(RECOVERY_TIMEOUT_MILLIS, List.of(group.founder, members.get(0)));
+    members.get(0).powerOff();
+
+    group.founder.disk.corruptRecord(RecordType.CHUNK.createKey(1, 1));
+    members.get(1).start();
+
+    group.assertConvergence(RECOVERY_TIMEOUT_MILLIS, List.of(group.founder, members.get(1)));
+  }
+
+  @Test
   void corruptIndexRecordIsRebuiltFromTheLog() {
     TestGroup group = new TestGroup(0, 50);
     TestMachine member = group.addMember();
@@ -132,6 +174,13 @@ class LostRecordTest {
 
     group.assertConvergence(3_000, List.of(group.founder, member));
     assertThat(new RecordStore(member.disk).isReadable(key)).isTrue();
+  }
+
+  private static void changeRole(TestMachine admin, TestMachine member, Role role) {
+    admin.replica.appendControl(
+        new MembershipEditor(admin.replica.getMembership(), admin.identity.getId())
+            .createRoleChange(member.getStatus().memberId(), role));
+    admin.replica.flush();
   }
 
   private static LogItem findLastItem(TestMachine machine) {

@@ -230,6 +230,7 @@ public final class EntryLog {
             .setSnapshotBranchCount(listSnapshotBranches(position).length)
             .setSubstituted(true),
         false);
+    clearCache();
   }
 
   /**

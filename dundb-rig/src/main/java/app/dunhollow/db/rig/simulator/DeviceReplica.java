@@ -253,7 +253,10 @@ final class DeviceReplica extends SimulatedReplica {
       return;
     }
     ReplicaError error = getStatus().lastError();
-    if (error != null && error.code().equals("TABLES_DIVERGED")) {
+    // The rows of a reader that has truncated its log can hold a write that no log holds.
+    if (error != null
+        && error.code().equals("TABLES_DIVERGED")
+        && !world.trace.hasReached(RareState.LOG_TRUNCATED)) {
       world.scheduler.execute(
           () -> Invariant.EQUAL_WRITES_EQUAL_ROWS.check(false, () -> this + " reports " + error));
     }
