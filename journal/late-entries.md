@@ -46,8 +46,8 @@ was a second route, open to any writer. Only the last option was built.
 | The demotion names the last valid commit, and devices rebuild | A joiner may hold the drop only inside a snapshot, without the values that it removed. |
 | A drop has effect only while a valid control record names its hash | Chosen. The catalog is a pure function of schema changes and control records, whatever route a change took. A demotion voids unseen records already. |
 
-The commit's row deletions stay, so a void DROP TABLE equals a DELETE, which its author may run as a writer. Undoing
-them would mean keeping dropped values forever (see versions-and-drops.md), and would protect nothing. The hashes in
+A void DROP TABLE at first left the table empty; it now [restores the rows](versions-and-drops.md#drop-table).
+The hashes in
 the record are encrypted: a version has only 32 random bits, so a host could otherwise confirm a guessed table name.
 
 ## Other routes for a demoted member

@@ -30,7 +30,19 @@ Two devices that run different bulk updates could fill the header, so the list i
 has one per table and author. That reports too much rather than too little. Which of three concurrent writes counts as
 lost depends on arrival order, as it does for commits, so the list is outside the table digests.
 
-One gap remains: another author's forked chain is presumed covered by a later tip. A miss needs a cloned disk, and two
-snapshot merges in a row between the conflict and its author.
+## A cloned author
+
+A snapshot names only its tips, so a merge presumes that another author's later tip covers the one that it holds. After
+a clone that is false: the merge replaces the other branch's values and records no loss. A second snapshot then covers
+both branches, and the author missed its conflict.
+
+| Option | Drawback |
+| --- | --- |
+| Presume nothing | Every knowing overwrite in every snapshot merge would become a conflict. |
+| Every ancestor's hash in the manifest | Grows with the history, in every join. |
+| **The author distrusts the list of losses for its commits on a shorter branch** | A cloned or restored device may list a knowing overwrite, and reads its whole log in a snapshot merge. |
+
+Only the author needs the conflict, and the snapshot that hides it also shows it the fork. `LogApplierTest` covers that
+rule.
 
 `SnapshotConflictTest` covers both cases, in both arrival orders and through an intermediate snapshot.

@@ -30,5 +30,33 @@ What works is the limit on one value. `EXPLAIN` gives the number of registers th
 included, and the limit becomes 512 MiB divided by that number. Counting the statement's tokens would miss views. The
 first version failed its test on a redefined view, because `EXPLAIN` does not check whether the schema has changed.
 
-This bounds one statement, not their sum, and not the memory of the SQL compiler. Only a SQLite build with memory
-statistics would give a limit for the process.
+## Native memory of the process
+
+That limit bounded one statement, but 256 cursors could hold 128 GiB. These options were compared by reasoning.
+
+| Option | Drawback |
+| --- | --- |
+| A SQLite build with memory statistics | Our own native library for every platform. |
+| Reserve each statement's worst case | A query with 32 expressions reserves 512 MiB to use 1 KB, so two open cursors block a third. |
+| Give each statement half of what is free | With ten idle cursors, the write of a photo fails. |
+| **Start with 4 MiB, and on `SQLITE_TOOBIG` run again with 8 times as much from a shared budget** | A statement with a large value runs up to four times. |
+
+A write is undone by SQLite. A cursor that has delivered rows keeps its read transaction through a second statement, and
+skips those rows. Two kinds of statements cannot do that:
+
+- One that calls `random()`, `uuid()` or a date function could deliver other rows. It takes its worst case before its
+  second row if that is free, and otherwise fails with `BUSY` only if it meets a large value.
+- Of 14 functions tried under a limit of 1,000 bytes, 12 failed, but `printf` and `format` returned NULL. A small first
+  allowance would have changed their results, so they reserve their worst case at once.
+
+The SQL compiler and the page caches of temporary tables are bounded only by the length of a statement.
+
+## Temporary files
+
+For a table with triggers, SQLite copies the source of an INSERT into a temporary table before the first trigger runs. So
+3.5 GB were refused only after 10 s. The source is now wrapped in a query that reports each row's size to a function,
+which stops it at the transaction's limit.
+
+A sort writes its file before it yields a row, so no wrapper sees it. The files are unlinked, and the driver has no VFS
+hook. Polling the free disk space would blame a statement for other processes. The progress callback instead reads the
+thread's write counter every 10 ms, which only Linux offers; elsewhere the time limit is the only bound.

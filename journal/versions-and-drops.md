@@ -53,12 +53,25 @@ own frontier.
 | Option | Payload | Drawback |
 | --- | --- | --- |
 | The greatest timestamp per author and salt, stored in the catalog | Constant in rows | Dropped values must be kept: purging them makes the result depend on arrival order. Every later joiner downloads them. |
-| **A tombstone for each row, at that row's own highest version** | A key and a version per row | The tombstones of a large table exceed a commit. |
+| A tombstone for each row, at that row's own highest version (until c400d29) | A key and a version per row | Cannot be undone. The tombstones of a large table exceed a commit. |
+| Those tombstones, and a restoring commit after a void drop | The same | Someone must still hold the rows, and every holder would send them. |
+| **A mark on each row, which hides it only while the drop is in effect** | A key and 4 bytes per version | The rows stay in snapshots for 30 days. |
 
-Tombstones need no new merge rule, and remove the values from snapshots. A concurrent update, or an older
-concurrent insert with the same key, loses as it would to a DELETE, and its author gets a conflict.
+Tombstones needed no new merge rule, but had two faults with one cause: they acted whether or not the drop did.
 
-For a large table the tombstones now follow in further commits, all under one local fsync. Sending them first
-would show peers a shrinking table. So the first commit hides the table, together with the rest of its
-transaction, and the last one reveals any concurrent rows. If the admin's device is destroyed in between, those
-rows stay hidden. DELETE has no such cover, so it keeps the limit of a transaction.
+- A demotion that voided the drop brought the table back empty.
+- For a large table, a first commit hid everything and the last one revealed the concurrent rows. If the admin's device
+  was lost in between, those stayed hidden.
+
+A mark is an ordinary cell in a reserved column, so the merge, the row metadata and the snapshot format are unchanged.
+It is inert without its drop. So the marks of a large table go first and the drop last: if the transfer ends early, no
+peer has seen a drop. A void drop moves the rows back. The mark lists the versions that the admin saw, so the conflict of
+a concurrent update follows from the row's state alone, also in a snapshot.
+
+Replication voids a merged drop and authorizes it again within one store transaction. Rows therefore move only before
+a commit or a local statement, not at each change of the catalog.
+
+Keeping the rows forever would slow every later join, because RENAME is refused and apps migrate by copy and drop. After
+30 days, the period of a [group deletion](group-deletion.md), an admin deletes them with ordinary tombstones. It does so
+only while caught up: a demoted phone that was switched off for a month must first learn of its demotion. A partition
+that outlasts those 30 days, with an admin and a peer on the drop's side, still ends with an empty table.

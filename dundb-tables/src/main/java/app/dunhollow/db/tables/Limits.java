@@ -32,6 +32,9 @@ public final class Limits {
   /** For the values that one statement holds in SQLite's native memory at once. */
   public static final int MAX_STATEMENT_VALUE_BYTES = 512 * 1024 * 1024;
 
+  /** For what a statement writes to temporary files while it computes one row, as in a sort. */
+  public static final long MAX_TEMPORARY_BYTES = 1024 * 1024 * 1024;
+
   public static final long MAX_STATEMENT_MILLIS = 30_000;
 
   private Limits() {}

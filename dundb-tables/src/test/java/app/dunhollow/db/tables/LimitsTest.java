@@ -15,6 +15,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 /** Input at each limit works and input past it is refused. The build gives this JVM 256 MiB. */
 class LimitsTest extends TwoDeviceFixture {
@@ -138,6 +140,21 @@ class LimitsTest extends TwoDeviceFixture {
     assertThat(first.database.isAborted()).isTrue();
     first.database.rollback();
     assertStillServing();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void oversizedSortIsRefusedLongBeforeItsTimeout() {
+    clock.millisPerReading = 10;
+    long startMillis = clock.getMonotonicMillis();
+    assertThatThrownBy(
+            () ->
+                first.query(
+                    withNumbers(20_000) + "SELECT zeroblob(1e5 + n) FROM numbers ORDER BY -n"))
+        .isInstanceOf(LimitExceededException.class)
+        .hasMessageContaining("" + Limits.MAX_TEMPORARY_BYTES);
+    assertThat(clock.getMonotonicMillis() - startMillis)
+        .isLessThan(Limits.MAX_STATEMENT_MILLIS / 2);
   }
 
   @Test

@@ -36,7 +36,11 @@ public final class SqlErrors {
                   + " / N bytes for each");
       case SQLITE_INTERRUPT ->
           new LimitExceededException(
-              "The statement ran too long, limit " + Limits.MAX_STATEMENT_MILLIS + " ms");
+              "The statement ran too long, limit "
+                  + Limits.MAX_STATEMENT_MILLIS
+                  + " ms, or its temporary files are too large, limit "
+                  + Limits.MAX_TEMPORARY_BYTES
+                  + " bytes");
       // SQLite quotes an invalid JSON path, which can be a row value.
       case SQLITE_ERROR, SQLITE_RANGE ->
           new InvalidSqlException(

@@ -10,8 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The limits on the running time and the native memory of one execution of an application's
- * statement.
+ * The limits on the running time, the temporary files and the native memory of one execution of an
+ * application's statement.
  *
  * <p>SQLite reports no memory use, and enforces only a limit on one value. So a statement has an
  * allowance, which the count of its values divides into that limit. It starts with a small one. If
@@ -31,6 +31,7 @@ public final class UserExecution {
   private final Runnable prepareRestart;
   private final MemoryBudget.Reservation nativeMemory =
       MemoryBudget.NATIVE_VALUES.createReservation();
+  private final WriteMeter writeMeter = new WriteMeter();
   private StatementProfile profile = StatementProfile.SINGLE_VALUE;
   private long allowanceBytes = INITIAL_ALLOWANCE_BYTES;
   private @Nullable RowCursor pin;
@@ -127,13 +128,15 @@ public final class UserExecution {
 
   void startStep() {
     progressMillis = Long.MAX_VALUE;
+    writeMeter.startStep(elapsedMillis);
   }
 
-  /** Returns whether the time inside SQLite, without that between rows, exceeds the limit. */
+  /** Returns whether to interrupt the statement. The time between rows does not count. */
   boolean recordProgress(long nowMillis) {
     elapsedMillis += nowMillis - Math.min(progressMillis, nowMillis);
     progressMillis = nowMillis;
-    return elapsedMillis > Limits.MAX_STATEMENT_MILLIS;
+    return elapsedMillis > Limits.MAX_STATEMENT_MILLIS
+        || writeMeter.sampleWrittenBytes(elapsedMillis) > Limits.MAX_TEMPORARY_BYTES;
   }
 
   /** Call after the statement has been reset or closed. */
