@@ -17,6 +17,8 @@ import org.jdbi.v3.core.Jdbi;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ImportExportTest {
   @TempDir Path directory;
@@ -65,6 +67,20 @@ class ImportExportTest {
         .hasMessageContainingAll(
             "table keyless", "table counted", "index by_email", "trigger audit");
     assertThat(devices.getDirectory("founder").resolve("groups")).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UTF-8, t.name is not valid UTF-8", "UTF-16le, encoding is UTF-16"})
+  void importRefusesTextThatIsNotUtf8(String encoding, String expectedMessage) {
+    Path source =
+        createDatabase(
+            "PRAGMA encoding = '" + encoding + "'",
+            "CREATE TABLE t (name TEXT PRIMARY KEY)",
+            "INSERT INTO t VALUES (''), (CAST(x'4bfc636865' AS TEXT))");
+
+    assertThatThrownBy(() -> devices.openDevice("founder").importGroup("Home", source))
+        .isInstanceOf(InvalidRequestException.class)
+        .hasMessageContaining(expectedMessage);
   }
 
   @Test

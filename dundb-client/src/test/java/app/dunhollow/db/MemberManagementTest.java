@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -165,6 +166,21 @@ class MemberManagementTest {
     waitForState(member, GroupState.REMOVED);
     assertThat(readGroupFiles("member")).doesNotContain("Private title", "chores");
     assertThat(readGroupFiles("founder")).isEmpty();
+  }
+
+  @Test
+  void syncAfterADepartureWaitsForTheUnsentWrites() {
+    devices.joinGroup("member", devices.foundGroup().createInvitation());
+    devices.getDevice("founder").close();
+    Device device = devices.getDevice("member");
+    device.getGroups().get(0).execute(INSERT_CHORE, "Sweep");
+    device.getGroups().get(0).leave();
+
+    assertThat(device.syncOnce(Duration.ofMillis(200))).isFalse();
+    Group founder = devices.restartDevice("founder");
+
+    assertThat(device.syncOnce(TestDevices.TIMEOUT)).isTrue();
+    assertThat(queryColumn(founder, SELECT_TITLES)).containsExactly("Sweep");
   }
 
   @Test

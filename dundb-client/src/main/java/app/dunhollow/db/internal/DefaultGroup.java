@@ -314,7 +314,10 @@ final class DefaultGroup implements Group {
   /** Completes when the device has nothing left to send or to receive. */
   CompletableFuture<GroupStatus> whenSynced() {
     return statusPublisher.whenStatus(
-        status -> endsCaughtUpWait(status) && endsReplicatedWait(status));
+        status ->
+            endsCaughtUpWait(status)
+                && endsReplicatedWait(status)
+                && status.unreplicatedCommitCount() == 0);
   }
 
   void close() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.error.ConstraintViolationException;
+import app.dunhollow.db.error.LimitExceededException;
 import app.dunhollow.db.tables.merge.TableConflict;
 import app.dunhollow.db.tables.storage.RowCursor;
 import app.dunhollow.db.tables.storage.SqlConnection;
@@ -106,6 +107,17 @@ class SchemaEvolutionTest extends TwoDeviceFixture {
     ensureSchema(second, view);
 
     assertThat(second.commits).hasSize(1);
+  }
+
+  @Test
+  void indexWhoseEntriesCouldFailAMergeIsRefused() {
+    first.execute(CHORES);
+    String terms = "substr(title, 1, 9)" + ", title".repeat(Limits.MAX_INDEX_TERMS - 1);
+
+    first.execute("CREATE INDEX widest ON chores (" + terms + ") WHERE points IN (1, 2)");
+
+    assertThatThrownBy(() -> first.execute("CREATE INDEX wider ON chores (" + terms + ", title)"))
+        .isInstanceOf(LimitExceededException.class);
   }
 
   @Test

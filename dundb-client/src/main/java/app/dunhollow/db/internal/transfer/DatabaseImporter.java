@@ -54,6 +54,10 @@ public final class DatabaseImporter implements AutoCloseable {
 
   /** Returns the CREATE statements, or throws an exception that lists every unsupported one. */
   public List<String> readSchema() {
+    if (!"UTF-8".equals(source.queryValue("PRAGMA encoding"))) {
+      throw new InvalidRequestException(
+          "The database's encoding is UTF-16, expected UTF-8; convert it with sqlite3's .dump");
+    }
     List<String> schema = new ArrayList<>();
     List<String> problems = new ArrayList<>();
     for (List<Object> definition : definitions) {
@@ -80,7 +84,7 @@ public final class DatabaseImporter implements AutoCloseable {
         while (hasMoreRows) {
           try (EngineTransaction transaction = engine.beginTransaction()) {
             transaction.skipReferenceChecks();
-            hasMoreRows = copyBatch(rows, insertSql, transaction);
+            hasMoreRows = copyBatch(table, rows, insertSql, transaction);
             transaction.commit();
           }
         }
@@ -95,17 +99,29 @@ public final class DatabaseImporter implements AutoCloseable {
 
   /** Returns false after the last row. */
   private static boolean copyBatch(
-      RowCursor rows, String insertSql, EngineTransaction transaction) {
+      String table, RowCursor rows, String insertSql, EngineTransaction transaction) {
     long byteCount = 0;
     while (byteCount < COMMIT_BYTES) {
       @Nullable Object[] values = rows.readRow();
       if (values == null) {
         return false;
       }
+      checkText(table, rows, values);
       transaction.execute(insertSql, values);
       byteCount +=
           Values.estimateSize(Arrays.asList(values)) + (long) values.length * VALUE_OVERHEAD_BYTES;
     }
     return true;
+  }
+
+  private static void checkText(String table, RowCursor rows, @Nullable Object[] values) {
+    for (int index = 0; index < values.length; index++) {
+      if (values[index] instanceof String && !rows.hasValidText(index)) {
+        throw new InvalidRequestException(
+            String.format(
+                "A TEXT value of %s.%s is not valid UTF-8; convert it, or store it as a BLOB",
+                table, rows.readColumnNames().get(index)));
+      }
+    }
   }
 }

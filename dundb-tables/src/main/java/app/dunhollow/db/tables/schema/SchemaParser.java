@@ -111,8 +111,16 @@ final class SchemaParser {
     tokens.expect("ON");
     String table = Names.normalize(tokens.readName());
     List<String> body = new ArrayList<>();
+    int depth = 0;
+    int termCount = 1;
+    boolean hasReadTerms = false;
     while (!tokens.isAtEnd()) {
       Token token = tokens.next();
+      depth += token.matches("(") ? 1 : token.matches(")") ? -1 : 0;
+      if (depth == 1 && token.matches(",") && !hasReadTerms) {
+        Limits.checkLimit("Term count of the index", ++termCount, Limits.MAX_INDEX_TERMS);
+      }
+      hasReadTerms |= depth == 0;
       boolean call = token.isIdentifier() && tokens.peek().matches("(");
       if ((call && !token.matchesAny(TOTAL_FUNCTIONS))
           || token.matchesAny("LIKE", "GLOB", "REGEXP", "MATCH", "|")

@@ -1,5 +1,8 @@
 package app.dunhollow.db.tables.storage;
 
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.tables.Limits;
@@ -90,6 +93,15 @@ public final class RowCursor implements AutoCloseable {
       rowConsumed = true;
       deliveredRowCount++;
       return row;
+    } catch (SQLException e) {
+      throw handleFailure(e);
+    }
+  }
+
+  /** Returns whether a TEXT value of the latest row is UTF-8, and so was read unchanged. */
+  public boolean hasValidText(int columnIndex) {
+    try {
+      return Bytes.wrap(requireNonNull(statement).readBytes(columnIndex)).isValidUtf8();
     } catch (SQLException e) {
       throw handleFailure(e);
     }
