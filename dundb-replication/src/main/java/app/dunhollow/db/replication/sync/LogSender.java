@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.sync;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Coverage;
 import app.dunhollow.db.replication.log.EntryId;
@@ -282,8 +283,11 @@ final class LogSender {
 
   /** A peer is further along this machine's own chain only if this disk was restored or cloned. */
   private boolean mayHaveForked(ChainId chain) {
-    return chain.author().equals(context.self) && estimateBacklogBytes() <= MAX_FORK_RESEND_BYTES;
-  }
+    return (chain.author().equals(context.self) || hasConnectedClones(chain.author())) && estimateBacklogBytes() <= MAX_FORK_RESEND_BYTES; }
+
+private boolean hasConnectedClones(MachineId device) {
+return context.sessions.stream().filter(session -> session.getPeer().equals(device)).map(Session::getPeerInstance).distinct().count() > 1;
+}
 
   private void restart() {
     peerCoverage = new Coverage(log.getAncestry());

@@ -20,7 +20,10 @@ final class OutgoingHandshake implements ChannelHandler {
   /** Stale holdings are safe, but hide new entries from the peer and make it resend others. */
   private static final long REFRESH_INTERVAL_MILLIS = 500;
 
-  private static final long INITIAL_BACKOFF_MILLIS = 250;
+  /** The socket of the first attempt has connected after this time, at 900 ms of delay. */
+private static final long FAILOVER_MILLIS = 2_000;
+
+private static final long INITIAL_BACKOFF_MILLIS = 250;
   private static final int MAX_BACKOFF_EXPONENT = 8;
 
   private final SyncContext context;
@@ -30,6 +33,7 @@ final class OutgoingHandshake implements ChannelHandler {
   private final DialPriority priority;
   private final Channel channel;
   private final long startMillis;
+private final boolean followsSilence;
   private volatile SyncMessage openingMessage;
   private long describedLogEnd;
   private long refreshMillis;
@@ -41,8 +45,9 @@ final class OutgoingHandshake implements ChannelHandler {
     this.route = route;
     priority = candidate.priority();
     startMillis = context.getNowMillis();
-    openingMessage = createOpeningMessage();
-    channel = new Channel(context.executor);
+    followsSilence = context.sessions.stream().anyMatch(session -> session.getChannel().isSuspected());
+openingMessage = createOpeningMessage();
+channel = new Channel(context.executor);
     channel.setHandler(this);
     channel.dial(context, candidate, () -> openingMessage);
   }
@@ -131,10 +136,14 @@ final class OutgoingHandshake implements ChannelHandler {
   private boolean isFallbackHost() {
     return !route.getActive()
         && (route.getUpstream().isEmpty() || context.defaultRoute.getUpstream().isEmpty())
-        && state.getMembership().isHost(peer.id());
-  }
+        && state.getMembership().isHost(peer.id()) && !isFailingOver(); }
 
-  private SyncMessage createOpeningMessage() {
+/** Directly after a peer fell silent, little has been missed, and the wait has used up the time for the round trip that a hash costs. */
+private boolean isFailingOver() {
+return followsSilence && !context.isDue(startMillis + FAILOVER_MILLIS);
+}
+
+private SyncMessage createOpeningMessage() {
     describedLogEnd = state.getLog().getEnd();
     refreshMillis = context.getNowMillis() + REFRESH_INTERVAL_MILLIS;
     SessionState.Builder opening =
