@@ -283,11 +283,18 @@ final class LogSender {
 
   /** A peer is further along this machine's own chain only if this disk was restored or cloned. */
   private boolean mayHaveForked(ChainId chain) {
-    return (chain.author().equals(context.self) || hasConnectedClones(chain.author())) && estimateBacklogBytes() <= MAX_FORK_RESEND_BYTES; }
+    return (chain.author().equals(context.self) || hasConnectedClones(chain.author()))
+        && estimateBacklogBytes() <= MAX_FORK_RESEND_BYTES;
+  }
 
-private boolean hasConnectedClones(MachineId device) {
-return context.sessions.stream().filter(session -> session.getPeer().equals(device)).map(Session::getPeerInstance).distinct().count() > 1;
-}
+  private boolean hasConnectedClones(MachineId device) {
+    return context.sessions.stream()
+            .filter(session -> session.getPeer().equals(device))
+            .map(Session::getPeerInstance)
+            .distinct()
+            .count()
+        > 1;
+  }
 
   private void restart() {
     peerCoverage = new Coverage(log.getAncestry());

@@ -21,9 +21,9 @@ final class OutgoingHandshake implements ChannelHandler {
   private static final long REFRESH_INTERVAL_MILLIS = 500;
 
   /** The socket of the first attempt has connected after this time, at 900 ms of delay. */
-private static final long FAILOVER_MILLIS = 2_000;
+  private static final long FAILOVER_MILLIS = 2_000;
 
-private static final long INITIAL_BACKOFF_MILLIS = 250;
+  private static final long INITIAL_BACKOFF_MILLIS = 250;
   private static final int MAX_BACKOFF_EXPONENT = 8;
 
   private final SyncContext context;
@@ -33,7 +33,7 @@ private static final long INITIAL_BACKOFF_MILLIS = 250;
   private final DialPriority priority;
   private final Channel channel;
   private final long startMillis;
-private final boolean followsSilence;
+  private final boolean followsSilence;
   private volatile SyncMessage openingMessage;
   private long describedLogEnd;
   private long refreshMillis;
@@ -45,9 +45,10 @@ private final boolean followsSilence;
     this.route = route;
     priority = candidate.priority();
     startMillis = context.getNowMillis();
-    followsSilence = context.sessions.stream().anyMatch(session -> session.getChannel().isSuspected());
-openingMessage = createOpeningMessage();
-channel = new Channel(context.executor);
+    followsSilence =
+        context.sessions.stream().anyMatch(session -> session.getChannel().isSuspected());
+    openingMessage = createOpeningMessage();
+    channel = new Channel(context.executor);
     channel.setHandler(this);
     channel.dial(context, candidate, () -> openingMessage);
   }
@@ -136,14 +137,19 @@ channel = new Channel(context.executor);
   private boolean isFallbackHost() {
     return !route.getActive()
         && (route.getUpstream().isEmpty() || context.defaultRoute.getUpstream().isEmpty())
-        && state.getMembership().isHost(peer.id()) && !isFailingOver(); }
+        && state.getMembership().isHost(peer.id())
+        && !isFailingOver();
+  }
 
-/** Directly after a peer fell silent, little has been missed, and the wait has used up the time for the round trip that a hash costs. */
-private boolean isFailingOver() {
-return followsSilence && !context.isDue(startMillis + FAILOVER_MILLIS);
-}
+  /**
+   * Directly after a peer fell silent, little has been missed, and the wait has used up the time
+   * for the round trip that a hash costs.
+   */
+  private boolean isFailingOver() {
+    return followsSilence && !context.isDue(startMillis + FAILOVER_MILLIS);
+  }
 
-private SyncMessage createOpeningMessage() {
+  private SyncMessage createOpeningMessage() {
     describedLogEnd = state.getLog().getEnd();
     refreshMillis = context.getNowMillis() + REFRESH_INTERVAL_MILLIS;
     SessionState.Builder opening =

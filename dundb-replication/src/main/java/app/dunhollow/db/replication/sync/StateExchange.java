@@ -177,17 +177,20 @@ final class StateExchange {
 
   private boolean isUpstreamSending() {
     return context.sessions.stream()
-            .anyMatch(other -> other.getRoute().getActive() && !other.isCaughtUp() && isInSyncWithPeer(other))
+            .anyMatch(
+                other ->
+                    other.getRoute().getActive() && !other.isCaughtUp() && isInSyncWithPeer(other))
         || (context.dials.values().stream().anyMatch(OutgoingHandshake::isActive)
             && !context.isDue(session.getStartMillis() + DeviceTopology.SHORT_SWITCH_DELAY_MILLIS));
   }
 
   /** Returns whether {@code other} will bring what this session's peer holds. */
-private boolean isInSyncWithPeer(Session other) {
-return !other.getChannel().isSuspected() && !peerRoute.getUnreachableHostsList().contains(other.getPeer().bytes());
-}
+  private boolean isInSyncWithPeer(Session other) {
+    return !other.getChannel().isSuspected()
+        && !peerRoute.getUnreachableHostsList().contains(other.getPeer().bytes());
+  }
 
-/**
+  /**
    * A passive session does not exchange a huge frontier, because it could send only a few entries.
    */
   private boolean isWorthComparing() {
