@@ -13,7 +13,10 @@ import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,6 +106,7 @@ public final class DetachedItems {
     gaps.clear();
     // A writer's next commits depend on all of its rows, so it must not withhold any.
     boolean writer = hasTables() && state.getMembership().isWriter(self);
+    Set<EntryId> remainingIds = new HashSet<>();
     long stepBytes = 0;
     for (long number = state.getGate().getLastDetachedNumber();
         number > 0 && (gaps.isEmpty() || state.getApplier() != null);
@@ -112,19 +116,23 @@ public final class DetachedItems {
       if (item == null) {
         continue;
       }
-      if ((writer || gaps.isEmpty()) && stepBytes <= MAX_STEP_BYTES && appendItem(item, writer)) {
+      if ((writer || gaps.isEmpty())
+          && stepBytes <= MAX_STEP_BYTES
+          && appendItem(item, writer, remainingIds)) {
         store.deleteRecord(key);
         stepBytes += item.getSerializedSize();
         continue;
       }
-      if (gaps.isEmpty() || (writer && item.getEntry().isEmpty())) {
-        gaps.add(EntryId.fromMessages(item.getIdsList()));
+      List<EntryId> ids = EntryId.fromMessages(item.getIdsList());
+      remainingIds.addAll(ids);
+      if (!isFilled(ids) && (gaps.isEmpty() || (writer && item.getEntry().isEmpty()))) {
+        gaps.add(ids);
       }
       if (item.getInTables() && !hasTables()) {
         store.putMessage(key, item.toBuilder().clearInTables().build());
       }
     }
-    if (gaps.isEmpty()) {
+    if (gaps.isEmpty() && remainingIds.isEmpty()) {
       state.getGate().setLastDetachedNumber(0);
     }
     if (stepBytes > MAX_STEP_BYTES) {
@@ -173,14 +181,17 @@ public final class DetachedItems {
   }
 
   /** Returns false if the log neither holds {@code item} nor can take it. */
-  private boolean appendItem(DetachedItem item, boolean writer) {
+  private boolean appendItem(DetachedItem item, boolean writer, Set<EntryId> remainingIds) {
     List<EntryId> ids = EntryId.fromMessages(item.getIdsList());
     if (!ids.isEmpty() && state.getAncestry().containsAll(ids)) {
       return true;
     }
     if (!item.getEntry().isEmpty()) {
       Entry entry = Entry.parse(state.getGroupId(), item.getEntry());
-      boolean holdsParents = state.getAncestry().holdsParents(entry);
+      // A snapshot that seems to cover a detached parent may hold another branch of its chain.
+      boolean holdsParents =
+          state.getAncestry().holdsParents(entry)
+              && Collections.disjoint(entry.getParents(), remainingIds);
       if (holdsParents) {
         state.appendReceivedEntry(entry);
       }
@@ -197,7 +208,7 @@ public final class DetachedItems {
       state.getLog().appendLostItem(ids);
       return true;
     }
-    return isFilled(ids);
+    return false;
   }
 
   private boolean isFilled(List<EntryId> gap) {

@@ -29,6 +29,9 @@ final class RecordRepair {
   private static final long REQUEST_INTERVAL_MILLIS = 2_000;
   private static final int MAX_ATTEMPT_COUNT = 5;
 
+  /** A writer that awaits a content key can neither get the record nor build a snapshot. */
+  private static final long SLOW_REQUEST_INTERVAL_MILLIS = 60_000;
+
   /** Damage is often local, and each entry that is found later costs another round trip. */
   private static final int NEIGHBOR_CHECK_COUNT = 64;
 
@@ -42,6 +45,7 @@ final class RecordRepair {
 
   private long nextRequestMillis;
   private int attemptCount;
+  private long membershipVersion;
 
   RecordRepair(ReplicaState state) {
     this.state = state;
@@ -84,8 +88,17 @@ final class RecordRepair {
           .takeReadFailures()
           .forEach(failure -> scheduleRepair(failure, context.getNowMillis()));
     }
+    if (membershipVersion != state.getMembershipVersion() && attemptCount > MAX_ATTEMPT_COUNT) {
+      attemptCount = MAX_ATTEMPT_COUNT;
+      nextRequestMillis = context.getNowMillis();
+    }
+    membershipVersion = state.getMembershipVersion();
     while (!requests.isEmpty() && !context.sessions.isEmpty() && context.isDue(nextRequestMillis)) {
-      nextRequestMillis = context.getNowMillis() + REQUEST_INTERVAL_MILLIS;
+      nextRequestMillis =
+          context.getNowMillis()
+              + (attemptCount < 4 * MAX_ATTEMPT_COUNT
+                  ? REQUEST_INTERVAL_MILLIS
+                  : SLOW_REQUEST_INTERVAL_MILLIS);
       SortedMap<ByteString, RepairRequest> unanswered = new TreeMap<>(requests);
       if (++attemptCount <= MAX_ATTEMPT_COUNT) {
         unanswered.values().retainAll(List.of(RepairRequest.getDefaultInstance()));

@@ -9,6 +9,9 @@ import app.dunhollow.db.internal.engine.CommitReceipt;
 import app.dunhollow.db.internal.engine.EngineListener;
 import app.dunhollow.db.internal.engine.GroupEngine;
 import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.log.ChainId;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import app.dunhollow.db.tables.GroupDatabase;
@@ -30,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The production tables and replica of one process of a device. */
 final class DeviceDatabase {
+  private final Machine machine;
+  private final GroupId groupId;
   private final GroupEngine engine;
   private final GroupDatabase database;
 
@@ -39,6 +44,8 @@ final class DeviceDatabase {
       Path file,
       UnaryOperator<GroupStore> wrapStore,
       Runnable statusHandler) {
+    this.machine = machine;
+    this.groupId = groupId;
     AtomicReference<GroupStore> innerStore = new AtomicReference<>();
     UnaryOperator<GroupStore> captureAndWrap =
         store -> {
@@ -87,6 +94,14 @@ final class DeviceDatabase {
 
   boolean hasItemColumn(String column) {
     return runQuery("SELECT * FROM items").columns().contains(column);
+  }
+
+  /** Returns the hashes of this device's latest commits, as a restart would find them. */
+  List<ByteString> readOwnCommitTips() {
+    return new ReplicaState(machine, groupId, database, database)
+        .getAncestry().getTips(new ChainId(machine.identity().getId(), false)).stream()
+            .map(EntryId::hash)
+            .toList();
   }
 
   boolean hasUnappliedItems() {

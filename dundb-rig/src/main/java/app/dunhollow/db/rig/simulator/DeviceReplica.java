@@ -232,6 +232,9 @@ final class DeviceReplica extends SimulatedReplica {
     if (reader || restricted.contains(getId())) {
       writes.andNot(group.ledger.findWritesBy(restricted));
     }
+    if (hasDetachedItems()) {
+      writes.and(readLogWrites(item -> true));
+    }
     return writes;
   }
 
@@ -278,6 +281,7 @@ final class DeviceReplica extends SimulatedReplica {
     }
     TrackedInvitation invitation = getLastInvitation();
     BitSet missing = WriteLedger.findMissing(invitation.inviterWrites(), current.writes());
+    missing.andNot(group.truncatedWrites);
     missing.andNot(group.ledger.findWritesBy(group.findRestrictedDevices()));
     Invariant.NO_EARLY_ACKNOWLEDGEMENT.check(
         missing.isEmpty() && current.tables().containsKey(Schema.ITEMS),

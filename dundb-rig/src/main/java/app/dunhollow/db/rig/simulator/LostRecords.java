@@ -36,21 +36,16 @@ final class LostRecords {
   BitSet findDeliverableWrites(SimulatedReplica replica, Set<MachineId> restricted) {
     BitSet writes = replica.getDeliverableWrites(restricted);
     Set<ByteString> lostKeys = keysByReplica.getOrDefault(replica, Set.of());
-    if ((lostKeys.isEmpty() && !replica.hasDetachedItems())
+    if (lostKeys.isEmpty()
         || (replica instanceof DeviceReplica device && device.getState() == JoinState.WRITABLE)) {
       return writes;
     }
     boolean lostChunk = lostKeys.stream().anyMatch(RecordType.CHUNK::matchesKey);
     writes.and(
-        replica.group.ledger.findWritesWithAncestors(
-            replica.readRecords(RecordType.LOG, LogItem.parser()).stream()
-                .takeWhile(
-                    item ->
-                        !lostKeys.contains(
-                                RecordType.LOG.createKey(item.getPosition().getPosition()))
-                            && !(lostChunk && item.getSnapshotSlot() != 0))
-                .map(LogItem::getHash)
-                .toList()));
+        replica.readLogWrites(
+            item ->
+                !lostKeys.contains(RecordType.LOG.createKey(item.getPosition().getPosition()))
+                    && !(lostChunk && item.getSnapshotSlot() != 0)));
     return writes;
   }
 

@@ -63,6 +63,9 @@ final class QuiescenceCheck {
     if (joiner.isMember() || state == JoinState.REMOVED || state == JoinState.REJECTED) {
       return false;
     }
+    if (joiner.getLastInvitation().inviterWrites().intersects(joiner.group.truncatedWrites)) {
+      return false;
+    }
     IssuedInvitation issued = joiner.getLastInvitation().issued();
     Connectivity connectivity = new Connectivity(joiner.group);
     return connectivity.getReplicas().stream()

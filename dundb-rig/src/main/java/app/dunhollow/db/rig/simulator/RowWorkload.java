@@ -7,20 +7,13 @@ import app.dunhollow.db.error.PermissionDeniedException;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.internal.engine.CommitReceipt;
 import app.dunhollow.db.replication.JoinState;
-import app.dunhollow.db.replication.log.ChainId;
-import app.dunhollow.db.replication.log.Entry;
-import app.dunhollow.db.replication.log.EntryId;
-import app.dunhollow.db.replication.proto.LogItem;
-import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
 
 /** Runs one write at a time, and checks its acknowledgement or refusal. */
 final class RowWorkload {
@@ -72,7 +65,8 @@ final class RowWorkload {
     JoinState state = device.getState();
     boolean crashesAfterCommit =
         device.machine.getCommitFault() == SimulatedMachine.CommitFault.CRASH_AFTER_FSYNC;
-    Set<ByteString> earlierHashes = crashesAfterCommit ? readCommitHashes(device) : Set.of();
+    List<ByteString> earlierHashes =
+        crashesAfterCommit ? device.getDatabase().readOwnCommitTips() : List.of();
     AtomicBoolean answered = new AtomicBoolean();
     BiConsumer<CommitReceipt, Throwable> outcomeHandler =
         (receipt, failure) -> {
@@ -95,20 +89,10 @@ final class RowWorkload {
         () -> device + " did not answer " + write + " at once");
     if (crashesAfterCommit) {
       // No receipt names this entry, but a host can hold it as the tip of a snapshot.
-      readCommitHashes(device).stream()
+      device.getDatabase().readOwnCommitTips().stream()
           .filter(hash -> !earlierHashes.contains(hash))
           .forEach(hash -> device.group.ledger.recordEntry(write, hash));
     }
-  }
-
-  /** Returns the hashes of the stored commits by {@code device}. */
-  private static Set<ByteString> readCommitHashes(DeviceReplica device) {
-    return device.readRecords(RecordType.LOG, LogItem.parser()).stream()
-        .filter(item -> !item.getEntry().isEmpty())
-        .map(item -> Entry.parse(device.group.getId(), item.getEntry()).getId())
-        .filter(id -> id.chain().equals(new ChainId(device.getId(), false)))
-        .map(EntryId::hash)
-        .collect(Collectors.toSet());
   }
 
   private Write generateWrite(DeviceReplica device, DeviceView view) {

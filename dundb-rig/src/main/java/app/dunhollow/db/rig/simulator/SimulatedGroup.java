@@ -36,6 +36,9 @@ final class SimulatedGroup {
   /** The invitations that the records of some replicas have revoked. */
   final Set<String> revokedInvitationIds = new HashSet<>();
 
+  /** After the truncation of a log: the writes that no machine can deliver. */
+  final BitSet truncatedWrites = new BitSet();
+
   /** The keys that have synced on some disk. */
   final Set<MachineId> admittedDevices = new HashSet<>();
 
@@ -166,6 +169,10 @@ final class SimulatedGroup {
     Set<MachineId> restricted = findRestrictedDevices();
     getReplicas().forEach(replica -> survivors.or(replica.getDeliverableWrites(restricted)));
     BitSet destroyed = ledger.retainSurvivors(survivors);
+    if (world.trace.hasReached(RareState.LOG_TRUNCATED)) {
+      truncatedWrites.set(0, ledger.getNextNumber());
+      truncatedWrites.andNot(survivors);
+    }
     if (!destroyed.isEmpty()) {
       world.trace.logEvent("the last copy of " + destroyed + nameSuffix + " is destroyed");
       world.trace.countState(RareState.LAST_COPY_DESTROYED);

@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** What one machine stores of one group. It outlives the machine's processes. */
 abstract class SimulatedReplica {
@@ -54,6 +55,15 @@ abstract class SimulatedReplica {
   /** Returns whether a lost record keeps commits out of the log. */
   final boolean hasDetachedItems() {
     return readGate().getLastDetachedNumber() > 0;
+  }
+
+  /** Returns the writes of the longest log prefix whose items are all {@code intact}. */
+  final BitSet readLogWrites(Predicate<LogItem> intact) {
+    return group.ledger.findWritesWithAncestors(
+        readRecords(RecordType.LOG, LogItem.parser()).stream()
+            .takeWhile(intact)
+            .map(LogItem::getHash)
+            .toList());
   }
 
   /** Returns the entries and chunks by key, in the form that all replicas share. */
