@@ -102,7 +102,14 @@ final class LostItemRecovery {
         "Deleting a snapshot with a corrupt chunk: groupId={}, slot={}",
         state.getGroupId(),
         snapshot.getSlot());
-    List.copyOf(context.sessions).forEach(session -> session.getChannel().close());
+    for (Session session : List.copyOf(context.sessions)) {
+      if (snapshot.isInTransfer()
+          && (session.getSender().isInsideSnapshot()
+              || session.isOfferingSnapshot()
+              || !snapshot.getState().getComplete())) {
+        session.getChannel().close();
+      }
+    }
     snapshots.deleteSnapshot(snapshot);
   }
 
