@@ -35,6 +35,23 @@ Up to 9 devices keep the mesh. In a larger group:
 
 The changes were measured together. [docs/rig.md](../docs/rig.md) has the results.
 
+## Idle groups
+
+The first hour of the fault test had two late heals, when each device held about 45 groups. `--idle-groups 44` reproduces
+that within minutes on 14 cores: 2 of 11 heals were late, and 2 of 10 with a trace of every message. The trace showed no
+stalled session. Everything was slow at once, in hosted groups too, and the 40 devices opened 127,000 streams in 22 s:
+each device that lost its upstream for a moment dialed 39 members for every group.
+
+| Option | Verdict |
+| --- | --- |
+| One comparison per pair of machines for all shared groups | Not built. It needs a second protocol beside the per-group one. |
+| Track which members hold this log, and pass that set down the tree | Not built. It needs a frontier hash and a list in every route. |
+| **An idle device that was below the hosts or the founder leaves the search to others for 45 s** | Chosen. Such devices have equal logs, and any other device dials them. |
+
+A device without a relayed address keeps searching, because it cannot know that others can dial it. With this rule and
+cheaper member lookups, the same run had no late heal in 9 (worst 8.4 s), and topology updates fell from 23% to 11% of the
+devices' CPU.
+
 ## What failed
 
 | Fault | Found by | Fix |
