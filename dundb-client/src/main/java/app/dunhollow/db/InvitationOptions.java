@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The terms of a new invitation. Start from {@link #DEFAULT} or {@link #LINK_DEVICE}.
  *
- * @param role the role of those who join; ignored with {@code linkDevice}
+ * @param role the role of those who join; with {@code linkDevice}, the default or the inviter's
  * @param expiresIn how long the invitation admits devices
  * @param maxUses how many devices it admits; null for no limit
  * @param linkDevice whether it adds a device to the inviter's own member instead of a new member

@@ -58,6 +58,10 @@ class MemberManagementTest {
         devices.joinGroup("laptop", phone.createInvitation(InvitationOptions.LINK_DEVICE));
     assertThat(laptop.getStatus().memberId()).isEqualTo(phone.getStatus().memberId());
 
+    assertThatThrownBy(
+            () -> phone.createInvitation(InvitationOptions.LINK_DEVICE.withRole(Role.READER)))
+        .isInstanceOf(InvalidRequestException.class);
+
     phone.removeDevice(laptop.getStatus().deviceId());
     waitForState(laptop, GroupState.REMOVED);
     assertThat(phone.getMembers().get(1).deviceIds()).containsExactly(phone.getStatus().deviceId());

@@ -8,6 +8,7 @@ import app.dunhollow.db.Role;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.NotYetSyncedException;
 import app.dunhollow.db.internal.Arguments;
 import app.dunhollow.db.replication.JoinState;
@@ -65,6 +66,7 @@ public final class MembershipOperations {
             options.linkDevice());
     return updateReplica(
         () -> {
+          checkLinkRole(options);
           var issued =
               app.dunhollow.db.replication.invitation.IssuedInvitation.create(
                   replica.getMembership(),
@@ -151,6 +153,18 @@ public final class MembershipOperations {
         Role.valueOf(view.role().name()),
         mapList(view.devices(), MachineId::toString),
         mapList(view.unconfirmedDevices(), MachineId::toString));
+  }
+
+  /** Ignoring the role would give an admin's rights to a device that was meant to be a reader. */
+  private void checkLinkRole(InvitationOptions options) {
+    if (options.linkDevice()
+        && options.role() != InvitationOptions.LINK_DEVICE.role()
+        && toMembershipRole(options.role()) != replica.getMembership().getRole(self)) {
+      throw new InvalidRequestException(
+          "role is "
+              + options.role()
+              + ", but a linked device has the role of its member; omit role, or invite a new member");
+    }
   }
 
   private static InvitationInfo toInvitationInfo(InvitationView view) {
