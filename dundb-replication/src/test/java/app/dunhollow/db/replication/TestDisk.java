@@ -130,6 +130,12 @@ public final class TestDisk implements GroupStore, ReplicatedState {
     rows.clear();
   }
 
+  public ByteString readStoredBytes() {
+    List<ByteString> values = new ArrayList<>();
+    scan(ByteString.EMPTY, ByteString.fromHex("ff"), (key, value) -> values.add(value));
+    return ByteString.copyFrom(values);
+  }
+
   @Override
   public SnapshotSource openSnapshot() {
     List<String> pinnedRows =

@@ -13,7 +13,9 @@ import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.fleet.FleetHost;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.membership.Founding;
+import app.dunhollow.db.replication.membership.Role;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -114,6 +116,15 @@ public final class TestGroup {
     return addMembers(1).get(0);
   }
 
+  public TestMachine addMember(TestMachine inviter, Role role) {
+    TestMachine joiner =
+        startJoin(inviter.createInvitation(new InvitationOptions(role, 600_000, 0, false)));
+    waitUntilQuiet();
+    assertThat(joiner.getStatus().state())
+        .isEqualTo(role.canWrite() ? JoinState.WRITABLE : JoinState.READ_ONLY);
+    return joiner;
+  }
+
   /** Starts a second machine from the key and a disk image of {@code original}. */
   public TestMachine startClone(TestMachine original) {
     TestMachine clone = createMachine(original.identity, false);
@@ -146,6 +157,17 @@ public final class TestGroup {
   public void partition(List<TestMachine> firstSide, List<TestMachine> secondSide) {
     firstSide.forEach(
         first -> secondSide.forEach(second -> network.cutLinks(first.transport, second.transport)));
+  }
+
+  public void separateFromFounderAndHosts(List<TestMachine> devices) {
+    partition(devices, hosts);
+    partition(devices, List.of(founder));
+  }
+
+  public void healAfterQuietPeriod() {
+    waitUntilQuiet();
+    network.healAllLinks();
+    waitUntilQuiet();
   }
 
   public void waitUntilQuiet() {

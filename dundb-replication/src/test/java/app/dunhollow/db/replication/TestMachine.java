@@ -10,8 +10,11 @@ import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.invitation.IssuedInvitation;
 import app.dunhollow.db.replication.link.MultiplexedNetwork;
 import app.dunhollow.db.replication.membership.Founding;
+import app.dunhollow.db.replication.membership.MembershipEditor;
+import app.dunhollow.db.replication.membership.Role;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.Function;
 
 /** A device or host of a {@link TestGroup}. */
 public final class TestMachine {
@@ -97,6 +100,20 @@ public final class TestMachine {
     replica.appendControl(issued.controlRecord());
     replica.flush();
     return issued.invitation();
+  }
+
+  public void applyEdit(Function<MembershipEditor, ByteString> edit) {
+    replica.appendControl(
+        edit.apply(new MembershipEditor(replica.getMembership(), identity.getId())));
+    replica.flush();
+  }
+
+  public void removeDevice(TestMachine device) {
+    applyEdit(editor -> editor.createDeviceRemoval(device.identity.getId()));
+  }
+
+  public void changeRole(TestMachine device, Role role) {
+    applyEdit(editor -> editor.createRoleChange(device.getStatus().memberId(), role));
   }
 
   public ReplicaStatus getStatus() {

@@ -47,6 +47,7 @@ public final class LogApplier {
   private final EntryLog log;
   private final RecordStore store;
   private final SnapshotStore snapshots;
+  private final Gate gate;
   private final DeletionProgress deletion;
   private final ReplicatedState tables;
   private final DropAuthorizations drops;
@@ -71,6 +72,7 @@ public final class LogApplier {
       EntryLog log,
       RecordStore store,
       SnapshotStore snapshots,
+      Gate gate,
       DeletionProgress deletion,
       ReplicatedState tables) {
     this.groupId = groupId;
@@ -79,6 +81,7 @@ public final class LogApplier {
     this.log = log;
     this.store = store;
     this.snapshots = snapshots;
+    this.gate = gate;
     this.deletion = deletion;
     this.tables = tables;
     drops = new DropAuthorizations(groupId, tables);
@@ -98,9 +101,11 @@ public final class LogApplier {
             .anyMatch(keyId -> !keyId.isEmpty() && filter.test(keyId));
   }
 
-  /** Returns a view of the tables, or null if they do not hold every item of the log. */
+  /** Returns a view of the tables, or null if they do not hold exactly the items of the log. */
   public @Nullable SnapshotSource openSnapshot() {
-    return unappliedItems.isEmpty() && !isSuspended() ? tables.openSnapshot() : null;
+    return unappliedItems.isEmpty() && !isSuspended() && !gate.isRebuilding()
+        ? tables.openSnapshot()
+        : null;
   }
 
   /**

@@ -51,6 +51,10 @@ public final class LogEraser {
       return;
     }
     deletion.markVoid();
+    replayLog();
+  }
+
+  private void replayLog() {
     if (applier != null) {
       applier.authorizeDrops(state.getMembership(), state.getKeyRing());
       applier.replayLog(state.getKeyRing());
@@ -66,14 +70,22 @@ public final class LogEraser {
     refusedHashes = hashes;
   }
 
+  /** On a reader that has synced again: replaces its tables, which still have the refused rows. */
+  public void finishRebuild() {
+    state.getGate().markRebuilt();
+    requireNonNull(applier).clearTablesForReplay();
+    replayLog();
+  }
+
   /** Returns whether {@link #eraseCommits} was requested. */
   public boolean isErasureDue() {
     return refusedHashes != null;
   }
 
   /**
-   * Durably replaces the log by its control records, and removes all snapshots and tables. The log
-   * must be durable, and the state must be discarded afterward.
+   * Durably replaces the log by its control records, and removes all snapshots. A reader keeps its
+   * tables until {@link #finishRebuild}. The log must be durable, and the state must be discarded
+   * afterward.
    */
   public void eraseCommits() {
     RecordStore replacement = new RecordStore(new MemoryGroupStore());
@@ -90,7 +102,7 @@ public final class LogEraser {
         store.copyRecords(type, replacement);
       }
     }
-    if (applier != null) {
+    if (applier != null && requireNonNull(refusedHashes).isEmpty()) {
       applier.clearTables();
     }
     if (state.getMembership().isDeleted()) {

@@ -21,14 +21,11 @@ import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.log.RefusedInputException;
-import app.dunhollow.db.replication.membership.Attestations;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.MembershipEditor;
-import app.dunhollow.db.replication.membership.RevocationReceipts;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.membership.wire.DropRecord;
-import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.proto.SignedEntry;
 import app.dunhollow.db.replication.snapshot.Manifest;
@@ -59,8 +56,7 @@ public final class ReplicaState {
   private final DetachedItems detachedItems;
   private final UnsignedCommits unsignedCommits;
   private @Nullable Membership membership;
-  private @Nullable Attestations attestations;
-  private @Nullable RevocationReceipts receipts;
+  private @Nullable RevocationReviewer reviewer;
   private @Nullable KeyRing keyRing;
   private long commitBytesAtEarlyRotation = -1;
   private long membershipVersion;
@@ -79,7 +75,7 @@ public final class ReplicaState {
     applier =
         tables == null
             ? null
-            : new LogApplier(groupId, machine, log, store, snapshots, deletion, tables);
+            : new LogApplier(groupId, machine, log, store, snapshots, gate, deletion, tables);
     eraser = new LogEraser(this, machine.environment().clock());
     detachedItems = new DetachedItems(this, machine.identity().getId());
     unsignedCommits = new UnsignedCommits(this, machine);
@@ -89,7 +85,7 @@ public final class ReplicaState {
     if (!gate.getFounding().isEmpty()) {
       initializeMembership(Founding.parseTrusted(gate.getFounding()));
       log.readControlItems().forEach(item -> addControlItem(getMembership(), item));
-      skipReviewedRevocations();
+      reviewer = new RevocationReviewer(this, machine.identity().getId());
     }
   }
 
@@ -224,10 +220,7 @@ public final class ReplicaState {
 
   /** Appends the receipts and attestations that this machine owes for new revocations. */
   public void reviewRevocations() {
-    appendRevocationReceipt();
-    requireNonNull(attestations)
-        .createRecords(machine.identity().getId())
-        .forEach(this::appendUnlessJoining);
+    requireNonNull(reviewer).appendOwedRecords();
   }
 
   /**
@@ -282,9 +275,7 @@ public final class ReplicaState {
     if (applier != null && log.getEnd() == 0) {
       applier.discardEarlyInstall();
     }
-    if (entry.isControl() && requireNonNull(receipts).isDueBefore(entry.getPayload())) {
-      appendRevocationReceipt();
-    }
+    requireNonNull(reviewer).appendReceiptBefore(entry);
     appendEntry(entry, false);
     rollbacks.inspectReceivedEntry(entry.getAuthor(), getMembership());
     if (applier != null && !entry.isControl()) {
@@ -359,25 +350,8 @@ public final class ReplicaState {
 
   private void initializeMembership(Founding founding) {
     membership = new Membership(founding);
-    skipReviewedRevocations();
+    reviewer = new RevocationReviewer(this, machine.identity().getId());
     membershipVersion++;
-  }
-
-  /** Every stored revocation was committed together with its receipt or attestation. */
-  private void skipReviewedRevocations() {
-    attestations = new Attestations(getMembership());
-    receipts = new RevocationReceipts(getMembership());
-  }
-
-  private void appendRevocationReceipt() {
-    appendUnlessJoining(requireNonNull(receipts).createRecord(machine.identity().getId()));
-  }
-
-  /** A joiner knows only its donor's order of arrival, so it states none. */
-  private void appendUnlessJoining(@Nullable ByteString record) {
-    if (record != null && gate.getPhase() != GateRecord.Phase.JOINING) {
-      appendControl(record);
-    }
   }
 
   LocalCommit appendOwnEntry(int kind, ByteString keyId, ByteString payload) {

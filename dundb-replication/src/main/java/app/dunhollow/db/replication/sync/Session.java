@@ -254,7 +254,7 @@ final class Session implements ChannelHandler {
     if (isCaughtUp()
         && context.state.getGate().isRebuilding()
         && context.state.getMembership().canVouch(peer)) {
-      context.state.getGate().markRebuilt();
+      context.state.getEraser().finishRebuild();
     }
     if (!receiver.isAwaitingRestart()) {
       if (!filter.hasRefused()) {

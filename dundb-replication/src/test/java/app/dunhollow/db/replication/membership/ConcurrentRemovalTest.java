@@ -1,6 +1,5 @@
 package app.dunhollow.db.replication.membership;
 
-import static app.dunhollow.db.replication.membership.MembershipProtocolTest.applyEdit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.replication.JoinState;
@@ -28,7 +27,7 @@ class ConcurrentRemovalTest {
     admin = members.get(0);
     target = members.get(1);
     writer = members.get(2);
-    changeRole(group.founder, admin, Role.ADMIN);
+    group.founder.changeRole(admin, Role.ADMIN);
     group.waitUntilQuiet();
     group.network.isolateMachine(group.founder.transport);
   }
@@ -39,8 +38,8 @@ class ConcurrentRemovalTest {
     if (!group.hosts.isEmpty()) {
       List.of(writer, group.hosts.get(1), group.hosts.get(2)).forEach(TestMachine::powerOff);
     }
-    removeDevice(group.founder, admin);
-    removeDevice(admin, target);
+    group.founder.removeDevice(admin);
+    admin.removeDevice(target);
     admin.writeRow("secret");
     group.waitUntilQuiet();
 
@@ -55,7 +54,7 @@ class ConcurrentRemovalTest {
 
   @Test
   void receiptPrecedesTheNewKeyInTheLogOfItsSigner() {
-    removeDevice(admin, target);
+    admin.removeDevice(target);
     group.waitUntilQuiet();
 
     TestMachine signer = group.hosts.isEmpty() ? writer : group.hosts.get(0);
@@ -67,9 +66,9 @@ class ConcurrentRemovalTest {
 
   @Test
   void demotionStaysAndPromotionIsVoid() {
-    removeDevice(group.founder, admin);
-    changeRole(admin, target, Role.READER);
-    changeRole(admin, writer, Role.ADMIN);
+    group.founder.removeDevice(admin);
+    admin.changeRole(target, Role.READER);
+    admin.changeRole(writer, Role.ADMIN);
     group.waitUntilQuiet();
 
     healLinks();
@@ -84,8 +83,8 @@ class ConcurrentRemovalTest {
   void removalThatOnlyItsTargetLearnedOfStays() {
     group.partition(List.of(admin, target), group.hosts);
     group.partition(List.of(admin, target), List.of(writer));
-    removeDevice(group.founder, admin);
-    removeDevice(admin, target);
+    group.founder.removeDevice(admin);
+    admin.removeDevice(target);
     group.assertWithin(30_000, () -> target.getStatus().state() == JoinState.REMOVED);
     admin.powerOff();
 
@@ -100,8 +99,8 @@ class ConcurrentRemovalTest {
   void removalThatArrivesAfterItsAuthorsDemotionDelaysNoKey() {
     group.network.healAllLinks();
     group.network.isolateMachine(admin.transport);
-    changeRole(group.founder, admin, Role.WRITER);
-    removeDevice(admin, target);
+    group.founder.changeRole(admin, Role.WRITER);
+    admin.removeDevice(target);
     admin.writeRow("under the new key");
     group.waitUntilQuiet();
 
@@ -115,13 +114,5 @@ class ConcurrentRemovalTest {
   private void healLinks() {
     group.network.healAllLinks();
     group.waitUntilQuiet();
-  }
-
-  private static void removeDevice(TestMachine author, TestMachine device) {
-    applyEdit(author, editor -> editor.createDeviceRemoval(device.identity.getId()));
-  }
-
-  private static void changeRole(TestMachine author, TestMachine device, Role role) {
-    applyEdit(author, editor -> editor.createRoleChange(device.getStatus().memberId(), role));
   }
 }

@@ -1,6 +1,5 @@
 package app.dunhollow.db.replication.membership;
 
-import static app.dunhollow.db.replication.membership.MembershipProtocolTest.applyEdit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.replication.ReplicaError;
@@ -33,8 +32,7 @@ class DeletionTest {
     group.waitUntilQuiet();
     admin = group.addMember();
     writer = group.addMember();
-    applyEdit(
-        group.founder, editor -> editor.createRoleChange(admin.getStatus().memberId(), Role.ADMIN));
+    group.founder.changeRole(admin, Role.ADMIN);
     group.waitUntilQuiet();
     machines.addAll(List.of(group.founder, admin, writer));
     machines.addAll(group.hosts);
@@ -46,14 +44,13 @@ class DeletionTest {
     assertThat(writer.disk.installedSnapshotCount).isPositive();
     group.partition(List.of(admin, writer), group.hosts);
     group.partition(List.of(admin, writer), List.of(group.founder));
-    applyEdit(
-        group.founder,
+    group.founder.applyEdit(
         editor ->
             demoted
                 ? editor.createRoleChange(admin.getStatus().memberId(), Role.WRITER)
                 : editor.createDeviceRemoval(admin.identity.getId()));
     writer.writeRow("offline");
-    applyEdit(admin, MembershipEditor::createDeletion);
+    admin.applyEdit(MembershipEditor::createDeletion);
     group.assertWithin(20_000, () -> writer.disk.getRows().isEmpty());
     writer.restartWith(writer.disk.copy());
     admin.powerOff();
@@ -80,15 +77,15 @@ class DeletionTest {
     group.network.isolateMachine(admin.transport);
     TestDisk backup = group.founder.disk.copy();
     group.network.isolateMachine(group.founder.transport);
-    applyEdit(group.founder, MembershipEditor::createLeave);
+    group.founder.applyEdit(MembershipEditor::createLeave);
     group.network.healLinks(group.founder.transport, admin.transport);
     group.waitUntilQuiet();
     writer.writeRow("last");
     group.founder.restartWith(backup);
     group.network.healAllLinks();
     group.network.isolateMachine(admin.transport);
-    applyEdit(group.founder, editor -> editor.createDeviceRemoval(admin.identity.getId()));
-    applyEdit(group.founder, MembershipEditor::createDeletion);
+    group.founder.removeDevice(admin);
+    group.founder.applyEdit(MembershipEditor::createDeletion);
     group.waitUntilQuiet();
 
     assertThat(writer.disk.getRows()).isEmpty();
@@ -155,7 +152,7 @@ class DeletionTest {
   void absentDeviceDelaysOnlyTheErasureOfTheLog() {
     machines.remove(writer);
     writer.powerOff();
-    applyEdit(admin, MembershipEditor::createDeletion);
+    admin.applyEdit(MembershipEditor::createDeletion);
     group.waitUntilQuiet();
     assertThat(machines).allMatch(machine -> machine.disk.getRows().isEmpty());
     assertThat(machines).noneMatch(DeletionTest::isErased);
@@ -176,7 +173,7 @@ class DeletionTest {
     members.forEach(member -> member.writeRow("by " + member.identity.getId()));
     machines.remove(writer);
     writer.powerOff();
-    applyEdit(group.founder, MembershipEditor::createDeletion);
+    group.founder.applyEdit(MembershipEditor::createDeletion);
     group.waitUntilQuiet();
 
     passRetentionPeriod();
@@ -186,9 +183,9 @@ class DeletionTest {
 
   private void deleteWhileRemoverIsOffline() {
     group.network.isolateMachine(group.founder.transport);
-    applyEdit(group.founder, editor -> editor.createDeviceRemoval(admin.identity.getId()));
+    group.founder.removeDevice(admin);
     writer.writeRow("while the founder was offline");
-    applyEdit(admin, MembershipEditor::createDeletion);
+    admin.applyEdit(MembershipEditor::createDeletion);
     group.waitUntilQuiet();
     assertThat(writer.getStatus().lastError()).isEqualTo(ReplicaError.GROUP_DELETED);
   }
@@ -209,6 +206,6 @@ class DeletionTest {
   }
 
   private static boolean isErased(TestMachine machine) {
-    return MembershipProtocolTest.readStoredBytes(machine.disk).size() < ROW_COUNT * ROW_BYTES / 4;
+    return machine.disk.readStoredBytes().size() < ROW_COUNT * ROW_BYTES / 4;
   }
 }

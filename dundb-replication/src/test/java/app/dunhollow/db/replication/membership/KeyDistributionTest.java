@@ -1,6 +1,5 @@
 package app.dunhollow.db.replication.membership;
 
-import static app.dunhollow.db.replication.membership.MembershipProtocolTest.applyEdit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.id.MachineId;
@@ -22,7 +21,7 @@ class KeyDistributionTest {
 
   @Test
   void removalCausesOneRotationHoweverManyMembersWriteAtOnce() {
-    applyEdit(group.founder, editor -> editor.createDeviceRemoval(writer.identity.getId()));
+    group.founder.removeDevice(writer);
     group.waitUntilQuiet();
 
     members.subList(1, 4).forEach(member -> member.writeRow(member.getStatus().memberId()));
@@ -61,7 +60,7 @@ class KeyDistributionTest {
   @Test
   void keyThatOnlyARemovedWriterHoldsBlocksNoJoin() {
     writeUnderKeyWithInvalidShares(Set.of(writer.identity.getId()));
-    applyEdit(group.founder, editor -> editor.createDeviceRemoval(writer.identity.getId()));
+    group.founder.removeDevice(writer);
 
     TestMachine joiner = group.addMember();
 
@@ -84,7 +83,7 @@ class KeyDistributionTest {
         shares.setShares(index, share.toBuilder().clearCiphertext());
       }
     }
-    applyEdit(writer, editor -> editor.createKeyRecord(List.of(shares.build())));
+    writer.applyEdit(editor -> editor.createKeyRecord(List.of(shares.build())));
     writer.writeRow("under the new key");
     group.assertWithin(10_000, () -> writer.getStatus().unreplicatedCommitCount() == 0);
     writer.powerOff();

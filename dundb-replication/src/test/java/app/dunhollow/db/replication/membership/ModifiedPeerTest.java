@@ -121,8 +121,7 @@ class ModifiedPeerTest {
             .setBatch(Batch.newBuilder().addStagedEntries(control))
             .build()
             .toByteString());
-    MembershipProtocolTest.applyEdit(
-        group.founder, editor -> editor.createRoleChange(memberId, Role.READER));
+    group.founder.applyEdit(editor -> editor.createRoleChange(memberId, Role.READER));
     group.waitUntilQuiet();
     int itemCount = countLogItems();
 
@@ -133,8 +132,7 @@ class ModifiedPeerTest {
     assertThat(countLogItems()).isEqualTo(itemCount);
     assertThat(group.founder.disk.getRows()).containsExactly("catalog");
 
-    MembershipProtocolTest.applyEdit(
-        group.founder, editor -> editor.createRoleChange(memberId, Role.WRITER));
+    group.founder.applyEdit(editor -> editor.createRoleChange(memberId, Role.WRITER));
     sendSnapshot(new ModifiedPeer(group, member, target, ModifiedPeer.createSessionOpening()));
     group.waitUntilQuiet();
     assertThat(group.founder.disk.getRows()).containsExactly("catalog", "injected");
@@ -164,13 +162,11 @@ class ModifiedPeerTest {
 
   @Test
   void deletionByAFormerAdminHasNoEffect() {
-    MembershipProtocolTest.applyEdit(
-        group.founder, editor -> editor.createRoleChange(memberId, Role.ADMIN));
+    group.founder.applyEdit(editor -> editor.createRoleChange(memberId, Role.ADMIN));
     ByteString deletion =
         new MembershipEditor(group.founder.replica.getMembership(), member.getId())
             .createDeletion();
-    MembershipProtocolTest.applyEdit(
-        group.founder, editor -> editor.createRoleChange(memberId, Role.WRITER));
+    group.founder.applyEdit(editor -> editor.createRoleChange(memberId, Role.WRITER));
     group.waitUntilQuiet();
 
     sendEntry(signControl(deletion));

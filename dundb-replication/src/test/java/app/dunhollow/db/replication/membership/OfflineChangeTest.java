@@ -1,6 +1,5 @@
 package app.dunhollow.db.replication.membership;
 
-import static app.dunhollow.db.replication.membership.MembershipProtocolTest.applyEdit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,7 +25,7 @@ class OfflineChangeTest {
     group = new TestGroup(hostCount, 50);
     admin = group.addMember();
     memberId = admin.getStatus().memberId();
-    applyEdit(group.founder, editor -> editor.createRoleChange(memberId, Role.ADMIN));
+    group.founder.applyEdit(editor -> editor.createRoleChange(memberId, Role.ADMIN));
     group.waitUntilQuiet();
     group.network.isolateMachine(admin.transport);
   }
@@ -37,7 +36,7 @@ class OfflineChangeTest {
     admin.disk.applyCommit(admin.identity.getId(), drop, true);
     admin.replica.appendCommit(drop, true);
     admin.writeRow("later");
-    applyEdit(group.founder, editor -> editor.createRoleChange(memberId, Role.WRITER));
+    group.founder.applyEdit(editor -> editor.createRoleChange(memberId, Role.WRITER));
 
     group.network.healAllLinks();
     group.waitUntilQuiet();
@@ -58,7 +57,7 @@ class OfflineChangeTest {
   }
 
   private void assertUnsentUntilHeal(Function<MembershipEditor, ByteString> edit) {
-    applyEdit(admin, edit);
+    admin.applyEdit(edit);
     CompletableFuture<Void> sent = admin.replica.whenRevocationsSent();
     group.waitUntilQuiet();
     assertThat(sent).isNotDone();

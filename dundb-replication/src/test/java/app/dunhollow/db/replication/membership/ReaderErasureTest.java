@@ -12,6 +12,33 @@ import org.junit.jupiter.api.Test;
 
 class ReaderErasureTest {
   @Test
+  void demotedWriterShowsItsOwnWritesThroughoutARebuildAndSuspectsNoClone() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine removed = group.addMember();
+    TestMachine reader = group.addMember();
+    reader.writeRow("own");
+    group.waitUntilQuiet();
+    group.founder.changeRole(reader, Role.READER);
+    group.waitUntilQuiet();
+    group.network.isolateMachine(group.founder.transport);
+    group.founder.removeDevice(removed);
+    removed.writeRow("late");
+    group.assertWithin(30_000, () -> reader.disk.getRows().contains("late"));
+
+    group.network.healAllLinks();
+
+    assertThat(group.scheduler.runUntil(() -> !reader.disk.getRows().contains("own"), 30_000))
+        .isFalse();
+    assertThat(reader.disk.getRows()).containsExactly("catalog", "own");
+    group.founder.applyEdit(MembershipEditor::createDeletion);
+    group.waitUntilQuiet();
+    assertThat(
+            new Deletions(group.founder.replica.getMembership())
+                .createReceipt(reader.identity.getId()))
+        .isNull();
+  }
+
+  @Test
   void readerErasesNoCommitThatOnlyItHasConfirmed() {
     TestGroup group = new TestGroup(0, 50);
     TestMachine removed = group.addMember();
@@ -21,8 +48,7 @@ class ReaderErasureTest {
             group.founder.createInvitation(new InvitationOptions(Role.READER, 60_000, 0, false)));
     group.waitUntilQuiet();
     group.network.isolateMachine(group.founder.transport);
-    MembershipProtocolTest.applyEdit(
-        group.founder, editor -> editor.createDeviceRemoval(removed.identity.getId()));
+    group.founder.removeDevice(removed);
     removed.writeRow("late");
     group.waitUntilQuiet();
     Set<String> storedRows = new HashSet<>();

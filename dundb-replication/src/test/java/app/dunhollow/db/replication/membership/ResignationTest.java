@@ -1,6 +1,5 @@
 package app.dunhollow.db.replication.membership;
 
-import static app.dunhollow.db.replication.membership.MembershipProtocolTest.applyEdit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.replication.JoinState;
@@ -27,8 +26,7 @@ class ResignationTest {
   ResignationTest(int hostCount) {
     group = new TestGroup(hostCount, 50);
     admin = group.addMember();
-    applyEdit(
-        group.founder, editor -> editor.createRoleChange(admin.getStatus().memberId(), Role.ADMIN));
+    group.founder.changeRole(admin, Role.ADMIN);
     group.waitUntilQuiet();
     invitee = group.startJoin(admin.createInvitation());
     group.waitUntilQuiet();
@@ -36,7 +34,7 @@ class ResignationTest {
 
   @Test
   void departureDoesNotVoidTheInvitedMembers() {
-    applyEdit(admin, editor -> omitSeenIds(editor.createLeave()));
+    admin.applyEdit(editor -> omitSeenIds(editor.createLeave()));
     group.waitUntilQuiet();
 
     assertThat(group.founder.replica.getMembership().isRemoved(admin.identity.getId())).isTrue();
@@ -45,8 +43,7 @@ class ResignationTest {
 
   @Test
   void ownDemotionDoesNotVoidTheInvitedMembers() {
-    applyEdit(
-        admin,
+    admin.applyEdit(
         editor -> omitSeenIds(editor.createRoleChange(admin.getStatus().memberId(), Role.READER)));
     group.waitUntilQuiet();
 
@@ -56,14 +53,14 @@ class ResignationTest {
 
   @Test
   void departureDoesNotUndoItsAuthorsRemovals() {
-    applyEdit(admin, editor -> editor.createDeviceRemoval(invitee.identity.getId()));
+    admin.removeDevice(invitee);
     group.waitUntilQuiet();
     TestMachine removed = group.addMember();
-    applyEdit(admin, editor -> editor.createDeviceRemoval(removed.identity.getId()));
+    admin.removeDevice(removed);
     group.waitUntilQuiet();
     group.founder.writeRow("secret");
 
-    applyEdit(admin, editor -> omitSeenIds(editor.createLeave()));
+    admin.applyEdit(editor -> omitSeenIds(editor.createLeave()));
     group.waitUntilQuiet();
 
     Membership membership = group.founder.replica.getMembership();
@@ -75,7 +72,7 @@ class ResignationTest {
   void invitationAfterTheDepartureStaysVoidAlthoughAStaleDeviceAcceptedIt() {
     TestDisk backup = admin.disk.copy();
     group.network.isolateMachine(invitee.transport);
-    applyEdit(admin, MembershipEditor::createLeave);
+    admin.applyEdit(MembershipEditor::createLeave);
     group.waitUntilQuiet();
     group.network.isolateMachine(admin.transport);
     group.network.healLinks(admin.transport, invitee.transport);

@@ -1,0 +1,46 @@
+package app.dunhollow.db.replication.state;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.membership.Attestations;
+import app.dunhollow.db.replication.membership.RevocationReceipts;
+import app.dunhollow.db.replication.proto.GateRecord;
+import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends the receipts and attestations that one machine owes for the revocations that it stores.
+ */
+final class RevocationReviewer {
+  private final ReplicaState state;
+  private final MachineId self;
+  private final RevocationReceipts receipts;
+  private final Attestations attestations;
+
+  /** Skips the stored revocations, each of which was committed together with its review. */
+  RevocationReviewer(ReplicaState state, MachineId self) {
+    this.state = state;
+    this.self = self;
+    receipts = new RevocationReceipts(state.getMembership());
+    attestations = new Attestations(state.getMembership());
+  }
+
+  /** Appends a receipt if it must precede the received {@code entry} in the log. */
+  void appendReceiptBefore(Entry entry) {
+    if (entry.isControl() && receipts.isDueBefore(entry.getPayload())) {
+      appendUnlessJoining(receipts.createRecord(self));
+    }
+  }
+
+  void appendOwedRecords() {
+    appendUnlessJoining(receipts.createRecord(self));
+    attestations.createRecords(self).forEach(this::appendUnlessJoining);
+  }
+
+  /** A joiner knows only its donor's order of arrival, so it states none. */
+  private void appendUnlessJoining(@Nullable ByteString record) {
+    if (record != null && state.getGate().getPhase() != GateRecord.Phase.JOINING) {
+      state.appendControl(record);
+    }
+  }
+}
