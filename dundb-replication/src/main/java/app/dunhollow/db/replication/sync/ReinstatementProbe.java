@@ -3,6 +3,7 @@ package app.dunhollow.db.replication.sync;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.error.NotFoundException;
 import app.dunhollow.db.error.PermissionDeniedException;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.Membership;
@@ -90,7 +91,8 @@ final class ReinstatementProbe implements ChannelHandler {
     MembershipEditor editor = new MembershipEditor(context.state.getMembership(), context.self);
     try {
       context.state.appendControl(editor.createDeviceRemoval(context.self));
-    } catch (PermissionDeniedException | InvalidRequestException e) {
+    } catch (NotFoundException | PermissionDeniedException | InvalidRequestException e) {
+      // It has already left, is unconfirmed, or is the last admin.
       LOG.debug("Device {} cannot replace its void removal: {}", context.self, e.getMessage());
     }
   }
