@@ -256,7 +256,7 @@ public final class Ancestry {
             index.getPosition());
       } else {
         // Branches start in log order, so this is the last one.
-        branches.remove(branch);
+        tipCount -= branches.remove(branch).getTip() ? 1 : 0;
         getBranches(last.chain()).remove(Integer.valueOf(branch));
         store.deleteRecord(RecordType.BRANCH.createKey(branch));
       }
