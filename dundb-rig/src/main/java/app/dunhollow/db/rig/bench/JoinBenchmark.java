@@ -139,13 +139,17 @@ final class JoinBenchmark {
       warmupDevicesByProcess.add(testbed.startDevices("warmup", warmupCount, List.of()));
     }
     while (joiners.size() < options.joinerCount) {
-      String name = "joiner" + joiners.size();
+      int startIndex = joiners.size();
       if (options.coldJvm) {
-        joiners.add(testbed.startNode(name, List.of()));
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        joiners.addAll(
+            Tasks.mapInParallel(
+                Math.min((coreCount + 1) / 2, options.joinerCount - startIndex),
+                index -> testbed.startNode("joiner" + (startIndex + index), List.of())));
       } else {
         int timedCount = Math.min(options.devicesPerProcess, options.joinerCount - joiners.size());
         List<EmulatedDevice> devices =
-            testbed.startDevices(name, timedCount + warmupCount, List.of());
+            testbed.startDevices("joiner" + startIndex, timedCount + warmupCount, List.of());
         joiners.addAll(devices.subList(0, timedCount));
         warmupDevicesByProcess.add(devices.subList(timedCount, devices.size()));
       }

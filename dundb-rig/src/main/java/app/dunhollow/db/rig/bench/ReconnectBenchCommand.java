@@ -37,6 +37,9 @@ final class ReconnectBenchCommand implements Callable<Integer> {
   private static final int DEVICES_PER_PROCESS = 100;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
+  /** Outlasts the minimum interval between dials, which the previous round has started. */
+  private static final Duration MIN_OUTAGE = Duration.ofMillis(1_100);
+
   /** The floor is two round trips for a reconnect, and the path's delay for a write. */
   private record Sample(double seconds, double floorSeconds, long byteCount) {
     double getExcessMillis() {
@@ -170,6 +173,7 @@ final class ReconnectBenchCommand implements Callable<Integer> {
             .cutLinks(
                 (sender, receiver) -> machines.contains(sender) || machines.contains(receiver));
     setup.network().resetLinks(machines::contains);
+    long healNanos = System.nanoTime() + MIN_OUTAGE.toNanos();
     for (int index = 0; index < commitCount; index++) {
       setup.group().writeNote(setup.writer(), random);
     }
@@ -177,6 +181,7 @@ final class ReconnectBenchCommand implements Callable<Integer> {
       setup.writer().awaitReplicated(groupId);
     }
     setup.members().forEach(member -> awaitDisconnected(member, groupId));
+    Tasks.sleepUntil(healNanos);
     machines.forEach(EmulatedMachine::resetCounters);
     partition.cancel();
     return Tasks.mapInParallel(
