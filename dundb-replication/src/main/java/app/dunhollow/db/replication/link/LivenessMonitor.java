@@ -44,6 +44,7 @@ final class LivenessMonitor {
   private boolean announcedSendsSlow;
   private boolean reportingSilence;
   private int peerAdvanceMillis;
+  private int advanceRequestCount;
   private long nextAlignmentTickMillis;
 
   LivenessMonitor(LinkTimer timer, Clock clock) {
@@ -84,7 +85,9 @@ final class LivenessMonitor {
 
   /** Compares a heartbeat that has just arrived with this machine's {@link TickPhase}. */
   void measureHeartbeatPhase() {
-    if (!peerRequestsSlow && timer.getTickTimeMillis() >= nextAlignmentTickMillis) {
+    if (!peerRequestsSlow
+        && advanceRequestCount < TickPhase.MAX_ADVANCE_REQUESTS
+        && timer.getTickTimeMillis() >= nextAlignmentTickMillis) {
       peerAdvanceMillis = timer.getPhase().computePeerAdvanceMillis();
     }
   }
@@ -104,6 +107,7 @@ final class LivenessMonitor {
     if (peerAdvanceMillis > 0) {
       frame.setHeartbeatAdvanceMillis(peerAdvanceMillis);
       peerAdvanceMillis = 0;
+      advanceRequestCount++;
       nextAlignmentTickMillis = timer.getTickTimeMillis() + TickPhase.MIN_ADVANCE_INTERVAL_MILLIS;
     }
   }

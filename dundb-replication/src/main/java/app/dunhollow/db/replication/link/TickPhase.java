@@ -6,11 +6,14 @@ import java.util.function.IntSupplier;
 /**
  * The phase of a machine's {@link LinkTimer}. Heartbeats are sent at ticks, so a machine with many
  * peers asks each to advance its ticks until their heartbeats arrive together and cost one wake-up.
- * No tick is ever postponed. Thread-safe. See journal/classroom-cpu.md.
+ * Thread-safe. See journal/classroom-cpu.md.
  */
 final class TickPhase {
   /** Longer than a round trip, so that a request has taken effect before the next is computed. */
   static final long MIN_ADVANCE_INTERVAL_MILLIS = 5_000;
+
+  /** Per connection. A peer that has jitter, or follows another machine, never aligns. */
+  static final int MAX_ADVANCE_REQUESTS = 3;
 
   private static final int MIN_ALIGNED_PEERS = 32;
 
@@ -19,8 +22,11 @@ final class TickPhase {
 
   private static final long TOLERANCE_MILLIS = 2;
 
-  /** A tick that ends later than this starts a new phase, so that ticks never bunch up. */
-  private static final long MAX_LATENESS_MILLIS = 25;
+  /** After a longer stall, or when the timer restarts, a new phase begins. */
+  private static final long MAX_LATENESS_MILLIS = 1_000;
+
+  /** After a stall, the frames that arrived during it are read before the next tick. */
+  private static final long MIN_DELAY_AFTER_STALL_MILLIS = 100;
 
   private final Clock clock;
   private final IntSupplier peerCount;
@@ -62,8 +68,13 @@ final class TickPhase {
     long nowMillis = clock.getMonotonicMillis();
     long latenessMillis = nowMillis - tickDeadlineMillis;
     boolean inPhase = latenessMillis >= 0 && latenessMillis <= MAX_LATENESS_MILLIS;
-    tickDeadlineMillis = (inPhase ? tickDeadlineMillis : nowMillis) + periodMillis - advanceMillis;
+    long delayMillis = inPhase ? periodMillis - latenessMillis % periodMillis : periodMillis;
+    if (delayMillis < MIN_DELAY_AFTER_STALL_MILLIS || delayMillis < advanceMillis) {
+      delayMillis += periodMillis;
+    }
+    delayMillis -= advanceMillis;
     advanceMillis = 0;
-    return Math.max(0, tickDeadlineMillis - nowMillis);
+    tickDeadlineMillis = nowMillis + delayMillis;
+    return delayMillis;
   }
 }

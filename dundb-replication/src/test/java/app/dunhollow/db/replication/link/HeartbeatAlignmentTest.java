@@ -34,6 +34,21 @@ class HeartbeatAlignmentTest extends LinkFixture {
   }
 
   @Test
+  void requestsEndIfThePeersFollowTwoMachines() {
+    connectDevices(40);
+    LinkMachine otherServer = addMachine("other:1");
+    devices.forEach(device -> device.openStream(otherServer));
+    scheduler.advanceTime(40_000);
+    VirtualLink link = network.getLink(server.transport, devices.get(0).transport);
+    long byteCount = link.getByteCount();
+    long frameCount = link.getFrameCount();
+
+    scheduler.advanceTime(12_000);
+
+    assertThat(link.getByteCount() - byteCount).isEqualTo(link.getFrameCount() - frameCount);
+  }
+
+  @Test
   void excessiveOrRepeatedAdvanceIsIgnored() {
     TickPhase phase = new TickPhase(scheduler, () -> 1);
 
@@ -46,11 +61,13 @@ class HeartbeatAlignmentTest extends LinkFixture {
   }
 
   @Test
-  void lateTickKeepsThePhaseAndAStallDoesNot() {
+  void lateTickKeepsThePhaseAndALongStallDoesNot() {
     TickPhase phase = new TickPhase(scheduler, () -> 1);
 
     scheduler.advanceTime(phase.startPeriod(250) + 10);
     assertThat(phase.startPeriod(250)).isEqualTo(240);
+    scheduler.advanceTime(240 + 200);
+    assertThat(phase.startPeriod(250)).isEqualTo(300);
     scheduler.advanceTime(2_000);
     assertThat(phase.startPeriod(250)).isEqualTo(250);
   }
