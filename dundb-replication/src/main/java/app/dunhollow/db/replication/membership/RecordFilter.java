@@ -63,7 +63,8 @@ final class RecordFilter {
 
   /**
    * A late record under a revoked grant has no effect, so any member may forward it. The exception
-   * is a second resignation, with which a former admin could disown its grants.
+   * is a second resignation, with which a former admin could disown its grants. Only a host or
+   * another member may forward it, which includes its author after a new invitation.
    */
   private boolean acceptsForwarder(ControlRecord content, MachineId forwarder) {
 
@@ -87,7 +88,7 @@ final class RecordFilter {
     Resolution resolution = membership.getResolution();
     return !hasResigned
         || (resolution.isActive(device) && resolution.isActive(role))
-        || (membership.canVouch(forwarder)
+        || ((membership.isHost(forwarder) || membership.getRole(forwarder) != null)
             && !device.member.getMemberId().equals(membership.getMemberId(forwarder)));
   }
 }

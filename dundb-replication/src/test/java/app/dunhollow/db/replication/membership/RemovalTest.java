@@ -7,6 +7,8 @@ import app.dunhollow.db.error.PermissionDeniedException;
 import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.TestGroup;
 import app.dunhollow.db.replication.TestMachine;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.invitation.InvitationOptions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,6 +142,25 @@ class RemovalTest {
     group.founder.writeRow("by the founder");
     group.assertConvergence(10_000, List.of(group.founder, member));
     assertThat(group.founder.replica.getMembership().getMembers()).hasSize(2);
+  }
+
+  @Test
+  void clonesThatBothLeftSyncAgainAsAReader() {
+    group = new TestGroup(0, 50);
+    TestMachine member = group.addMember();
+    List<TestMachine> clones = List.of(member, group.startClone(member));
+    clones.forEach(clone -> group.network.isolateMachine(clone.transport));
+    group.waitUntilQuiet();
+    Invitation invitation =
+        group.founder.createInvitation(new InvitationOptions(Role.READER, 600_000, 0, false));
+    for (TestMachine clone : clones) {
+      clone.applyEdit(MembershipEditor::createLeave);
+      clone.replica.join(invitation);
+    }
+    group.healAfterQuietPeriod();
+
+    assertThat(clones).allMatch(clone -> clone.getStatus().state() == JoinState.READ_ONLY);
+    assertThat(clones).allMatch(clone -> clone.getStatus().replicated());
   }
 
   @Test
