@@ -30,7 +30,8 @@ appends all items at once, and signs a snapshot for the lost one.
 ## What remains lost
 
 - A commit whose only copies are corrupt entries on hosts or readers. Detached items wait for it forever, unless
-  a peer holds them.
+  a peer holds them, and so does a join whose invitation lists it. If the author's chain has also forked, the other
+  branch can pass for the lost commit, and its dependents are then forwarded without it.
 - An entry whose index record is corrupt too, a control record whose two local copies are both corrupt, and a corrupt
   gate, branch or manifest record. The device reports `STORAGE_FAILURE`; a host refills the group from the other owners.
 
@@ -45,4 +46,8 @@ seven times the corruption rate, mostly on the latest items, and twice the share
 | 1175 | A joiner deleted a partly installed snapshot with a corrupt chunk, and the repair of that chunk reloaded the group. | No repair is needed. |
 | 16009 | A control record that was corrupt during a replay stayed unapplied, so the device never built a snapshot again. | It counts as applied once it is readable. |
 | 1752 (biased) | **My first version** left the replaced entry in the log's cache. A later recovery therefore found no item that named the snapshot, and deleted it. | The cache is cleared. |
+| 6024 (biased) | A snapshot of another branch seemed to cover the lost entry, so its successor returned to the log, and peers refused it. | An entry stays detached until its parent is proved. |
+| 9188 (biased) | A writer that awaits a key can build no snapshot, and asked its peers every 2 s. | It asks once a minute, and after a membership change. |
+| 44662 | Deleting a corrupt snapshot closed every session, during a heal. | Only its transfers end. |
+| By reading | A corrupt record of a commit that was not yet signed stopped the group from loading. | A placeholder entry makes a snapshot carry the rows. |
 | By reading | A corrupt chunk stopped the installation of a received snapshot after its log item was appended, so the rows stayed incomplete. | The chunks are verified first. |

@@ -118,10 +118,9 @@ Seeds 23760, 23912, 24076, 24295, 26442 and 28778 failed on one intermediate com
 so their causes were not established. That also holds for most of the other seeds that `regression-seeds.csv` labels
 only as a late heal; its other labels were assigned by symptom where this file does not name the seed.
 
-## Open
+## The first 100,000 seeds
 
-Seeds 1-100,000 on commit e23cdf5 left these failures. `regression-seeds.csv` lists them as comments, so CI does not
-run them.
+Seeds 1-100,000 on commit e23cdf5 left these failures, which have been fixed since.
 
 | Seeds | What happens |
 | --- | --- |
@@ -130,13 +129,10 @@ run them.
 | 54785 | 11.6 s. All three hosts restart at the heal, and a clone reaches the only useful one after 8.6 s. |
 | 33632, 82937, 94664, 95549 | 10.3-11.2 s, with at least three hosts and cut links. Not analysed. |
 | 48151, 48711, 93601 | A device keeps a deleted group's encrypted log. In the first two, its sessions with other members close before the 10 s that it waits for. |
-| 80669 | A former host keeps dialing another former host, which refuses it. The fix for 13649 does not cover it; the cause is not known. |
+| 80669 | A former host keeps dialing another former host, which refuses it. Each refusal left the replica idle, and its unloading aborted the handover before it had a result. A pending handover now keeps it loaded. |
 
 Seed 91643 of that run is fixed: a host's snapshot had a corrupt chunk that no peer held any more, so a join never
-ended. Such a snapshot is now deleted after five requests. Only that seed and the repair tests have run on this fix.
-
-From reading the code: a corrupt *entry* that no peer holds as an entry blocks all later entries of that machine, although
-its rows are intact. The simulator avoids this case. A new snapshot could replace the entry.
+ended. Such a snapshot is now deleted after five requests. [Corrupt records](corrupt-records.md) has the other cases.
 
 ## Failures that became stated conditions
 
@@ -150,18 +146,47 @@ exact wording.
 | 12842 | Two clones of a group's only admitter each admitted a device with a single-use invitation. |
 | 968 | In a mesh of 31 devices, moves from the relay to direct connections outlasted the 72 s that the check allowed for quiescence. Probes back off to 5 min, so the check now allows 6 min. |
 
+## Second review of the exemptions
+
+A model that had written none of the simulator compared every exemption with the promises and the design. Most were
+right in kind but too wide: one revocation or replaced disk excused every device for the rest of the run.
+
+| Exemption | Verdict | Now |
+| --- | --- | --- |
+| The writes of a device that was *ever* removed, demoted or unconfirmed may stay on it | Not justified. It must deliver them once it is invited again, and an admin that becomes a writer loses nothing. | Only while the records of some running replica deny it. |
+| Those writes may follow their successors, or a joiner's gate | Justified: readers cannot vouch for them. | Kept. |
+| After any revocation, any reader may lose any rows | Too wide. Only a reader with a refused entry rebuilds, and a device always reads its own writes. | Only after a recorded rebuild, and never its own writes. |
+| Nothing is durable during a second join | Not justified for own writes. | Own writes are checked in every state. |
+| Any synced device may become `READ_ONLY` or `REMOVED` if the seed changes members | Too wide. | Only if records give it that role, or restrict it. |
+| No row check while a predecessor is missing | Too wide: a commit is atomic in any order. | Atomicity is always checked. The checks that need all predecessors are still skipped. |
+| A device with any corrupt record may reload | Not justified: a reload fails the writes in flight. | Removed. |
+| Any revocation justifies any rejected join | Too wide. | Only one of its invitation, inviter or device. |
+| Any replaced disk, or the mere feature `FLEET_CHANGES`, may expire a limited invitation | Too wide. | Only an admitter's disk, a wrong clock, or an actual change of hosts. |
+| Any restored or cloned device may exceed a use limit; so may two losses of one host's disk | Too wide. A sole admitter cannot detect its own restore, but others are irrelevant. | Only the inviter's disk, or a majority of distinct hosts. |
+| After any host's disk loss, a former host may erase a last copy | Too wide: all owners confirm a handover. | Only after as many losses as a group has owners, or a truncated log. |
+| Corrupt last copies become readable at a heal | Not justified. | Removed; see [corrupt records](corrupt-records.md). |
+| A clone of the removing admin may confirm a void deletion | Not justified: it lost acknowledged writes. | Removed, with a fix of the product. |
+| Connected means both directions and a known address; a dial to a clone does not count; a device on a sufficient host need not dial | Justified. The last is the design's rule. The check assumed the best-ranked host, but the rule names the actual upstream (seed 206973). | Kept, and corrected. |
+| A write may be lost with its last copy | Justified. | Kept. |
+| No budget for a removed, unconfirmed or refused device; 12 min in the background | Justified: the first are no members, and the design allows a long backoff for the last. | Kept. |
+| A backlog, or four hops of 900 ms, extend the budget | Justified: the design adds the first, and the second exceeds 10 s without any processing. | Kept. |
+| An unconfirmed device without an admin may lack rows; a deleted log may stay | Justified by the rules for keys and for void deletions. | Kept. |
+
+Of the narrower checks, only the one for own writes failed: seeds 20567, 50596 and 51162, in which a demoted writer showed
+no rows during its rebuild.
+
 ## Planted faults
 
-Seeds 1-100 on commit 835f00f with each patch of `dundb-rig/planted-faults/`. They pass without a patch on e23cdf5.
+Seeds 1-100 with each patch of `dundb-rig/planted-faults/`, shortly before commit fda1110.
 `PlantedFaultsTest` checks that the patches still apply.
 
 | Patch | Failing seeds | Invariants |
 | --- | --- | --- |
-| `gate-checks-only-founding-record` | 4 | `NO_EARLY_ACKNOWLEDGEMENT` 3, other 1. At first only 1 of 200 failed: devices were queried only at workload steps, when the histories had usually arrived. The gate is now checked in the millisecond in which it opens. |
-| `random-genesis` | 12 | `ATOMIC_UNFORKED_TABLES` |
-| `skipped-entry` | 88 | `TIMELY_CONVERGENCE` 63, `JOIN_COMPLETES` 24, other 1 |
-| `acknowledgement-before-fsync` | 28 | `READ_OWN_WRITES` 19, `DURABLE_WRITES` 9 |
-| `entry-id-without-hash` | 23 | `CAUSAL_CLOSURE` 19, others 4 |
+| `gate-checks-only-founding-record` | 3 | `NO_EARLY_ACKNOWLEDGEMENT`. At first only 1 of 200 failed: devices were queried only at workload steps, when the histories had usually arrived. The gate is now checked in the millisecond in which it opens. |
+| `random-genesis` | 11 | `ATOMIC_UNFORKED_TABLES` |
+| `skipped-entry` | 87 | `TIMELY_CONVERGENCE` 62, `JOIN_COMPLETES` 24, other 1 |
+| `acknowledgement-before-fsync` | 27 | `READ_OWN_WRITES` |
+| `entry-id-without-hash` | 24 | `CAUSAL_CLOSURE` 19, others 5 |
 
 ## Cost
 
@@ -171,6 +196,12 @@ checks are a fifth of the rest. Real tables and real cryptography were kept.
 
 With the wider workload, 3,000 seeds took 0.41 CPU-seconds each on the VM, an eighth of it in the JIT compiler. Zstandard
 at level 15 on incompressible rows was 11%, and the simulator's own queries were 4%.
+
+An attempt to halve the cost failed, because the profile has no peak. After the JIT's warm-up, which takes about 140
+CPU-seconds per JVM, SQLite has 29% of the samples, the simulator's observations 7%, and no method of the product more than
+5.2%. A shared cache of verified signatures cut entry verification from 4.5% to 1.9%. Files were already in memory. With
+the parallel collector and huge pages, 5,000 seeds took 0.385 core-seconds each on a busy VM. The rest is the product's own
+work: triggers, commits, and opening and closing files.
 
 Two JVMs with different identity hash modes (`-XX:hashCode=0` and `2`) gave the same trace hash over 30
 seeds.

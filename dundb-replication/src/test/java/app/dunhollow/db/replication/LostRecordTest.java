@@ -35,6 +35,24 @@ class LostRecordTest {
   }
 
   @Test
+  void writeReplicatesIfItsUnsignedRecordIsCorrupt() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine member = group.addMember();
+    group.partition(List.of(member), List.of(group.founder));
+    var unused = member.replica.stageCommit(ByteString.copyFromUtf8("corrupt"));
+    member.disk.applyCommit(member.identity.getId(), ByteString.copyFromUtf8("corrupt"), false);
+    member.replica.flush();
+
+    restartWithCorruptRecord(member, RecordType.UNSIGNED.createKey(0));
+    member.writeRow("later");
+    group.network.healAllLinks();
+
+    group.assertWithin(
+        RECOVERY_TIMEOUT_MILLIS, () -> group.founder.disk.getRows().contains("later"));
+    assertThat(group.founder.disk.getRows()).contains("corrupt");
+  }
+
+  @Test
   void joinEndsIfTheDonorReplacesAnItemAfterALaterWrite() {
     TestGroup group = new TestGroup(0, 50);
     group.founder.writeRow("corrupt");

@@ -233,12 +233,14 @@ public final class EntryLog {
     clearCache();
   }
 
-  /**
-   * Appends the unknown commits {@code ids}, which only this device's rows hold. The item has no
-   * record, so it is replaced like a corrupt one when a peer needs it.
-   */
+  /** Appends the unknown commits {@code ids}, which only this device's rows hold. */
   public void appendLostItem(Collection<EntryId> ids) {
     appendSnapshot(0, ids.iterator().next().hash(), ids);
+    deleteLastRecord();
+  }
+
+  /** Keeps only the ids of the last item, so that it is replaced like a corrupt one. */
+  public void deleteLastRecord() {
     store.deleteRecord(RecordType.LOG.createKey(getEnd()));
     clearCache();
   }

@@ -8,6 +8,7 @@ import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.store.CorruptRecordException;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
@@ -27,6 +28,8 @@ import java.util.function.Supplier;
 public final class UnsignedCommits {
   /** For a larger payload, storing it twice costs more than its signature. */
   private static final int MAX_PAYLOAD_BYTES = 2 * 1024;
+
+  private static final int PLACEHOLDER_BYTES = 16;
 
   private final ReplicaState state;
   private final Machine machine;
@@ -102,7 +105,13 @@ public final class UnsignedCommits {
    */
   void recoverEntries() {
     for (int index = 0; ; index++) {
-      ByteString record = state.getStore().findBytes(RecordType.UNSIGNED.createKey(index));
+      ByteString record;
+      try {
+        record = state.getStore().findBytes(RecordType.UNSIGNED.createKey(index));
+      } catch (CorruptRecordException e) {
+        appendPlaceholder();
+        return;
+      }
       if (record == null
           || record.asReadOnlyByteBuffer().getLong() != state.getLog().getEnd() + 1) {
         return;
@@ -111,5 +120,18 @@ public final class UnsignedCommits {
       state.appendOwnEntry(
           Entry.KIND_COMMIT, record.substring(Long.BYTES + 1, keyEnd), record.substring(keyEnd));
     }
+  }
+
+  /**
+   * The rows may hold commits that the log lacks. A unique entry without a record stands for them,
+   * so that the peers get a snapshot at its position.
+   */
+  private void appendPlaceholder() {
+    state.appendOwnEntry(
+        Entry.KIND_COMMIT,
+        ByteString.EMPTY,
+        Bytes.generateRandom(machine.environment().random(), PLACEHOLDER_BYTES));
+    state.getLog().deleteLastRecord();
+    state.getStore().deleteRecords(RecordType.UNSIGNED);
   }
 }

@@ -126,7 +126,7 @@ final class DeviceReplica extends SimulatedReplica {
   boolean hasErasedRows() {
     return group.deleted
         && (group.readMembership(List.of(this)).isDeleted()
-            || hasDetachedItems()
+            || (hasDetachedItems() && !findLostWrites(getDatabase().readView()).isEmpty())
             || (!corruptKeys.isEmpty() && getDatabase().hasUnappliedItems()));
   }
 
@@ -162,7 +162,7 @@ final class DeviceReplica extends SimulatedReplica {
       return view;
     }
     DeviceView current = getDatabase().readView();
-    BitSet missing = WriteLedger.findMissing(view.writes(), current.writes());
+    BitSet missing = findLostWrites(current);
     Invariant.READ_OWN_WRITES.check(
         !missing.intersects(acknowledgedWrites), () -> this + " no longer shows " + missing);
     if (synced) {
@@ -236,6 +236,15 @@ final class DeviceReplica extends SimulatedReplica {
       writes.and(readLogWrites(item -> true));
     }
     return writes;
+  }
+
+  /** After a void deletion, rows return only from logs, which a corrupt record may have cut. */
+  private BitSet findLostWrites(DeviceView current) {
+    BitSet lost = WriteLedger.findMissing(view.writes(), current.writes());
+    if (group.deleted) {
+      lost.andNot(group.truncatedWrites);
+    }
+    return lost;
   }
 
   /** A reader that holds a refused commit of a removed device erases its copy and syncs again. */
