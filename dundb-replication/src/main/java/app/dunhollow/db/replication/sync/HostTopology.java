@@ -107,12 +107,14 @@ final class HostTopology extends Topology {
   /** Returns the prefix of this log that a majority of the group's hosts has stored. */
   long getMajorityPosition() {
     List<Endpoint> hosts = context.state.getMembership().getHosts();
+    List<Session> hostSessions = new ArrayList<>(context.sessions);
+    hostSessions.removeIf(session -> !session.isPeerHost());
     long[] positions = new long[hosts.size()];
     for (int index = 0; index < positions.length; index++) {
       MachineId host = hosts.get(index).id();
       positions[index] = host.equals(context.self) ? context.state.getLog().getEnd() : 0;
-      for (Session session : context.sessions) {
-        if (session.isPeerHost() && session.getPeer().equals(host)) {
+      for (Session session : hostSessions) {
+        if (session.getPeer().equals(host)) {
           positions[index] =
               Math.max(positions[index], session.getConfirmations().getPeerStoredPosition());
         }
@@ -151,7 +153,9 @@ final class HostTopology extends Topology {
     }
     boolean reachableHostsCaughtUp =
         caughtUpCount + route.getUnreachableHostsCount() == otherHosts.size();
-    context.defaultRoute = addDoubtfulHosts(route, otherHosts, sessionsByPeer.keySet());
+    Route newRoute = addDoubtfulHosts(route, otherHosts, sessionsByPeer.keySet());
+    // Each session compares its route with this one, which is fast for the same instance.
+    context.defaultRoute = newRoute.equals(context.defaultRoute) ? context.defaultRoute : newRoute;
     boolean anyReplicaCaughtUp =
         otherHosts.isEmpty()
             || context.sessions.stream()
