@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.replication.link.MultiplexedNetwork;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
@@ -42,6 +44,27 @@ class UnsignedCommitsTest {
     assertThat(new EntryLog(new RecordStore(member.disk)).getEnd())
         .isEqualTo(last.get().position());
     assertThat(group.founder.disk.getRows()).containsOnly("catalog", "a", "b", "c", "d", "e");
+  }
+
+  @Test
+  void everyItemOfABatchThatExceedsTheLogCacheIsReadable() {
+    group.network.isolateMachine(member.transport);
+    Supplier<LocalCommit> first = stageRow("first");
+    for (int index = 0; index < 60; index++) {
+      stageRow(index + ".".repeat(1_900));
+    }
+    member.replica.flush();
+    TestDisk disk = member.disk.copy();
+    Machine machine =
+        new Machine(
+            member.identity,
+            group.environment,
+            new MultiplexedNetwork(member.transport, group.environment));
+
+    EntryLog log = new ReplicaState(machine, group.groupId, disk, disk).getLog();
+
+    assertThat(log.readItems(first.get().position(), 1).get(0).getHash())
+        .isEqualTo(first.get().hash());
   }
 
   @Test

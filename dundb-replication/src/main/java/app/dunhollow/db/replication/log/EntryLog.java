@@ -156,8 +156,12 @@ public final class EntryLog {
       return new ArrayList<>(recentItems.tailMap(start).values());
     }
     List<LogItem> items = store.readMessages(RecordType.LOG, start, maxBytes, LogItem.parser());
-    for (int index = 0; index == 0 || index < items.size(); index++) {
-      if (items.isEmpty() || items.get(index).getPosition().getPosition() != start + index) {
+    if (items.isEmpty()) {
+      // A scan omits the items of commitWhileAppending until the next commit.
+      return List.of(getItem(start));
+    }
+    for (int index = 0; index < items.size(); index++) {
+      if (items.get(index).getPosition().getPosition() != start + index) {
         throw new CorruptRecordException(RecordType.LOG.createKey(start + index));
       }
     }
