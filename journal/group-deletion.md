@@ -44,6 +44,10 @@ group of more than 9 devices, passive sessions end before 10 s, so a device neve
 The price: after a junior admin's deletion, writers keep their encrypted logs for at least 30 days, and until they
 forget the group if a senior admin's device is lost or has detected a clone.
 
+A host deletes the records, and leaves their bytes to RocksDB's compactions. Snapshot chunks share blob files with other
+groups, so forcing them out would rewrite the whole store, and need as much free space again. That was not built: the
+bytes are ciphertext, and the file system would keep them in its free blocks anyway.
+
 ## What no rule can provide
 
 In run 1, an admin deletes the group, and device D is lost. In run 2, D is offline, and holds the deleter's departure

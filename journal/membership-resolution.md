@@ -114,3 +114,8 @@ member, so it is never writable again, and the others agree.
 No rule can keep a removal that reached nobody. In run 1, the junior removes the member offline, and then learns of its
 own demotion. In run 2, it learns first, and writes the same record from a backup. Every other machine receives the same
 bytes in the same order, and run 2 is an out-of-role entry.
+
+| Found by | Fault | Fix |
+| --- | --- | --- |
+| Simulator, seed 17650 | The target had already left, and its second departure threw. | It writes none. |
+| Simulator, seed 76017 | Two clones both left and were invited again as a reader. Only writers could forward a second departure, so every peer refused one clone forever. | Any other member may forward it. |

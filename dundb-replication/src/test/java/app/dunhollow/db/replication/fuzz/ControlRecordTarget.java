@@ -39,9 +39,11 @@ final class ControlRecordTarget implements FuzzTarget {
     founder.applyEdit(editor -> editor.createDeviceRemoval(admin.getId()));
     founder.prepareEncryptionKey();
     admin.applyEdit(editor -> editor.createDeviceRemoval(writer.getId()));
+    group.hosts.get(1).syncFrom(admin);
+    group.hosts.get(1).reviewRevocations();
     tablet.applyEdit(editor -> editor.createRecovery(group.recoveryInvitation.getKey()));
     ControlReplica unconfirmed = group.admitDevice(invitation, group.hosts.get(0));
-    founder.syncFrom(admin, unconfirmed, tablet);
+    founder.syncFrom(group.hosts.get(1), unconfirmed, tablet);
     founder.applyEdit(editor -> editor.createConfirmation(unconfirmed.getId()));
     founder.applyEdit(editor -> editor.createFleetChange(group.fleet));
     Invitation limited =
