@@ -33,6 +33,10 @@
     <jline.version>4.6.0</jline.version>
     <slf4j.version>2.0.17</slf4j.version>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.*</errorprone.options>
+    <!-- Tests end before the optimizing compiler pays off. See journal/build-time.md. -->
+    <test.jvm.options>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=128m -XX:+UseSerialGC</test.jvm.options>
+    <!-- One test JVM per two cores. -->
+    <forkCount>0.5C</forkCount>
   </properties>
 
   <dependencyManagement>
@@ -203,6 +207,7 @@
           <version>3.5.6</version>
           <configuration>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <argLine>${test.jvm.options}</argLine>
             <systemPropertyVariables>
               <org.slf4j.simpleLogger.defaultLogLevel>warn</org.slf4j.simpleLogger.defaultLogLevel>
               <jqwik.reporting.onlyFailures>true</jqwik.reporting.onlyFailures>
@@ -360,6 +365,9 @@
               <doclint>all,-missing</doclint>
               <detectOfflineLinks>false</detectOfflineLinks>
               <quiet>true</quiet>
+              <additionalJOption>-J-XX:TieredStopAtLevel=1</additionalJOption>
+              <!-- Generated from the .proto files. -->
+              <excludePackageNames>*.proto:*.wire:*.snapshot.format</excludePackageNames>
             </configuration>
             <executions>
               <execution>

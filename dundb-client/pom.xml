@@ -84,6 +84,7 @@
                     <echo file="${project.build.directory}/d8-inputs.txt" message="${d8.inputs}"/>
                     <java classname="com.android.tools.r8.D8" classpathref="maven.plugin.classpath"
                       fork="true" failonerror="true">
+                      <jvmarg line="-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=128m -XX:+UseParallelGC"/>
                       <arg line="--release --min-api 26 --lib"/>
                       <arg value="${java.home}"/>
                       <arg value="--output"/>

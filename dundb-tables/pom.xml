@@ -30,7 +30,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <!-- Input up to every documented limit must fit into this heap. -->
-        <configuration><argLine>-Xmx256m</argLine></configuration>
+        <configuration><argLine>${test.jvm.options} -Xmx256m</argLine></configuration>
       </plugin>
       <plugin>
         <groupId>io.github.ascopes</groupId>
