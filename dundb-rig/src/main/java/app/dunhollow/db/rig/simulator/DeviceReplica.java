@@ -180,7 +180,7 @@ final class DeviceReplica extends SimulatedReplica {
     }
     view = current;
     reader = getState() == JoinState.READ_ONLY || (reader && getState() == JoinState.REMOVED);
-    if (synced && !(mayRebuild() && view.tables().isEmpty())) {
+    if (synced) {
       group.rowChecker.checkView(
           toString(),
           view,
