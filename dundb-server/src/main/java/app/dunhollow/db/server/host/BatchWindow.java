@@ -41,7 +41,9 @@ final class BatchWindow {
     int targetSize = underLoad && batchLimit < 2 ? copyCount / 2 : copyCount * 5 / 4 + 1;
     batchSize = Math.max(MIN_BATCH_SIZE, Math.min(GroupCopier.MAX_GROUP_COUNT, targetSize));
     if (!underLoad) {
-      batchLimit = Math.min(MAX_BATCH_COUNT, batchLimit + 1 / batchLimit);
+      // Doubles per round until the first decrease, and then adds one per round.
+      double increase = lastNumberBeforeDecrease == 0 ? 1 : 1 / batchLimit;
+      batchLimit = Math.min(MAX_BATCH_COUNT, batchLimit + increase);
     } else if (batchNumber > lastNumberBeforeDecrease) {
       batchLimit = Math.max(1, batchLimit / 2);
       lastNumberBeforeDecrease = startedCount;
