@@ -25,7 +25,8 @@ import picocli.CommandLine.Option;
         "Runs open-loop joins, reconnects and writes over Zipf-skewed groups on real hosts.")
 public final class FleetBenchCommand implements Callable<Integer> {
   /** The heap of the systemd unit. */
-  private static final List<String> HOST_JVM_OPTIONS = List.of("-Xmx4g");
+  private static final List<String> HOST_JVM_OPTIONS =
+      List.of("-Xmx4g", "-XX:+UseTransparentHugePages");
 
   /**
    * The members of a group verify the same signatures, which was over half of the generator's CPU.
@@ -106,7 +107,7 @@ public final class FleetBenchCommand implements Callable<Integer> {
       return new Measurements(
           machine.describeOrigin(phases),
           setupSeconds,
-          generator.getPopulation().getFoundedBytesPerGroup(),
+          generator.getFoundedBytesPerGroup(),
           results,
           generator.finishChecks());
     }

@@ -32,8 +32,8 @@ final class LoadGenerator implements AutoCloseable {
     population = new Population(credential, options, seed);
   }
 
-  Population getPopulation() {
-    return population;
+  long getFoundedBytesPerGroup() {
+    return population.getFoundedBytesPerGroup();
   }
 
   /** Founds {@code groupCount} groups, and in {@code directory} the group of the full devices. */
@@ -80,6 +80,14 @@ final class LoadGenerator implements AutoCloseable {
               .toList());
     }
     return timings;
+  }
+
+  void joinClassroom() {
+    try {
+      population.joinClassroom();
+    } catch (RuntimeException e) {
+      failures.add("A join of the classroom failed: " + e);
+    }
   }
 
   /** Checks that no replicated write is lost, and returns all failures outside of the phases. */

@@ -85,7 +85,7 @@ record PhaseRunner(MachineOptions machine, HostProcesses hosts, LoadGenerator ge
     hosts.beginEvent(event);
     switch (event) {
       case KILL, PAUSE -> Tasks.sleepUntil(phaseEndNanos);
-      case CLASSROOM -> generator.getPopulation().joinClassroom();
+      case CLASSROOM -> generator.joinClassroom();
       default -> {}
     }
     return new Interval(

@@ -69,6 +69,12 @@ public final class RocksDbEngine implements HostStorage {
   /** Flushes reach the disk in steps of this size, so that no commit waits behind a whole file. */
   private static final long BYTES_PER_SYNC = 1024 * 1024;
 
+  /** This many flushed files start a compaction. It is RocksDB's default. */
+  private static final int LEVEL0_FILE_COUNT = 4;
+
+  /** A refill flushes several times a second, and each compaction rewrites the next level. */
+  private static final int IMPORT_LEVEL0_FILE_COUNT = 24;
+
   private static final int INFO_LOG_FILE_COUNT = 4;
 
   private interface DatabaseCall<T extends @Nullable Object> {
@@ -170,6 +176,8 @@ public final class RocksDbEngine implements HostStorage {
             database.setOptions(
                 MutableColumnFamilyOptions.builder()
                     .setEnableBlobGarbageCollection(!newImporting)
+                    .setLevel0FileNumCompactionTrigger(
+                        newImporting ? IMPORT_LEVEL0_FILE_COUNT : LEVEL0_FILE_COUNT)
                     .build());
             return newImporting;
           });
@@ -225,7 +233,11 @@ public final class RocksDbEngine implements HostStorage {
         .setAllowConcurrentMemtableWrite(false)
         .setEnableWriteThreadAdaptiveYield(false)
         .setMaxWriteBufferNumber(MEMTABLE_COUNT)
+        .setLevel0SlowdownWritesTrigger(3 * IMPORT_LEVEL0_FILE_COUNT)
+        .setLevel0StopWritesTrigger(4 * IMPORT_LEVEL0_FILE_COUNT)
         .setMaxBackgroundJobs(BACKGROUND_JOB_COUNT)
+        // Otherwise a refill would evict the groups in use from the page cache.
+        .setUseDirectIoForFlushAndCompaction(DirectIoProbe.isSupported(directory))
         .setBytesPerSync(BYTES_PER_SYNC)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
         .setKeepLogFileNum(INFO_LOG_FILE_COUNT)
