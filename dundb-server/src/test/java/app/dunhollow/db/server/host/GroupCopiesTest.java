@@ -45,7 +45,12 @@ class GroupCopiesTest {
     eraseReceiver();
     fleet.waitUntil(
         () -> {
-          assertThat(fleet.hosts).allMatch(host -> host.readGauge("dundb.loaded.groups") == 0);
+          // No session loads the group. The gauge also counts one that is locked until its flush.
+          assertThat(fleet.hosts)
+              .allMatch(
+                  host ->
+                      host.readGauge("dundb.loaded.groups")
+                          == host.storage.unflushedGroupIds.size());
           return receiver.service.getPendingRepairCount() == 0;
         });
 
