@@ -167,10 +167,8 @@ final class CaptureTriggers {
         " WHERE (SELECT "
             + applies
             + ") AND "
-            + relation.joinPairs(
-                " AND ",
-                (column, parentColumn) ->
-                    column + " = (SELECT OLD." + parentColumn + ") COLLATE BINARY");
+            + relation.toChildCondition(
+                index -> "(SELECT OLD." + Names.quote(relation.parentColumns().get(index)) + ")");
     List<String> columns = relation.foreignKey().columns();
     String updateChildren = "UPDATE " + child + " SET ";
     String checkFormerKey =

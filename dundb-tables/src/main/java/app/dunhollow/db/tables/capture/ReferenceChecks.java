@@ -84,10 +84,18 @@ final class ReferenceChecks {
 
   private void runCheck(Check check) {
     Relation relation = check.relation();
+    String parentCondition =
+        Names.joinSql(
+            relation.parentColumns(),
+            " AND ",
+            column -> Names.quote(column) + " = ? COLLATE BINARY");
     boolean hasParent =
-        relation.parent() != null
-            && hasRow(relation.parent(), relation.parentColumns(), check.values());
-    if (!hasParent && hasRow(relation.child(), relation.foreignKey().columns(), check.values())) {
+        relation.parent() != null && hasRow(relation.parent(), parentCondition, check.values());
+    if (!hasParent
+        && hasRow(
+            relation.child(),
+            relation.toChildCondition(index -> "?" + (index + 1)),
+            check.values())) {
       throw new ConstraintViolationException(
           "FOREIGN KEY constraint failed: "
               + relation.child().getName()
@@ -96,9 +104,7 @@ final class ReferenceChecks {
     }
   }
 
-  private boolean hasRow(CatalogTable table, List<String> columns, List<@Nullable Object> values) {
-    String condition =
-        Names.joinSql(columns, " AND ", column -> Names.quote(column) + " = ? COLLATE BINARY");
+  private boolean hasRow(CatalogTable table, String condition, List<@Nullable Object> values) {
     String sql = "SELECT 1 FROM " + Names.quote(table.getName()) + " WHERE " + condition;
     return connection.queryValue(sql, values.toArray()) != null;
   }

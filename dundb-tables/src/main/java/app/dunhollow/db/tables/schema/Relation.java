@@ -1,9 +1,12 @@
 package app.dunhollow.db.tables.schema;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.tables.sql.Names;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BinaryOperator;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A foreign key with its tables. {@code parent} is null unless it has the referenced columns. */
@@ -59,6 +62,24 @@ public record Relation(
             + ")";
   }
 
+  /**
+   * Returns a condition for the children of the key whose values {@code toValueSql} gives by index.
+   */
+  public String toChildCondition(IntFunction<String> toValueSql) {
+    List<String> conditions = new ArrayList<>();
+    for (int index = 0; index < foreignKey.columns().size(); index++) {
+      // The range selects only text, so that an index on an untyped column stays usable.
+      String format =
+          mayReferenceIntegerByText(index)
+              ? "(%1$s = %2$s COLLATE BINARY OR (unlikely(%1$s >= '') AND typeof(%2$s) = 'integer' AND %1$s = CAST(%2$s AS INTEGER)))"
+              : "%1$s = %2$s COLLATE BINARY";
+      conditions.add(
+          String.format(
+              format, Names.quote(foreignKey.columns().get(index)), toValueSql.apply(index)));
+    }
+    return String.join(" AND ", conditions);
+  }
+
   /** Joins the SQL that {@code toSql} gives for each quoted child column and its parent column. */
   public String joinPairs(String separator, BinaryOperator<String> toSql) {
     List<String> parts = new ArrayList<>();
@@ -68,6 +89,18 @@ public record Relation(
               Names.quote(foreignKey.columns().get(index)), Names.quote(parentColumns.get(index))));
     }
     return String.join(separator, parts);
+  }
+
+  /** A reference is compared with the affinity of its parent, so the text '1' references key 1. */
+  private boolean mayReferenceIntegerByText(int index) {
+    Affinity childAffinity = getAffinity(child, foreignKey.columns().get(index));
+    return parent != null
+        && getAffinity(parent, parentColumns.get(index)) == Affinity.INTEGER
+        && (childAffinity == Affinity.TEXT || childAffinity == Affinity.BLOB);
+  }
+
+  private static Affinity getAffinity(CatalogTable table, String columnId) {
+    return requireNonNull(table.getDefinition().findColumn(columnId)).affinity();
   }
 
   private static boolean hasColumns(CatalogTable table, List<String> ids) {
