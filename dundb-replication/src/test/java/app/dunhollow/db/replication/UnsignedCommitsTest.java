@@ -12,6 +12,7 @@ import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -27,7 +28,7 @@ class UnsignedCommitsTest {
     List.of("a", "b", "c").forEach(this::stageRow);
     member.replica.flush();
     int commitCount = member.disk.commitCount;
-    stageRow("d");
+    Collections.nCopies(9, "d").forEach(this::stageRow);
     Supplier<LocalCommit> last = stageRow("e");
     member.replica.flush();
     member.replica.flush();

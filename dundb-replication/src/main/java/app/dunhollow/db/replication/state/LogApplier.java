@@ -97,8 +97,9 @@ public final class LogApplier {
    */
   public boolean isWaitingForKey(Predicate<ByteString> filter) {
     return !unreadablePositions.isEmpty()
-        || unappliedItems.values().stream()
-            .anyMatch(keyId -> !keyId.isEmpty() && filter.test(keyId));
+        || (!unappliedItems.isEmpty()
+            && unappliedItems.values().stream()
+                .anyMatch(keyId -> !keyId.isEmpty() && filter.test(keyId)));
   }
 
   /** Returns a view of the tables, or null if they do not hold exactly the items of the log. */

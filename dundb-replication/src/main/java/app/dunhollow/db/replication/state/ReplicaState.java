@@ -357,7 +357,10 @@ public final class ReplicaState {
   LocalCommit appendOwnEntry(int kind, ByteString keyId, ByteString payload) {
     List<EntryId> tips =
         getAncestry().getTips(new ChainId(machine.identity().getId(), kind == Entry.KIND_CONTROL));
-    Entry entry = Entry.sign(groupId, machine.identity(), kind, tips, keyId, payload);
+    return appendOwnEntry(Entry.sign(groupId, machine.identity(), kind, tips, keyId, payload));
+  }
+
+  LocalCommit appendOwnEntry(Entry entry) {
     appendEntry(entry, false);
     return new LocalCommit(entry.getId().hash(), log.getEnd());
   }

@@ -3,10 +3,12 @@ package app.dunhollow.db.replication.state;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.runtime.SpeculativeTask;
 import app.dunhollow.db.replication.LocalCommit;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import app.dunhollow.db.replication.store.RecordType;
@@ -31,10 +33,16 @@ public final class UnsignedCommits {
 
   private static final int PLACEHOLDER_BYTES = 16;
 
+  /** Signing a whole batch would outlast its fsync, so each run of this length starts early. */
+  private static final int EARLY_SIGNATURE_COUNT = 4;
+
   private final ReplicaState state;
   private final Machine machine;
   private final ChainId ownChain;
   private final List<StagedCommit> stagedCommits = new ArrayList<>(0);
+
+  /** The entries of each complete run of staged commits. */
+  private final List<SpeculativeTask<List<Entry>>> signedRuns = new ArrayList<>(0);
 
   private record StagedCommit(
       ByteString keyId, ByteString ciphertext, AtomicReference<LocalCommit> result) {}
@@ -61,17 +69,19 @@ public final class UnsignedCommits {
     }
     AtomicReference<LocalCommit> result = new AtomicReference<>();
     stagedCommits.add(new StagedCommit(keyId, state.encryptPayload(keyId, payload), result));
+    if (stagedCommits.size() % EARLY_SIGNATURE_COUNT == 0) {
+      startSigningRun();
+    }
     return () -> requireNonNull(result.get());
   }
 
   /** Appends the staged commits now. Call it before anything else uses the log. */
   public void appendEntries() {
-    for (StagedCommit commit : stagedCommits) {
-      commit
-          .result()
-          .set(state.appendOwnEntry(Entry.KIND_COMMIT, commit.keyId(), commit.ciphertext()));
+    for (int index = 0; index < stagedCommits.size(); index++) {
+      stagedCommits.get(index).result().set(state.appendOwnEntry(getSignedEntry(index)));
     }
     stagedCommits.clear();
+    signedRuns.clear();
   }
 
   public boolean isEmpty() {
@@ -133,5 +143,61 @@ public final class UnsignedCommits {
         Bytes.generateRandom(machine.environment().random(), PLACEHOLDER_BYTES));
     state.getLog().deleteLastRecord();
     state.getStore().deleteRecords(RecordType.UNSIGNED);
+  }
+
+  private void startSigningRun() {
+    List<StagedCommit> run =
+        List.copyOf(
+            stagedCommits.subList(
+                stagedCommits.size() - EARLY_SIGNATURE_COUNT, stagedCommits.size()));
+    List<EntryId> tips = state.getAncestry().getTips(ownChain);
+    SpeculativeTask<List<Entry>> previous =
+        signedRuns.isEmpty() ? null : signedRuns.get(signedRuns.size() - 1);
+    signedRuns.add(
+        SpeculativeTask.submit(
+            machine.environment().scheduler(),
+            () ->
+                signRun(
+                    run,
+                    previous == null
+                        ? tips
+                        : List.of(previous.getResult().get(EARLY_SIGNATURE_COUNT - 1).getId()))));
+  }
+
+  private List<Entry> signRun(List<StagedCommit> run, List<EntryId> firstParents) {
+    List<Entry> entries = new ArrayList<>();
+    List<EntryId> parents = firstParents;
+    for (StagedCommit commit : run) {
+      Entry entry = signCommit(commit, parents);
+      entries.add(entry);
+      parents = List.of(entry.getId());
+    }
+    return entries;
+  }
+
+  /** An early signature is void if the chain has gained another entry since. */
+  private Entry getSignedEntry(int index) {
+    List<EntryId> tips = state.getAncestry().getTips(ownChain);
+    if (index / EARLY_SIGNATURE_COUNT < signedRuns.size()) {
+      Entry entry =
+          signedRuns
+              .get(index / EARLY_SIGNATURE_COUNT)
+              .getResult()
+              .get(index % EARLY_SIGNATURE_COUNT);
+      if (entry.getParents().equals(tips)) {
+        return entry;
+      }
+    }
+    return signCommit(stagedCommits.get(index), tips);
+  }
+
+  private Entry signCommit(StagedCommit commit, List<EntryId> parents) {
+    return Entry.sign(
+        state.getGroupId(),
+        machine.identity(),
+        Entry.KIND_COMMIT,
+        parents,
+        commit.keyId(),
+        commit.ciphertext());
   }
 }

@@ -102,6 +102,9 @@ final class LimitedAdmissions {
     if (!context.sessions.isEmpty()) {
       recoveryWindow.recordContact();
     }
+    if (pendingJoins.isEmpty() && agreements.isEmpty()) {
+      return;
+    }
     pendingJoins.keySet().removeIf(Channel::isClosed);
     Map<UseAgreement, List<MachineId>> joiners = new LinkedHashMap<>();
     // Recorded admissions come first, so they count even if every admitter has lost its votes.

@@ -3,6 +3,7 @@ package app.dunhollow.db.rig.sqlbench;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.Device;
+import app.dunhollow.db.DeviceBuilder;
 import app.dunhollow.db.Group;
 import app.dunhollow.db.Row;
 import app.dunhollow.db.SqlStatement;
@@ -17,7 +18,12 @@ class JavaTarget implements SqlTarget {
 
   /** Opens the device in {@code directory}, and founds its group unless it exists. */
   JavaTarget(Path directory) {
-    device = Device.builder(directory).listen("127.0.0.1:0").open();
+    this(Device.builder(directory));
+  }
+
+  /** A founder that listens also builds snapshots in the background. */
+  JavaTarget(DeviceBuilder builder) {
+    device = builder.open();
     List<Group> groups = device.getGroups();
     group = groups.isEmpty() ? device.createGroup("Benchmark", SqlWorkload.SCHEMA) : groups.get(0);
   }
@@ -32,7 +38,11 @@ class JavaTarget implements SqlTarget {
 
   @Override
   public void writeRows(String sql, List<Object[]> parameterRows) {
-    group.executeBatch(null, parameterRows.stream().map(row -> SqlStatement.of(sql, row)).toList());
+    List<SqlStatement> statements = new ArrayList<>(parameterRows.size());
+    for (Object[] row : parameterRows) {
+      statements.add(SqlStatement.of(sql, row));
+    }
+    group.executeBatch(null, statements);
   }
 
   @Override

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * transaction, with a page cache as large as DunDB's.
  */
 final class RemoteApplyBenchmark implements AutoCloseable {
-  private static final int WARM_UP_ROUND_COUNT = 2;
+  private static final int WARM_UP_ROUND_COUNT = 1;
   private static final int ROUND_COUNT = 3;
   private static final int BULK_CHANGE_COUNT = 50_000;
   private static final int SMALL_COMMIT_COUNT = 5_000;
@@ -37,7 +37,7 @@ final class RemoteApplyBenchmark implements AutoCloseable {
   private final List<String> failures;
 
   RemoteApplyBenchmark(Path directory, SqlWorkload workload, List<String> failures) {
-    writer = new JavaTarget(directory.resolve("writer"));
+    writer = new JavaTarget(Device.builder(directory.resolve("writer")).listen("127.0.0.1:0"));
     followerDirectory = directory.resolve("follower");
     referenceFile = directory.resolve("reference.db");
     this.workload = workload;
@@ -107,7 +107,6 @@ final class RemoteApplyBenchmark implements AutoCloseable {
       follower.joinGroup(writer.getGroup().createInvitation().text()).awaitWritable(SYNC_TIMEOUT);
       workload.insertRows(List.of(reference, writer), rowCount);
       writer.getGroup().awaitReplicated(SYNC_TIMEOUT);
-      SqlBenchmark.awaitIdleProcess();
     }
   }
 

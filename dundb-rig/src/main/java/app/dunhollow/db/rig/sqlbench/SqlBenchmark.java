@@ -2,11 +2,11 @@ package app.dunhollow.db.rig.sqlbench;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.Device;
 import app.dunhollow.db.rig.cluster.Tasks;
 import app.dunhollow.db.rig.report.Distribution;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,9 +19,6 @@ import java.util.stream.Stream;
 /** Runs the same operations on plain SQLite and on each DunDB interface, in turn, and compares. */
 final class SqlBenchmark implements AutoCloseable {
   static final int BULK_ROW_COUNT = 10_000;
-
-  /** Longer than the pause after which a device starts a snapshot. */
-  private static final Duration IDLE_INTERVAL = Duration.ofMillis(1_500);
 
   private static final int WRITER_COUNT = 16;
   private static final int COMMITS_PER_WRITER = 25;
@@ -100,7 +97,7 @@ final class SqlBenchmark implements AutoCloseable {
     if (!isSelected(name)) {
       return;
     }
-    awaitIdleProcess();
+
     Map<String, List<Double>> samples = new LinkedHashMap<>();
     for (int round = 0; round < 2 * roundCount; round++) {
       if (round == roundCount) {
@@ -137,11 +134,14 @@ final class SqlBenchmark implements AutoCloseable {
       times.add(
           measureMillis(
               () -> {
-                JavaTarget reopened = openJavaTarget();
+                JavaTarget reopened =
+                    new JavaTarget(Device.builder(directory.resolve("java")).listen("127.0.0.1:0"));
                 targets.put("java", reopened);
                 reopened.writeRows(SqlWorkload.UPDATE, update);
               }));
     }
+    requireNonNull(targets.get("java")).close();
+    targets.put("java", openJavaTarget());
     return Distribution.of(times.subList(times.size() / 2, times.size()), time -> time);
   }
 
@@ -150,19 +150,6 @@ final class SqlBenchmark implements AutoCloseable {
         new RemoteApplyBenchmark(directory, new SqlWorkload(seed), failures)) {
       return remote.measureRates(rowCount, this::isSelected);
     }
-  }
-
-  /** Waits for the snapshots that earlier writes have caused, which take long for a large table. */
-  static void awaitIdleProcess() {
-    Duration before;
-    do {
-      before = getProcessCpuTime();
-      Tasks.sleep(IDLE_INTERVAL);
-    } while (getProcessCpuTime().minus(before).compareTo(IDLE_INTERVAL.dividedBy(4)) > 0);
-  }
-
-  private static Duration getProcessCpuTime() {
-    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
   }
 
   private boolean isSelected(String operation) {

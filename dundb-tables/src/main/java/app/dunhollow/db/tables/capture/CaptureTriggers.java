@@ -31,6 +31,7 @@ final class CaptureTriggers {
   private final List<CatalogTable> tables;
   private final List<Relation> relations;
   private final Set<@Nullable CatalogTable> parents = new HashSet<>();
+  private @Nullable ParsedStatement checkedStatement;
 
   CaptureTriggers(TableStore store) {
     this.store = store;
@@ -57,10 +58,21 @@ final class CaptureTriggers {
     return !table.getDefinition().foreignKeys().isEmpty() || isParent(table);
   }
 
+  /** Refuses a {@code statement} whose changes of its {@code table} the triggers cannot capture. */
+  @SuppressWarnings("ReferenceEquality") // The statement cache returns one instance per text.
+  void checkStatement(ParsedStatement statement, CatalogTable table) {
+    if (statement != checkedStatement) {
+      checkConflictPolicy(statement, table);
+      checkColumnsExist(table, statement.insertedColumns());
+      checkColumnsExist(table, statement.assignedColumns());
+      checkedStatement = statement;
+    }
+  }
+
   /**
    * SQLite applies a statement's OR clause to its triggers, where it would drop or skip children.
    */
-  void checkConflictPolicy(ParsedStatement statement, CatalogTable table) {
+  private void checkConflictPolicy(ParsedStatement statement, CatalogTable table) {
     if (!statement.overridesConflicts() || !isParent(table)) {
       return;
     }
@@ -76,7 +88,7 @@ final class CaptureTriggers {
   }
 
   /** Refuses a write to the rowid, under any of its names, because metadata is stored by rowid. */
-  static void checkColumnsExist(CatalogTable table, Collection<String> columnIds) {
+  private static void checkColumnsExist(CatalogTable table, Collection<String> columnIds) {
     for (String columnId : columnIds) {
       if (table.getDefinition().findColumn(columnId) == null) {
         throw new InvalidSqlException("no such column: " + table.getName() + "." + columnId);

@@ -278,9 +278,7 @@ public final class LocalTransaction {
       MemoryBudget.Reservation memory) {
     CatalogTable table = store.getCatalog().getTable(statement.table());
     CaptureTriggers triggers = prepareTriggers(table);
-    triggers.checkConflictPolicy(statement, table);
-    CaptureTriggers.checkColumnsExist(table, statement.insertedColumns());
-    CaptureTriggers.checkColumnsExist(table, statement.assignedColumns());
+    triggers.checkStatement(statement, table);
     Supplier<StatementResult> write =
         () -> {
           StatementResult result =

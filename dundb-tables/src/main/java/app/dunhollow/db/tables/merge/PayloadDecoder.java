@@ -42,6 +42,7 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
   private final List<ByteString> tableIds = new ArrayList<>();
   private final List<String> columns = new ArrayList<>();
   private final List<Version> versions = new ArrayList<>();
+  private ColumnLayout layout = new ColumnLayout(List.of());
   private int rowCount;
   private int valueCount;
 
@@ -131,18 +132,7 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
             && key.size() <= Limits.MAX_KEY_BYTES
             && !RowKeys.decodeKey(key).isEmpty(),
         "invalid table or key");
-    Base base = readBase();
-    Map<String, Cell> cells = new HashMap<>();
-    for (int remaining = readValueCount(); remaining > 0; remaining--) {
-      Version version = checkOwnVersion(readVersion());
-      cells.put(
-          readReference(columns, this::readColumnName), new Cell(version, reader.readValue()));
-    }
-    Set<Integer> overwritten = new HashSet<>();
-    for (int remaining = readValueCount(); remaining > 0; remaining--) {
-      overwritten.add((int) reader.readFixed(Integer.BYTES));
-    }
-    return new RowUpdate(tableId, key, new RowState(base, cells), overwritten);
+    return new RowUpdate(tableId, key, new RowState(readBase(), readCells()), readFingerprints());
   }
 
   private Base readBase() {
@@ -151,16 +141,49 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
       return Base.NONE;
     }
     Version version = checkOwnVersion(readVersion());
-    Map<String, @Nullable Object> values = new HashMap<>();
-    Base base = new Base(kind, version, version, version, values);
-    if (base.hasOwnAnchor()) {
-      base = new Base(kind, readVersion(), version, readVersion(), values);
-      checkData(base.hasOrderedVersions(), "versions are out of order");
+    if (kind == Base.Kind.DELETE) {
+      return Base.forDelete(version);
     }
-    for (int remaining = base.hasRow() ? readValueCount() : 0; remaining > 0; remaining--) {
-      values.put(readReference(columns, this::readColumnName), reader.readValue());
+    if (kind == Base.Kind.INSERT) {
+      return Base.forInsert(version, readValues());
     }
+    Base base = new Base(kind, readVersion(), version, readVersion(), readValues());
+    checkData(base.hasOrderedVersions(), "versions are out of order");
     return base;
+  }
+
+  private Map<String, @Nullable Object> readValues() {
+    int count = readValueCount();
+    List<String> rowColumns = new ArrayList<>();
+    List<@Nullable Object> values = new ArrayList<>();
+    while (values.size() < count) {
+      rowColumns.add(readReference(columns, this::readColumnName));
+      values.add(reader.readValue());
+    }
+    if (!layout.hasColumns(rowColumns)) {
+      layout = new ColumnLayout(rowColumns);
+    }
+    return layout.wrapValues(values.toArray());
+  }
+
+  private Map<String, Cell> readCells() {
+    int count = readValueCount();
+    Map<String, Cell> cells = count == 0 ? Map.of() : new HashMap<>();
+    for (int index = 0; index < count; index++) {
+      Version version = checkOwnVersion(readVersion());
+      cells.put(
+          readReference(columns, this::readColumnName), new Cell(version, reader.readValue()));
+    }
+    return cells;
+  }
+
+  private Set<Integer> readFingerprints() {
+    int count = readValueCount();
+    Set<Integer> fingerprints = count == 0 ? Set.of() : new HashSet<>();
+    for (int index = 0; index < count; index++) {
+      fingerprints.add((int) reader.readFixed(Integer.BYTES));
+    }
+    return fingerprints;
   }
 
   private String readColumnName() {

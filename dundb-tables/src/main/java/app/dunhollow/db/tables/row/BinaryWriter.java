@@ -102,6 +102,13 @@ public final class BinaryWriter {
     return ByteString.copyFrom(buffer, 0, size);
   }
 
+  /** Returns the content, followed by zeros up to {@code length}. */
+  public byte[] toPaddedArray(int length) {
+    byte[] array = new byte[length];
+    System.arraycopy(buffer, 0, array, 0, size);
+    return array;
+  }
+
   /** Returns the content without a copy, and leaves this writer empty. */
   public ByteString takeBytes() {
     ByteString bytes = Bytes.wrap(buffer).substring(0, size);

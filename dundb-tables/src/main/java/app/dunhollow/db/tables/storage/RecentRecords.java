@@ -128,12 +128,11 @@ final class RecentRecords {
   private void writeSlot() {
     if (hasUnwrittenRecords) {
       hasUnwrittenRecords = false;
-      byte[] content = new byte[SLOT_BYTES];
-      slot.toByteString().copyTo(content, 0);
+
       connection.execute(
           "INSERT INTO _dundb_recent VALUES (?, ?) ON CONFLICT DO UPDATE SET content = excluded.content",
           slotIndex,
-          Bytes.wrap(content));
+          slot.toPaddedArray(SLOT_BYTES));
     }
   }
 

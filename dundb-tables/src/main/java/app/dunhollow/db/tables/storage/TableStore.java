@@ -212,9 +212,11 @@ public final class TableStore {
 
   /** Shows each dropped table that has rows, and hides each that has none. */
   public void updateDroppedTables() {
-    if (catalog.getDroppedTables().stream()
-        .anyMatch(table -> table.isHidden() == hasRows(table.getId()))) {
-      replaceCatalog(catalog.getChanges());
+    for (CatalogTable table : catalog.getDroppedTables()) {
+      if (table.isHidden() == hasRows(table.getId())) {
+        replaceCatalog(catalog.getChanges());
+        return;
+      }
     }
   }
 
