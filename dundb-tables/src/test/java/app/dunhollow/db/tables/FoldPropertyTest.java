@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +25,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** After every write and sync, a device's rows must equal the fold of the commits that it holds. */
 class FoldPropertyTest {
   private static final List<String> COLUMNS = List.of("a", "b", "c", "d");
+
+  /** Not a column: identifies the insert of a row in the fold. */
+  private static final String INSERT_ID = "insert id";
 
   private record ColumnDefinition(Version version, String name, long defaultValue) {}
 
@@ -54,8 +58,14 @@ class FoldPropertyTest {
       }
       assertRowsEqualFold(device);
     }
+    Map<Long, Map<String, Long>> droppedRows =
+        SpecificationFold.foldOperations(getHistory(writers.get(0)));
+    writers.get(0).execute("DROP TABLE items");
     for (TestDevice device : cluster.devices) {
       cluster.syncDevice(device, writers);
+      assertOnlyUnseenInsertsRemain(device, droppedRows);
+      device.database.restrictDrops(Set.of());
+      device.execute();
       assertRowsEqualFold(device);
     }
     assertThat(operations).hasSizeGreaterThan(20);
@@ -83,6 +93,7 @@ class FoldPropertyTest {
     Map<String, Long> row = getDefaults(device);
     String column = cluster.pickOne(List.copyOf(row.keySet()));
     row.put(column, ++nextValue);
+    row.put(INSERT_ID, nextValue);
     int commitCount = device.commits.size();
     List<Kind> kinds = runRandomStatement(device, key, column, exists);
     if (kinds.isEmpty()
@@ -143,20 +154,38 @@ class FoldPropertyTest {
     }
   }
 
+  private void assertOnlyUnseenInsertsRemain(
+      TestDevice device, Map<Long, Map<String, Long>> droppedRows) {
+    Map<Long, Map<String, Long>> rows = SpecificationFold.foldOperations(getHistory(device));
+    droppedRows
+        .values()
+        .forEach(
+            dropped ->
+                rows.values().removeIf(row -> row.get(INSERT_ID).equals(dropped.get(INSERT_ID))));
+    assertTable(device, !rows.isEmpty(), rows);
+  }
+
   private void assertRowsEqualFold(TestDevice device) {
-    Map<String, Long> defaults = getDefaults(device);
-    if (defaults.isEmpty()) {
+    assertTable(
+        device,
+        !getDefaults(device).isEmpty(),
+        SpecificationFold.foldOperations(getHistory(device)));
+  }
+
+  private void assertTable(
+      TestDevice device, boolean exists, Map<Long, Map<String, Long>> expectedRows) {
+    if (!exists) {
       assertThat(device.database.getCatalog().getVisibleTables()).isEmpty();
       return;
     }
+    Map<String, Long> defaults = getDefaults(device);
     List<List<Long>> expected = new ArrayList<>();
-    SpecificationFold.foldOperations(getHistory(device))
-        .forEach(
-            (key, values) -> {
-              List<Long> row = new ArrayList<>(List.of(key));
-              defaults.forEach((column, value) -> row.add(values.getOrDefault(column, value)));
-              expected.add(row);
-            });
+    expectedRows.forEach(
+        (key, values) -> {
+          List<Long> row = new ArrayList<>(List.of(key));
+          defaults.forEach((column, value) -> row.add(values.getOrDefault(column, value)));
+          expected.add(row);
+        });
     assertThat(device.query("SELECT * FROM items ORDER BY id")).isEqualTo(expected.toString());
   }
 

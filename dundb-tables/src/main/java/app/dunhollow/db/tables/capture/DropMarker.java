@@ -1,5 +1,6 @@
 package app.dunhollow.db.tables.capture;
 
+import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.merge.PayloadEncoder;
 import app.dunhollow.db.tables.merge.RowUpdate;
 import app.dunhollow.db.tables.row.Base;
@@ -18,11 +19,14 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Gives each row of a table the mark of a local drop; see {@link DropMarks}. Marks that do not fit
- * the drop's commit go into commits of their own, which precede it.
+ * Gives each row of a table the mark of a local drop; see {@link DropMarks}. The marks of a larger
+ * table go into commits of their own, which precede the drop.
  */
 final class DropMarker {
   private static final int MAX_PART_BYTES = 1024 * 1024;
+
+  /** So few that the drops of all tables fit one commit. */
+  private static final int MAX_INLINE_ROWS = Limits.MAX_COMMIT_ROWS / Limits.MAX_SCHEMA_OBJECTS;
 
   /** About what a row takes beside its key and its mark. It bounds a part's row count too. */
   private static final int ROW_OVERHEAD_BYTES = 32;
@@ -58,6 +62,9 @@ final class DropMarker {
           table.scanVisibleRows((row, rowNumber) -> markRow(row, writer));
           writer.deleteVisibleRows();
         });
+    if (rows.size() > MAX_INLINE_ROWS) {
+      finishPart();
+    }
   }
 
   private void markRow(KeyedRow row, RowWriter writer) {

@@ -150,7 +150,7 @@ public final class RowCursor implements AutoCloseable {
           }
         }
       }
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       discardStatement(e);
       releaseExecution();
       throw e;
@@ -219,7 +219,7 @@ public final class RowCursor implements AutoCloseable {
   }
 
   /** The driver may have finalized the failed statement, so it does not return to the cache. */
-  private void discardStatement(Exception failure) {
+  private void discardStatement(Throwable failure) {
     try {
       if (statement != null) {
         statement.close();
