@@ -121,7 +121,7 @@ final class SqlBenchmark implements AutoCloseable {
     millis.put(name, byTarget);
   }
 
-  /** Times {@code Device.open}, sockets and key included, up to the first acknowledged write. */
+  /** Times {@code Device.open}, threads and key included, up to the first acknowledged write. */
   private Distribution measureOpenAndWrite() {
     List<Double> times = new ArrayList<>();
     for (int round = 0; round < 20 * roundCount; round++) {
@@ -134,14 +134,12 @@ final class SqlBenchmark implements AutoCloseable {
       times.add(
           measureMillis(
               () -> {
-                JavaTarget reopened =
-                    new JavaTarget(Device.builder(directory.resolve("java")).listen("127.0.0.1:0"));
+                JavaTarget reopened = openJavaTarget();
                 targets.put("java", reopened);
                 reopened.writeRows(SqlWorkload.UPDATE, update);
               }));
     }
-    requireNonNull(targets.get("java")).close();
-    targets.put("java", openJavaTarget());
+    
     return Distribution.of(times.subList(times.size() / 2, times.size()), time -> time);
   }
 
