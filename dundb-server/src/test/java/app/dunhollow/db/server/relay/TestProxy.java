@@ -25,9 +25,9 @@ import org.slf4j.LoggerFactory;
  * A loopback proxy on blocking sockets that counts flights and injects faults. It shares no code
  * with the transport.
  */
-final class TestProxy implements AutoCloseable {
+public final class TestProxy implements AutoCloseable {
   /** Reads a proxy protocol's request, answers it, and returns the loopback port of the target. */
-  interface Negotiation {
+  public interface Negotiation {
     int negotiatePort(DataInputStream input, OutputStream output) throws IOException;
   }
 
@@ -53,8 +53,9 @@ final class TestProxy implements AutoCloseable {
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final ServerSocket server;
   private final Negotiation negotiation;
+  private volatile long downstreamLimitBytes = Long.MAX_VALUE;
 
-  TestProxy(ServerSocketFactory factory, Negotiation negotiation) throws IOException {
+  public TestProxy(ServerSocketFactory factory, Negotiation negotiation) throws IOException {
     this.negotiation = negotiation;
     server = factory.createServerSocket(0, 0, InetAddress.getLoopbackAddress());
     runAsynchronously(this::acceptClients);
@@ -77,7 +78,8 @@ final class TestProxy implements AutoCloseable {
     };
   }
 
-  static int negotiateHttpConnect(DataInputStream input, OutputStream output) throws IOException {
+  public static int negotiateHttpConnect(DataInputStream input, OutputStream output)
+      throws IOException {
     StringBuilder header = new StringBuilder();
     while (header.indexOf("\r\n\r\n") < 0) {
       header.append((char) input.readUnsignedByte());
@@ -91,7 +93,12 @@ final class TestProxy implements AutoCloseable {
     return server.getLocalPort();
   }
 
-  String getHttpUri() {
+  /** Makes each tunnel discard what follows its first {@code byteCount} downstream bytes. */
+  public void limitDownstreamBytes(long byteCount) {
+    downstreamLimitBytes = byteCount;
+  }
+
+  public String getHttpUri() {
     return "http://127.0.0.1:" + getPort();
   }
 
@@ -140,10 +147,11 @@ final class TestProxy implements AutoCloseable {
     }
   }
 
-  private static void copyBytes(Socket source, Socket sink, Tunnel tunnel, boolean upstream)
+  private void copyBytes(Socket source, Socket sink, Tunnel tunnel, boolean upstream)
       throws IOException, InterruptedException {
     try (sink) {
       sink.setTcpNoDelay(true);
+      long remainingBytes = upstream ? Long.MAX_VALUE : downstreamLimitBytes;
       byte[] buffer = new byte[64 * 1024];
       for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
         tunnel.recordBytes(upstream);
@@ -152,7 +160,8 @@ final class TestProxy implements AutoCloseable {
           tunnel.downstreamPermit.release();
         }
         if (!tunnel.discarding) {
-          sink.getOutputStream().write(buffer, 0, length);
+          sink.getOutputStream().write(buffer, 0, (int) Math.min(length, remainingBytes));
+          remainingBytes = Math.max(0, remainingBytes - length);
         }
       }
       if (tunnel.discarding) {
