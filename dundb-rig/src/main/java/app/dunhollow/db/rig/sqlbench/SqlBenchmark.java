@@ -2,7 +2,6 @@ package app.dunhollow.db.rig.sqlbench;
 
 import static java.util.Objects.requireNonNull;
 
-import app.dunhollow.db.Device;
 import app.dunhollow.db.rig.cluster.Tasks;
 import app.dunhollow.db.rig.report.Distribution;
 import java.nio.file.Path;
@@ -139,7 +138,7 @@ final class SqlBenchmark implements AutoCloseable {
                 reopened.writeRows(SqlWorkload.UPDATE, update);
               }));
     }
-    
+
     return Distribution.of(times.subList(times.size() / 2, times.size()), time -> time);
   }
 
