@@ -101,17 +101,54 @@ target's 50% that leaves on a disk that syncs in 0.2 ms. Not built:
 | Precomputed signature nonces | About 50 | Home-made cryptography. |
 | The update hook instead of triggers | About 15 | Cascades and key checks need the triggers anyway. |
 
-## Result
+## Three misses at 3eb1327
 
-At 3eb1327 ([figures](../docs/sql-performance.md)), large commits and opening meet their targets, and queries do
-within noise: the Java and transaction columns run the same query code, and differ by a tenth. Three targets are missed.
+The one-row commit took 1.57-1.77 times plain SQLite's time, 16 writers reached 1.7-1.9 times its rate, and a device
+applied 88,000 remote inserts or 28,000 updates per second. That benchmark ran the remote operations last, so its
+"2,000 rows" were then 90,000 to 290,000. They now get a table of their own, and a plain SQLite reference.
 
-- **One-row commit, 1.57-1.77.** The signed log alone takes 1.23-1.31. That leaves about 50 microseconds for capture,
-  row versions and the log's index, which take about 100. So this is not yet the roofline: the first two options above
-  would together just reach the target.
-- **Sixteen writers, 1.7-1.9 times the commits per second.** A batch holds 14 commits on average, and one thread spends
-  160-210 microseconds on each. Signing on another core is not possible, because each entry names the previous one's id.
-- **Remote changes.** Plain SQLite inserts 113,000 local rows per second into the small table and 32,000 into the large
-  one, and updates 59,000. So the target is above SQLite's own rate for the large table and for updates, while inserts
-  into the small one have about a quarter left to gain. One-row commits are bound by their signatures (8,200 per second
-  on one core), because only a host's runs are verified by their last entry.
+## Signing during the fsync
+
+The first option of the table above was built after all. The store commit holds each ciphertext and its log position.
+Meanwhile another thread signs the entries and appends them to the log in memory, and the next commit stores those
+records. Ed25519 is deterministic, so a restart derives the same entries. It also refuted "each entry names the
+previous one, so a batch cannot be signed on another core": the chain is serial, but independent of the SQL.
+
+c400d29 against 3c919d5, three alternating runs on eight idle cores, `--rows 2000`, the Java API:
+
+| Operation | Before | After |
+| --- | --- | --- |
+| Commit of one update | 1.69, 1.55, 1.71 | 1.56, 1.40, 1.53 |
+| Commit of one insert | 1.57, 1.61, 1.48 | 1.57, 1.52, 1.51 |
+| 400 commits by 16 writers | 0.74, 0.56, 0.68 | 0.49, 0.55, 0.51 |
+| Query of one row, by caching its column names | 1.15, 0.77, 1.12 | 0.91, 1.24, 0.95 |
+
+Signature and append had been 21% of the writer's CPU time, but waking the other thread costs 6%. The design also had
+two faults that later tests found: a batch larger than the log's cache was read as corrupt, and a corrupt unsigned record
+prevented the load. A commit with an idempotency key stores its own id, and so is still signed first.
+
+7c72f52 then started signing after every fourth commit of a batch, and removed streams and copies that were together
+about 4% of the profile. Those two were not timed separately.
+
+## Remote changes
+
+Thread CPU time in ms to merge and commit 50,000 changes, at a load of 20 to 40: the median of three rounds, with the
+variants alternating. A difference below 15% means little.
+
+| Variant | Updates, 100,000 rows | Updates, 1M rows | Inserts, 100,000 rows | Inserts, 1M rows |
+| --- | --- | --- | --- | --- |
+| Batches of 1,024 in arrival order | 1,256 | 3,462 | 772 | 1,135 |
+| Whole commits, sorted by key | 1,305 | 3,309 | 736 | 1,201 |
+| `mmap_size` of 2 GB | 1,161 | 2,956 | 611 | 1,294 |
+| A page cache of 256 MiB instead of 64 | | 2,668 | | 1,151 |
+
+None was kept. Sorting was expected to help, but a commit hardly visits a leaf twice. A memory map turns an I/O error into
+a crash, and the larger cache is too much for a phone. One shared column layout instead of a hash map per decoded insert
+was kept: 840 to 710 ms over six rounds.
+
+A B-tree search took about 3 microseconds under that load. An update needs five: the key index, and twice each the
+row and its metadata. Plain SQLite needs two.
+
+For one-row commits from a member, signatures are 63% of the CPU time before the flush, the merge 18% and the log's
+append 8%. So batching merges across commits could gain little, and was not built. Only a host's runs are verified by
+their last entry.
