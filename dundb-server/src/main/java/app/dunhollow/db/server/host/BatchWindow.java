@@ -36,6 +36,13 @@ final class BatchWindow {
     runningCount--;
   }
 
+  /** Returns to the smallest window, from which it opens quickly. */
+  void resetLimits() {
+    batchLimit = 1;
+    batchSize = MIN_BATCH_SIZE;
+    lastNumberBeforeDecrease = 0;
+  }
+
   /** {@code copyCount} is below the requested number if the groups are large. */
   void recordBatch(long batchNumber, int copyCount, boolean underLoad) {
     int targetSize = underLoad && batchLimit < 2 ? copyCount / 2 : copyCount * 5 / 4 + 1;

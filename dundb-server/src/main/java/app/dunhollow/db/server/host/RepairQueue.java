@@ -132,6 +132,11 @@ final class RepairQueue {
       }
     }
     context.storage().setImporting(batchCount > 0);
+    if (sourceDigests.isEmpty()) {
+      // The next repair can meet a different load.
+      sessionLimit = MIN_SESSION_LIMIT;
+      batchWindow.resetLimits();
+    }
   }
 
   private boolean tryMarkRunning(Task task) {

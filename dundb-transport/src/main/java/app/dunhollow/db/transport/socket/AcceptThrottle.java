@@ -12,8 +12,11 @@ import java.util.function.IntSupplier;
  * One instance serves one port. See journal/fleet-overload.md.
  */
 public final class AcceptThrottle extends ChannelInboundHandlerAdapter {
-  /** Holds a classroom of 300 devices, and takes 8 cores about 60 ms. */
-  static final int BACKLOG = 512;
+  /** About 60 ms of work. A socket that waits longer often meets its device's next attempt. */
+  private static final int BACKLOG_PER_CORE = 64;
+
+  /** With the server's own queue, this holds a classroom of 300 devices on two cores. */
+  private static final int MIN_BACKLOG = 256;
 
   /** About 30 ms of work. */
   static final int MAX_QUEUE_DEPTH_PER_CORE = 32;
@@ -22,14 +25,20 @@ public final class AcceptThrottle extends ChannelInboundHandlerAdapter {
   static final int MAX_PAUSE_CORE_MILLIS = 100;
 
   private final IntSupplier queueDepth;
+  private final int backlog;
   private final int maxQueueDepth;
   private final int maxPauseMillis;
 
   /** {@code queueDepth} counts the server's tasks that wait for a thread, and must not block. */
   public AcceptThrottle(IntSupplier queueDepth, int coreCount) {
     this.queueDepth = queueDepth;
+    backlog = Math.max(MIN_BACKLOG, BACKLOG_PER_CORE * coreCount);
     maxQueueDepth = MAX_QUEUE_DEPTH_PER_CORE * coreCount;
     maxPauseMillis = Math.max(1, MAX_PAUSE_CORE_MILLIS / coreCount);
+  }
+
+  int getBacklog() {
+    return backlog;
   }
 
   /** Netty calls this after at most 16 sockets. */

@@ -78,7 +78,7 @@ public final class SocketServer implements AutoCloseable {
             .group(loops)
             .channelFactory((ChannelFactory<ListeningChannel>) ListeningChannel::new)
             .handler(limit)
-            .option(ChannelOption.SO_BACKLOG, throttle == null ? BACKLOG : AcceptThrottle.BACKLOG)
+            .option(ChannelOption.SO_BACKLOG, throttle == null ? BACKLOG : throttle.getBacklog())
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childHandler(
                 new ChannelInitializer<Channel>() {
