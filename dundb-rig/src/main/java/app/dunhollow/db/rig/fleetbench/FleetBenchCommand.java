@@ -104,12 +104,14 @@ public final class FleetBenchCommand implements Callable<Integer> {
       double setupSeconds = (System.nanoTime() - startNanos) / 1e9;
       List<Measurements.PhaseMeasurements> results =
           new PhaseRunner(machine, hosts, generator).runPhases(phases);
+      int lateGroupCount = generator.checkWrites();
       return new Measurements(
           machine.describeOrigin(phases),
           setupSeconds,
           generator.getFoundedBytesPerGroup(),
           results,
-          generator.finishChecks());
+          lateGroupCount,
+          generator.getFailures());
     }
   }
 }

@@ -18,7 +18,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The result of {@link FleetBenchCommand}, over all of its machines. */
-record FleetReport(double setupSeconds, List<PhaseResult> phases, List<String> failures)
+record FleetReport(
+    double setupSeconds, List<PhaseResult> phases, int lateGroupCount, List<String> failures)
     implements Report {
   /**
    * The outcome of one kind of operation in one phase.
@@ -166,6 +167,7 @@ record FleetReport(double setupSeconds, List<PhaseResult> phases, List<String> f
     return new FleetReport(
         machines.stream().mapToDouble(Measurements::setupSeconds).max().orElseThrow(),
         results,
+        machines.stream().mapToInt(Measurements::lateGroupCount).sum(),
         failures);
   }
 
@@ -177,6 +179,7 @@ record FleetReport(double setupSeconds, List<PhaseResult> phases, List<String> f
       result.operations().forEach(operation -> lines.add(operation.formatLine()));
     }
     lines.add(String.format(Locale.ROOT, "setup %.1f s", setupSeconds));
+    lines.add(lateGroupCount + " groups delivered a replicated write only after the final join");
     return lines;
   }
 

@@ -90,9 +90,20 @@ final class LoadGenerator implements AutoCloseable {
     }
   }
 
-  /** Checks that no replicated write is lost, and returns all failures outside of the phases. */
-  List<String> finishChecks() {
-    recordFailures(population.countGroupsWithLostWrites(), "groups lack a replicated write");
+  /**
+   * Checks that no replicated write is lost. Returns the number of {@link WriteCheck#LATE} groups.
+   */
+  int checkWrites() {
+    Map<WriteCheck, Integer> groupCounts = population.checkWrites();
+    recordFailures(
+        groupCounts.getOrDefault(WriteCheck.MISSING, 0), "groups lack a replicated write");
+    recordFailures(
+        groupCounts.getOrDefault(WriteCheck.JOIN_FAILED, 0), "joins of the final check failed");
+    return groupCounts.getOrDefault(WriteCheck.LATE, 0);
+  }
+
+  /** Returns the failures that belong to no timed operation. */
+  List<String> getFailures() {
     return List.copyOf(failures);
   }
 

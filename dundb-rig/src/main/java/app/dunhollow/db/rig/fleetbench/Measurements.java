@@ -18,12 +18,14 @@ import org.jspecify.annotations.Nullable;
  * What one machine has measured. It keeps every timing, because percentiles cannot be merged.
  *
  * @param foundedBytesPerGroup the size of a group's entries after the setup, or 0 without groups
+ * @param lateGroupCount see {@link WriteCheck#LATE}
  */
 record Measurements(
     Origin origin,
     double setupSeconds,
     long foundedBytesPerGroup,
     List<PhaseMeasurements> phases,
+    int lateGroupCount,
     List<String> failures) {
   /** Identifies the run and the machine. */
   record Origin(long startEpochSeconds, int machineIndex, int machineCount) {}

@@ -21,6 +21,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +31,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -106,11 +106,19 @@ final class Population implements AutoCloseable {
         });
   }
 
-  /** Joins each written group again. Returns how many lack a write that was replicated. */
-  int countGroupsWithLostWrites() {
+  /** Joins each written group again, and returns how many groups had each result. */
+  Map<WriteCheck, Integer> checkWrites() {
     List<LoadGroup> written =
         groups.stream().filter(group -> !group.writeCounts().isEmpty()).toList();
-    return runConcurrently(written.size(), index -> checkWrites(written.get(index)));
+    Map<WriteCheck, Integer> groupCounts = new ConcurrentHashMap<>();
+    int failureCount =
+        runConcurrently(
+            written.size(),
+            index ->
+                checkWrites(written.get(index))
+                    .thenAccept(result -> groupCounts.merge(result, 1, Integer::sum)));
+    groupCounts.put(WriteCheck.JOIN_FAILED, failureCount);
+    return groupCounts;
   }
 
   long getFoundedBytesPerGroup() {
@@ -244,18 +252,17 @@ final class Population implements AutoCloseable {
     return founding;
   }
 
-  private CompletableFuture<Void> checkWrites(LoadGroup group) {
+  private CompletableFuture<WriteCheck> checkWrites(LoadGroup group) {
     LoadDevice device = createDevice(group);
-    Predicate<ReplicaStatus> hasAllWrites =
-        status ->
-            group.writeCounts().entrySet().stream()
-                .allMatch(write -> device.state.getWriteCount(write.getKey()) >= write.getValue());
-    return runOnline(
-        group,
-        device,
-        run ->
-            run.joinGroup(group.invitation())
-                .thenCompose(unused -> run.runUntil(replica -> hasAllWrites)));
+    LoadDevice.Run run = device.startRun();
+    return run.joinGroup(group.invitation())
+        .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .thenCompose(
+            unused -> WriteCheck.awaitWrites(device.state, group.writeCounts(), selectScheduler()))
+        .whenComplete(
+            (result, failure) -> {
+              var unused = run.stopRun();
+            });
   }
 
   private void checkContent(LoadDevice device) {

@@ -30,6 +30,7 @@ class FleetReportTest {
                   List.of(new HostUsage(0, 1, 100, 1_000, 2)),
                   0,
                   new Interval(2_000, 4_000))),
+          0,
           List.of());
 
   @Test
@@ -91,6 +92,7 @@ class FleetReportTest {
         1,
         40_000,
         List.of(new PhaseMeasurements(PHASE, Map.of("join", List.of(joins)), List.of(), 1, null)),
+        0,
         List.of());
   }
 }
