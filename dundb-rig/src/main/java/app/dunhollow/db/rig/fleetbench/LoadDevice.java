@@ -125,6 +125,14 @@ final class LoadDevice {
           .thenRun(() -> group.writeCounts().merge(key.getId(), writeNumber.get(), Math::max));
     }
 
+    /** The result completes like {@code outcome}, once this run has stopped. */
+    <T> CompletableFuture<T> stopAfter(CompletableFuture<T> outcome) {
+      return outcome
+          .handle((unused, failure) -> this)
+          .thenCompose(Run::stopRun)
+          .thenCompose(unused -> outcome);
+    }
+
     CompletableFuture<Void> stopRun() {
       return CompletableFuture.runAsync(
           () -> {

@@ -253,16 +253,21 @@ final class Population implements AutoCloseable {
   }
 
   private CompletableFuture<WriteCheck> checkWrites(LoadGroup group) {
+    long deadlineMillis =
+        Clock.SYSTEM.getMonotonicMillis() + TimeUnit.SECONDS.toMillis(TIMEOUT_SECONDS);
     LoadDevice device = createDevice(group);
     LoadDevice.Run run = device.startRun();
-    return run.joinGroup(group.invitation())
-        .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
-        .thenCompose(
-            unused -> WriteCheck.awaitWrites(device.state, group.writeCounts(), selectScheduler()))
-        .whenComplete(
-            (result, failure) -> {
-              var unused = run.stopRun();
-            });
+    CompletableFuture<WriteCheck> outcome =
+        run.joinGroup(group.invitation())
+            .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .thenCompose(
+                unused ->
+                    WriteCheck.awaitWrites(
+                        device.state,
+                        group.writeCounts(),
+                        selectScheduler(),
+                        deadlineMillis - Clock.SYSTEM.getMonotonicMillis()));
+    return run.stopAfter(outcome);
   }
 
   private void checkContent(LoadDevice device) {
@@ -275,10 +280,7 @@ final class Population implements AutoCloseable {
       LoadGroup group, LoadDevice device, Function<LoadDevice.Run, CompletableFuture<Void>> task) {
     LoadDevice.Run run = device.startRun();
     CompletableFuture<Void> outcome = task.apply(run).orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS);
-    return outcome
-        .handle((unused, failure) -> run)
-        .thenCompose(LoadDevice.Run::stopRun)
-        .thenCompose(unused -> outcome)
+    return run.stopAfter(outcome)
         .thenRun(
             () -> {
               if (run.isWritable() && group.offlineDevices().size() < MAX_OFFLINE_DEVICE_COUNT) {

@@ -10,7 +10,7 @@ enum WriteCheck {
   COMPLETE,
   /** A write arrived after the join. That is correct: the donor need not be among the majority. */
   LATE,
-  /** A write did not arrive within {@link Population#TIMEOUT_SECONDS} of the join. */
+  /** A write did not arrive within the timeout. */
   MISSING,
   JOIN_FAILED;
 
@@ -23,25 +23,23 @@ enum WriteCheck {
    * @param expectedCounts the latest replicated write of each author
    */
   static CompletableFuture<WriteCheck> awaitWrites(
-      LoadState state, Map<MachineId, Long> expectedCounts, Scheduler scheduler) {
-    return pollWrites(state, expectedCounts, scheduler, 0);
-  }
-
-  private static CompletableFuture<WriteCheck> pollWrites(
       LoadState state,
       Map<MachineId, Long> expectedCounts,
       Scheduler scheduler,
-      int elapsedSeconds) {
+      long timeoutMillis) {
     if (expectedCounts.entrySet().stream()
         .allMatch(write -> state.getWriteCount(write.getKey()) >= write.getValue())) {
-      return CompletableFuture.completedFuture(elapsedSeconds == 0 ? COMPLETE : LATE);
+      return CompletableFuture.completedFuture(COMPLETE);
     }
-    if (elapsedSeconds == Population.TIMEOUT_SECONDS) {
+    if (timeoutMillis < POLL_INTERVAL_MILLIS) {
       return CompletableFuture.completedFuture(MISSING);
     }
     CompletableFuture<Void> delay = new CompletableFuture<>();
     scheduler.schedule(POLL_INTERVAL_MILLIS, () -> delay.complete(null));
-    return delay.thenCompose(
-        unused -> pollWrites(state, expectedCounts, scheduler, elapsedSeconds + 1));
+    return delay
+        .thenCompose(
+            unused ->
+                awaitWrites(state, expectedCounts, scheduler, timeoutMillis - POLL_INTERVAL_MILLIS))
+        .thenApply(result -> result == COMPLETE ? LATE : result);
   }
 }

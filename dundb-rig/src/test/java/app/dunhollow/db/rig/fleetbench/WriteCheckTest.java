@@ -10,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class WriteCheckTest {
+  private static final long TIMEOUT_MILLIS = 3_000;
+
   private final MachineId author = new MachineId(ByteString.copyFrom(new byte[MachineId.LENGTH]));
   private final VirtualScheduler scheduler = new VirtualScheduler();
   private final LoadState state = new LoadState();
@@ -22,7 +24,7 @@ class WriteCheckTest {
     CompletableFuture<WriteCheck> third = awaitWrite(3);
 
     state.createWrite(author);
-    scheduler.advanceTime(Population.TIMEOUT_SECONDS * 1_000L);
+    scheduler.advanceTime(TIMEOUT_MILLIS);
 
     assertThat(first).isCompletedWithValue(WriteCheck.COMPLETE);
     assertThat(second).isCompletedWithValue(WriteCheck.LATE);
@@ -30,6 +32,6 @@ class WriteCheckTest {
   }
 
   private CompletableFuture<WriteCheck> awaitWrite(long writeNumber) {
-    return WriteCheck.awaitWrites(state, Map.of(author, writeNumber), scheduler);
+    return WriteCheck.awaitWrites(state, Map.of(author, writeNumber), scheduler, TIMEOUT_MILLIS);
   }
 }
