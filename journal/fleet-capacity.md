@@ -107,38 +107,15 @@ commit, RocksDB's group commit stopped waiting for each writer to insert its own
 The writers were halved because each keeps up to ten attempts open to a paused host, which exhausted the
 generator's 20,000 descriptors. That also shortens the workers' queue, so the comparison flatters the fix.
 
-## Overload
-
-Requests were refused only after their handshake, which is the largest part of their cost. And the handshake queue
-held a second of work in arrival order, so its answers arrived after the next attempt had started.
-
-| One-core host; reconnects served per second within 2 s | 1,400 offered | 1,800 | 2,800 |
-| --- | --- | --- | --- |
-| Arrival order (d7c17ee) | 1,093 | 1,171 | 730 |
-| Newest first after 250 ms (bd4b0ad) | 1,221 | 1,534 | 547 |
-| The same, and closing at accept (dac9044) | 1,258 within 0.7 s | 1,252 within 0.7 s | 1,346 |
-
-Newest-first alone left the old attempts open until the generator ran short of ports: 37-67% of its time went to
-`connect`. Every refused device dials again within a second, so a refusal has to cost almost nothing.
-
 ## Open
 
-- All hosts shared one kernel, one disk and the loopback interface. Only separate machines can show the refill on
-  a real network, and 12 hosts with 8 cores each. One-core hosts answer the scaling ratio, and six-core hosts
-  bound the failure cases from below.
-- Twice the capacity of an 8-core host needs more cores and ports than one generator has. On the 32-core machine,
-  a one-core host kept 87% of its peak at 2.1 times the peak, and 59% at 3.8 times.
-- The pause at the stress load met its target in one of three runs. In the other two the generator was near
-  saturation, and slow before the pause. Whether the hosts meet it needs a generator on machines of its own.
+- No fleet of 12 hosts with 8 cores each has run. One-core hosts answer the scaling ratio.
 - With three hosts and a new JVM on the first, 11 of 18,800 devices did not connect within 20 s. Their dials to the
   other hosts probably exhausted the generator's descriptors. A single host took all of them, and used 2.6 cores
   in the next 6 s: twice the idle cost in the capacity table, but in a JVM that was seconds old.
 - A restart under 7,000 connected devices, on 3 cores, delayed commits by up to 12 s. With 18,800 devices the
   generator lacks descriptors for the redials.
 - Heartbeats are the cost of an idle connection: 0.5 cores for 7,000, of which 43% is `write`.
-- Groups with connected devices follow a new host list at once, and that transfer does not yield. Draining one of
-  four one-core hosts raised p99 to 3.5-10 s. Starting with one batch, and keeping a core free of batches, gave
-  3.4-6.8 s, which is within the noise. Spreading the switch of loaded groups over a minute is untried.
 
 ## Questions for separate machines
 
@@ -151,3 +128,31 @@ cores, one kernel's port range and one disk:
 
 The smallest cluster has 8-core machines: three hosts and three generators for the first, one host and seven
 generators for the second, and three hosts, two generators and a machine for the classroom's devices for the third.
+[fleet-overload.md](fleet-overload.md) and [fleet-repair.md](fleet-repair.md) answer the last two.
+
+## The pause, on separate machines
+
+The first two runs collapsed: thousands of joins timed out while the hosts were mostly idle. The timings per second
+showed that each generator stalled at a time of its own, in the first run *before* the pause. These virtual machines
+supply untouched memory at about 220 MB/s, and a generator's heap was growing from 6 to over 16 GB. The generators
+now commit their whole heap before the first phase. The second run left no timings, because it overran its schedule.
+
+| p99 join, ms; heaps committed in advance | Before | Paused | 20 s after resuming | Killed | 15 s after the restart; commits |
+| --- | --- | --- | --- | --- | --- |
+| Run 3, two of the three generators | 291 | 3,630 | 2,921 | 647 | 878; 9,621 |
+| Run 4 | 266 | 1,978 | 4,444 | 678 | 879; 9,608 |
+| Run 5 | 662 | 1,812 | 4,198 | 1,035 | 938; 9,101 |
+
+In run 3, a time limit ended one generator before it had written its timings. Other groups' joins took at most 1.1 s
+in the first 15 s of that pause. Then each generator stalled for 2-3 s, a second apart, while the two hosts
+had over two idle cores each. The cause is unknown, so the run counts as a miss.
+
+**A host's return hurts more than its failure.** Devices return to their best-ranked host as soon as it answers.
+It is then 100,000 commits behind, and after a restart its JVM is new. A device should stay with its upstream until
+the better host has caught up with it. That changes the topology's rules, and is not built.
+
+**An alarm of the final check.** Run 5 reported one group that lacked a replicated write. The check had a bug that
+gives this result: it compared the writes only when the joiner's status changed, and a received write changes no
+status. So a donor that was behind at the moment of the join counted as a loss, and the restarted host had been up to
+13 s behind. The check also counted a failed join as a loss. It now polls within the same timeout, and reports late
+writes, missing writes and failed joins separately. The disks of that run are gone, so its cause is not proved.

@@ -64,7 +64,51 @@ half goes to parsing, hashing and encoding the two records of each entry: 45 µs
 
 **Yielding.** Repair used to drop to two groups whenever a device had joined within a second, which at 14 joins a
 second is always. It now reacts to harm: an answer slower than 20 ms on either host halves the batches. Under 60
-joins, 400 reconnects and 1,000 commits a second the new JVM is itself slow, and the refill falls to 25-41 MB/s.
+joins, 400 reconnects and 1,000 commits a second, the refill first fell to 25-41 MB/s.
+
+## A pipeline, and a real network
+
+Commit bc791e3 made four changes, which were not timed separately:
+
+- A validation thread no longer waits for its flush. Batches of 2 MB share one flush per 200 ms or 32 MB.
+- A request that waits for the copy of its own group no longer counts as load, so a refill cannot throttle itself.
+- The window halves once per round of batches, as in TCP. Before, one collector pause halved it once per batch.
+- Under load, a slot stays unused for 25 ms after each transfer.
+
+On machine B, 40,000 groups then refilled at 229 MB/s, and at 99 MB/s under the load above, with other groups' p99
+at +0% for joins and +14% for commits (one run).
+
+On separate 8-core machines, two TCP streams delivered 383 MB/s to the erased host. `dd` wrote 2.5 GB/s with direct
+I/O, but 221 MB/s through the page cache, because those machines supply untouched memory slowly.
+
+| 100,000 groups, separate machines | Received once warm, MB/s | Written, MB/s | Whole refill, MB/s |
+| --- | --- | --- | --- |
+| The pipeline, two partial runs | 210-233 | 280-362 | |
+| **Direct I/O for flushes, and compaction after 24 files instead of 4** | 180-255 | 187-299 | 177, 180, 181 |
+| The same on another pair of machines | | | 177, 182 |
+| There, with the thread pools of 9 cores | | | 160-186 (four runs) |
+
+The guess that the page cache or compaction limited the rate was wrong. The change stays, because the disk writes
+a quarter less meanwhile. The receiver's CPU is the limit: 7 of its 8 cores are busy, over 40% of the samples are Ed25519
+arithmetic, and the first five seconds of the new JVM run at half speed. The result is 47% of the network.
+
+The next step would trust two hosts instead of the signatures. If both other owners announce the digest that a copy
+has, then its entries, signatures included, are those that each of them verified. That saves two of the four checks
+here, and more in a group with many authors. It is not built.
+
+Under load the refill ran at 52-70 MB/s. Other groups' commits had spikes of 50-200 ms about every two seconds,
+often on both generators at once. That suggests collector pauses on the sources, but no log of them was kept.
+
+## Adding and draining under load
+
+Groups with connected devices used to follow a new list at the same moment. Draining one of four one-core hosts raised
+the join's p99 to 3.5-10 s. Starting with one batch, and keeping a core free of batches, gave 3.4-6.8 s. They now
+follow it at 320 groups a second, or 40 under load.
+
+With four 8-core hosts on separate machines, 8,000 groups and the load above, the join's p99 went from 227 ms to
+244 ms during an add and to 1,059 ms during the drain that followed (one run). Nearly all joins above 0.6 s fell in
+the drain's first 4 s. The repair queue had kept the limits that it reached during the add, so each repair now starts
+from the smallest ones.
 
 ## Dropping a group
 
