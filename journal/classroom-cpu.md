@@ -65,7 +65,7 @@ With 1,000 joiners and hosts, p99 fell from 10.8 s on 20 cores to 3.9 s on 32.
 Rejected on paper: batching whenever a group is large, which would delay every write of a busy group; and hedging
 later, which saves only the other hosts' handshakes and slows every failover.
 
-## Lower bound, and the remaining miss
+## Lower bound
 
 A throwaway program did only a donor's system calls, on one thread with 150 connections, without cryptography or
 protocol. One run, on a busy virtual machine:
@@ -77,8 +77,51 @@ protocol. One run, on a busy virtual machine:
 | Two fsyncs | 0.9 |
 | Sending 200 KB | 0.3 |
 
-With a handshake and three signatures that is 8 ms. A warm serving host needs 20-24 ms, so **the target is missed, and
-this bound does not excuse it**. A relayed founder, which also merges rows and builds snapshots, needs 15 ms; the likely
-reason is that its heartbeats arrive together. Loro sends none at this rate, but a host needs them to detect a
-one-way cut within the 10-second budget. The next step is therefore in the link protocol: a device could time its
-heartbeats to arrive at a phase that the host names. It was not tried.
+With a handshake and three signatures that is 8 ms. A warm serving host then needed 20-24 ms, and a relayed founder,
+whose heartbeats arrive together, 15 ms.
+
+## Fewer wake-ups
+
+A temporary switch changed the variant between rounds of one run, so that all had the same warm JVMs. Figures are the
+serving host's CPU ms and context switches per join, from the kernel's counters per thread. Each is one round, on ten
+cores of a virtual machine whose other cores were saturated; equal rounds differ by up to 2 ms.
+
+| Variant, default JVM options | Network threads | Their switches | Workers | Compiler |
+| --- | --- | --- | --- | --- |
+| None | 12.1 | 92 | 7.1 | 4.4 |
+| `TickPhase`: the host asks its peers to advance their timers until their heartbeats arrive together | 10.0 | 83 | 6.8 | 0.7 |
+| `EventLoopChooser`: sockets that open at a low rate share an event loop | 11.8 | 62 | 7.2 | 2.6 |
+| A pool wakes its most recently idle thread (commit a456d50) | 13.4 | 88 | 6.8 | 3.1 |
+| All three | 9.4 | 55 | 6.5 | 6.8 |
+| All three, and every commit is forwarded at once | 15.1 | 64 | 8.2 | 5.5 |
+
+The pool's order gained nothing measurable, and was removed. The compiler still took up to a quarter in the fifth round,
+because the benchmark started hosts without the inlining limits that `bin/dundb host` sets. With those it takes about
+1 ms from the third round on, and each packet costs more:
+
+| Variant, the launcher's options | Whole process | Network threads |
+| --- | --- | --- |
+| None | 30.4 | 17.6 |
+| All but `EventLoopChooser` | 28.1, 23.0 | 15.1, 12.0 |
+| All three | 23.9, 22.5, 21.2, 21.1 | 11.5, 10.6, 10.1, 10.5 |
+
+The neighbours matter as much as the code. Four classrooms side by side, on eight cores each, gave 19.0-22.4 ms for this
+code and 19.4-28.1 ms for the code before it. Two classrooms on ten cores each gave 15.1-16.0 ms after the first round.
+By then the phase survived a stall, and a host's pass over its sessions was shorter; neither was measured by itself.
+
+The emulator has no jitter, so it shows the most that `TickPhase` can gain. A host sends three requests per connection
+at most: without that limit, the simulator found devices that followed two busy peers and were asked forever.
+
+| Also considered | Outcome |
+| --- | --- |
+| `-XX:+UseTransparentHugePages` | 14.5-17.9 ms against 15.1-16.0 ms, side by side |
+| Two cores for the hosts alone | 19.8 ms, between rounds of 22.7 and 17.9 ms |
+| Polling the sockets on a tick | Not built: four heartbeats per wake-up need a tick of 20 ms, which every write would wait for |
+| Native epoll | Not built: outside the system call, the JDK's selector has 7% of the network threads' samples |
+| A heartbeat every 1.25 s, with the same timeout | Not built: 43% fewer packets, but one lost packet would close a connection whose round trip exceeds 0.8 s |
+
+## Which writes wait
+
+Forwarding every commit at once costs 7 ms more per join, so the batches stay. But only control records and the commits
+of devices that joined in the last 10 s now wait for one. Any other commit leaves at once, and takes them along. The
+benchmark's classroom has no such commits; each would cost about 0.07 ms per connected member.
