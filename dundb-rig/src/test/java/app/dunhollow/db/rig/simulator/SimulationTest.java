@@ -2,6 +2,7 @@ package app.dunhollow.db.rig.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.rig.cluster.Tasks;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -11,7 +12,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
@@ -43,7 +46,12 @@ class SimulationTest {
               .toList();
     }
 
-    List<String> firstLines = rows.parallelStream().map(SimulationTest::runRegressionSeed).toList();
+    // A parallel stream would leave cores idle, because a few seeds take most of the time.
+    Queue<String> firstLines = new ConcurrentLinkedQueue<>();
+    Tasks.runOnThreads(
+        Runtime.getRuntime().availableProcessors(),
+        rows.size(),
+        index -> firstLines.add(runRegressionSeed(rows.get((int) index))));
 
     assertThat(firstLines).isNotEmpty().filteredOn(line -> !line.startsWith("State")).isEmpty();
   }
