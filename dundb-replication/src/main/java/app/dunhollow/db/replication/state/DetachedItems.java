@@ -147,8 +147,11 @@ public final class DetachedItems {
     return hasTables() && store.findBytes(RecordType.UNAPPLIED.createKey(position)) == null;
   }
 
+  /** Returns false also if the rows are, or will be, replaced by a replay of the log. */
   private boolean hasTables() {
-    return state.getApplier() != null && state.getDeletion().getStage() == DeletionState.Stage.NONE;
+    return state.getApplier() != null
+        && !state.getGate().isRebuilding()
+        && state.getDeletion().getStage() == DeletionState.Stage.NONE;
   }
 
   /** Returns null for a control record. */
