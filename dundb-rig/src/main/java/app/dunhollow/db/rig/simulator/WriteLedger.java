@@ -14,6 +14,7 @@ import java.util.Set;
 final class WriteLedger {
   private final List<Write> writes = new ArrayList<>();
   private final Map<ByteString, Write> writesByEntryHash = new HashMap<>();
+  private final Map<ByteString, List<ByteString>> parentsByEntryHash = new HashMap<>();
   private final List<Integer> writeSizes = new ArrayList<>();
   private final BitSet requiredWrites = new BitSet();
 
@@ -46,6 +47,11 @@ final class WriteLedger {
     writesByEntryHash.put(entryHash, write);
   }
 
+  /** A commit that the product wrote by itself is no write, but it can be a snapshot's tip. */
+  void recordParents(ByteString entryHash, List<ByteString> parentHashes) {
+    parentsByEntryHash.put(entryHash, parentHashes);
+  }
+
   /** Returns the acknowledged writes whose last copy has not been destroyed. */
   BitSet getRequiredWrites() {
     return (BitSet) requiredWrites.clone();
@@ -70,6 +76,8 @@ final class WriteLedger {
       if (write != null) {
         found.set(write.number());
         found.or(write.seen());
+      } else {
+        found.or(findWritesWithAncestors(parentsByEntryHash.getOrDefault(entryHash, List.of())));
       }
     }
     return found;
