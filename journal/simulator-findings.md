@@ -173,7 +173,15 @@ right in kind but too wide: one revocation or replaced disk excused every device
 | An unconfirmed device without an admin may lack rows; a deleted log may stay | Justified by the rules for keys and for void deletions. | Kept. |
 
 Of the narrower checks, only the one for own writes failed: seeds 20567, 50596 and 51162, in which a demoted writer showed
-no rows during its rebuild.
+no rows during its rebuild. It now keeps its tables until the rebuild ends.
+
+| Later seeds | Cause | Fix |
+| --- | --- | --- |
+| 17194, 18117 | A machine with 32 or more peers requested an alignment of heartbeats forever. | At most three requests per connection. |
+| 17650 | A device tried to record its departure although its log did not list it, and threw. | Fixed in `ReinstatementProbe`. |
+| 201744 | A rebuilding reader took its own commits for those of a clone, and never confirmed a deletion. | It ignores them during the rebuild. |
+| 11958, 34238, 80091 | The check was wrong. A host held writes in a snapshot whose tip the ledger did not know: an unacknowledged write, or a commit that the product wrote by itself. | The ledger records such entries and their parents. |
+| 7176, 18996 | The check was wrong. After a void deletion, it misjudged when a truncated log had been replayed. | It waits for the rows that some log still holds. |
 
 ## Planted faults
 
