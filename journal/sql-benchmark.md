@@ -152,3 +152,17 @@ row and its metadata. Plain SQLite needs two.
 For one-row commits from a member, signatures are 63% of the CPU time before the flush, the merge 18% and the log's
 append 8%. So batching merges across commits could gain little, and was not built. Only a host's runs are verified by
 their last entry.
+
+## Result
+
+The [figures](../docs/sql-performance.md) are from a4f965c for 2,000 rows and d8acbec for 1,000,000. Sixteen writers and
+bulk remote changes to a small table now meet their targets. Two misses remain.
+
+- **One-row commit at 2,000 rows, 1.55-1.58.** DunDB adds 120-145 microseconds at either size, so the ratio depends on the
+  reference: with 1,000,000 rows it is 1.45-1.47. This is not a roofline. The profile is flat; the largest untried item is
+  the metadata's page, and buffering it would only move its cost from the median to every hundredth commit.
+- **Remote changes at 1,000,000 rows.** Plain SQLite alone reaches 67,000 to 105,000 rows per second, so the target leaves
+  nothing for transfer, versions and the log. DunDB is at 41% of that bound for updates and 66% for inserts.
+
+A commit of 10,000 inserts into the small table went from 1.59 to 1.99, and the signed log, whose code is unchanged, from
+1.18 to 1.60. That points to the machine or the order of operations, but the cause was not isolated.
