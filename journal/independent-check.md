@@ -1,106 +1,134 @@
 # Independent check of the promises
 
-The project's tests share their authors' assumptions. For this check, someone who had written none of the code
-drove `bin/dundb` over HTTP with separate Python scripts and a separate SOCKS5 proxy, and read the code only after
-the first failures. The scripts are not kept; each fixed fault has a Java test. The machine had 8 cores at a load
-average of 12-85, so all times are pessimistic.
+The project's tests share their authors' assumptions. For this check, a model that had written none of the code listed
+the promises and wrote a checker from the manual alone. Only then did it read the implementation. The checker is a set of
+Python scripts with its own SOCKS5 proxy, which use `bin/dundb`, HTTP and the command line. It is not in the
+repository; the Java tests named below keep its findings fixed.
+
+The random faults found no lost write. **Both losses were found by reading the code for cases that the random faults
+do not include**, such as an `OutOfMemoryError`, and then provoking those on real processes.
 
 ## Promises
 
 | Promise | Check |
 | --- | --- |
-| An acknowledged write reaches every member | After each round, every acknowledged insert, update and delete is in effect on all devices. |
-| A joiner refuses writes until it has synced | Execute, schema, seed and invite return 503 offline; execute also after `kill -9`. After its first acknowledgement, each of 40 joiners holds the 2,000 earlier rows. |
-| A synced device writes at once after a restart | A device that has acknowledged once never returns an error status again, also if restored or cut off. |
-| A device reads its own writes | A query follows each acknowledged insert. |
-| Rows are equal within 10 s of a heal | The time until a checksum of the busiest table agrees; then a comparison of all tables. |
-| A commit is atomic | Each insert and delete covers two tables, whose keys must match after each round. |
-| Roles, expiry, revocation, use limits and removal hold | 13 devices, with hosts, with only a relay, and with only the founder listening. |
-| Bad input gets a clear error and changes nothing | About 100 statements and request bodies, and requests past the size limits at `-Xmx256m`. |
-| Hosts and logs hold no row value or invitation | A search of their files. |
+| An acknowledged write reaches every member | Each transaction also inserts its id. Only a write that was not yet `replicated` when its disk was erased or restored may be absent. |
+| A joiner acknowledges nothing before it has synced | Each refusal is retryable. The first acknowledged transaction reads every id that the inviter held. |
+| A synced device writes at once after a restart | It is never refused again, also offline or restored, unless it was removed or demoted. |
+| A device reads its own writes | A query follows each acknowledgement, and the count of ids never falls. |
+| Rows are equal within 10 s of a heal | The time until the counts agree; then all tables, the schema and the members are compared. |
+| A commit is atomic | Each id goes into two tables, whose counts must match in every read. |
+| Rows follow the merge rules | A model gives each cell's value. A value that was knowingly overwritten never wins. |
+| A value that loses is a conflict of its author | Checked for 80 cells with skewed, concurrent updates. |
+| A drop removes exactly the rows that its author saw | The dropping transaction reads them first. |
+| A retry with an idempotency key runs once | Requests with a key and an unknown outcome are repeated. |
+| A removed device reads nothing later, and delivers its writes when invited again | Its rows are compared with the remover's later writes. |
+| Hosts, relays and logs see no row or invitation | A search of their files and of all traffic. |
+| Hosts can be erased, restored, added, drained and replaced under load | No loss, and `fleet status` settles. |
+| Roles, expiry, use limits, recovery, quota, deletion and fleet moves hold | Directed scenarios. |
+| SQL behaves as in SQLite, and merging never fails | Random transactions against SQLite itself; 11 races of definitions and values; 22 unusual definitions. |
+| A full or failing disk loses nothing, and writing resumes | `write` returns ENOSPC, or `fsync` EIO, through a preloaded library, on a device and on a host. |
+| Wrong clocks, large commits, live queries, idle groups | Clocks at 1970 and a year ahead; 30 MiB at `-Xmx256m`; no disk write or descriptor growth. |
 
 ## Faults under load
 
-Eight devices write about 20 tables and create new ones concurrently. Each round has six seeded faults: `kill -9`,
-SIGSTOP, silent cuts of machines or links, resets, and erased or restored host disks. From the third round, one
-device is also erased, restored or cloned before each round.
+Six devices write two groups with random schemas, one on three hosts and one without hosts, through two relays and
+direct connections. Each round has two to five faults and a one-way delay of 50 to 900 ms: SIGKILL, SIGSTOP, silent,
+reset and one-way cuts, erased, restored and cloned devices, one or all hosts erased or restored, removals, demotions, key
+rotations and host list changes. The workload creates, alters and drops tables, and causes snapshots. The seed does not
+fix the schedule, which also depends on timing.
 
-| Build | Topology | One-way delay | Rounds | Live acknowledged inserts | Lost, revived or partial | Time to heal | Load |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| Before the fixes | 3 hosts | 100 ms | 4 | 3,793 | 0 | 1.7-8.5 s | 30-85 |
-| Before | Relay only | 200 ms | 7 | 2,115 | 0 | 4.6-6.9 s, **10.7 s and 57.6 s** | 28-61 |
-| After (a9136d2) | 3 hosts | 100 ms | 8 | 5,756 | 0 | 1.3-7.0 s | 27-39 |
-| After | Relay only | 200 ms | 6 | 2,303 | 0 | 2.3-4.7 s | 31-37 |
-| After | 3 hosts | 900 ms | 6 | 3,321 | 0 | 5.6-9.8 s | 12-22 |
+The machine had 8 cores and other work, so the times are pessimistic. A heal counts if no device had to join or be
+promoted in it.
 
-The two late rounds ran at loads of 55 and 61, and during the second even local writes stalled. The same seed took
-3.4 s and 3.7 s at a load of 37. Overload is the likely cause, but that was not proved, and no fix below addresses it.
+| Commit, seed | Rounds | Acknowledged writes | Safety violations | Heals over 10 s | Slowest heal | Load average |
+| --- | --- | --- | --- | --- | --- | --- |
+| `9f87b83`, 9101 | 8 | 5,849 | 0 | **2 of 7** | 15.9 s | 31-71 |
+| `6bcdac0`, 9102; ended by the drained host below | 3 | 1,848 | 0 | 0 of 3 | 6.4 s | 28-40 |
+| `6bcdac0`, 9103 | 25 | 12,644 | 0 | **4 of 16** | 89.1 s | 14-87 |
+| `d0a473b`, 9104 | 30 | 17,099 | 0 | 0 of 15 | 6.0 s | 19-50 |
+| `c61c106`, 9105 | 18 | 10,918 | 0 | 0 of 8 | 7.6 s | 23-47 |
+| `ef52926`, 9201; after all fixes below | 36 | 22,713 | 0 | **3 of 28** | 21.8 s | 13-40 |
+| `178380d`, 9202 | 18 | 11,172 | 0 | 0 of 13 | 5.1 s | 7-34 |
 
-With silent cuts alone (0.3-20 s long, 900 ms of delay, seven cuts per topology), rows were equal after 6.1-8.2 s
-with hosts and 3.4-5.7 s through a relay.
+In the 89 s heal, the links of most processes timed out in the same second, which points at the checker's proxy. From
+seed 9104 on, the proxy had priority over the JVMs and measured its own stalls. The first six late heals were not
+traced further.
 
-Forty simultaneous joiners through `rig relay --delay-ms 50-900 --drop-after-s 20` had their first write
-acknowledged after 4.5-7.6 s. Under a file size limit, refused writes left no rows, and both writing and syncing
-resumed once it was lifted. 64-bit integers, negative zero, BLOBs, NUL and astral characters replicated exactly. A
-256 MiB node took 10,000 statements of 16 MiB in one request, streamed a million rows, and joined that group.
+In each late heal of seed 9201, the last device had been restored from a backup and lacked 5,700 to 11,700 commits. The
+guarantees allow for a backlog's transfer time. But in one of them, which combined a drained host with 900 ms of delay,
+the other devices also took up to 14.1 s. The proxies carried 102 to 199 MB in those heals, which suggests that a restored
+device receives its backlog from several peers. Counting its bytes per session is the next step.
+
+A first run of seed 9201 ended in its second round: a paused node shut down in an orderly way when it resumed. Only a
+signal causes that, the checker sent none, and a 32 s pause did not reproduce it. The sender is unknown.
+
+As a control, the checker was told to require even unreplicated writes, and a cut-off device was erased. It reported 16 lost
+writes. All directed scenarios passed on `ef52926`, apart from the open items below. That commit also wrote the first
+archive of `StoredDataTest`, which fails if a device's WAL in it is truncated.
 
 ## Faults found and fixed
 
 | Fault | Cause | Fix | Test |
 | --- | --- | --- | --- |
-| Without hosts, a reader's link invitation never finished. | Only the inviter could admit, and a reader cannot be a donor. | The invitation names up to two other writers, which admit on its behalf. | `HostlessInvitationTest` |
-| Without hosts, no invitation of a member without an address worked. | The inviter was the only donor. | The same. Those writers also serve an ordinary invitation while the inviter is offline. | `HostlessInvitationTest` |
-| Other statements under a used idempotency key were acknowledged, and never ran. | Only the key was stored. | A hash of the statements is stored too, and a mismatch is a 400. | `TransactionTest` |
-| `ensureSchema` failed on a reader with nothing missing, although apps call it at every start. | The role was checked before the changes were known. | `ensureSchema` and `seed` refuse a reader only if they have changes. | `TransactionTest` |
-| From reading the code: after a kill between write and fsync, a commit could be confirmed from the page cache. | SQLite's WAL recovery does not sync. | Opening a group runs a checkpoint. | `GroupDatabaseTest` checks the checkpoint, not a power loss. |
+| **Loss.** A node with 150 MiB of heap never got the rows of a 25 MB commit, also after a restart, and reported `caught_up`. | The commit loop caught only `RuntimeException`. After an `OutOfMemoryError`, the next flush stored the frontier without the entry. | An `Error` discards the unflushed changes, and appears in the status. | `LogRecoveryTest` |
+| **Loss.** With the hosts unreachable, two members each called `forget(false)`, and a write was gone. | Only a device's own commits counted. | A member of a hosted group must be `replicated`. | `HostedGroupTest` |
+| **Wrong data.** Import turned Latin-1 text into U+FFFD. A UTF-16 file got a garbled error. | Lenient decoding. | Both are refused by name. | `ImportExportTest` |
+| **Wrong result.** Deleting parent 1 left a child that held the text `'1'`. | The insert compared with the parent's affinity, and the delete did not. | Both do. | `ReferenceAffinityTest` |
+| **Wrong result.** `syncOnce` returned true after `leave`, with writes unsent. | `REMOVED` ended every wait. | It waits for the commits. | `MemberManagementTest` |
+| After one failed fsync, a host stored nothing more, and stayed ready. | RocksDB is read-only until it is reopened. | The host exits. With a full disk it is neither ready nor settled. | `RocksDbEngineTest`; the exit only by script |
+| An index with 600 terms and a concurrent 2 MB value stopped a device's sync. | The index entry exceeded SQLite's 1 GB. | At most 30 terms. | `SchemaEvolutionTest` |
+| Export failed after two members had created one table with different keys. | It ran an index that the merge had skipped. | It exports the indexes that exist. | `ImportExportTest` |
+| `ensureSchema` failed at every start after a view had lost its name to a table. | It took the merge's result for the app's mistake. | It skips that view or index. | `SchemaEvolutionTest` |
+| A drained host could not start with an empty disk, although the manual says to keep it running. | Its key was in no list. | `--listen` suffices. | `HostTest` |
+| With 48 writers, a healthy device logged 44 corrupt records. | Commits that are signed during their fsync had left the cache, and were not yet in the store. | The sender also reads the write buffer. | `UnsignedCommitsTest` |
+| SQLite's temporary directory was set at each open. | Its manual forbids that while other threads use SQLite. | It is set once. | None; no failure was observed |
 
-Letting a reader serve its own linked device was rejected, because a joiner accepts every commit from its donor, and
-a reader cannot vouch for a removed writer.
+Reopening RocksDB inside the process was rejected. It would drop imports that bypass the write-ahead log while their
+flush still succeeds, and a restart already makes a host catch up.
 
-A batch of eight 50 MB results also exhausted the heap. A separate change has since limited the sum of a batch's
-results.
+### Earlier checks
 
-## Open after the first check
+Two shorter checks, up to `95888ea`, ran 31 rounds with 17,000 inserts and no loss. They fixed these:
 
-- 32 concurrent queries of 5 MB rows exhausted a 256 MiB heap: 19 failed, and the node kept serving. Request bodies
-  have a shared memory budget, but responses do not.
-- An UPDATE or DELETE of more than 100,000 rows is refused with 413, and so is an UPDATE of one column in 100,000
-  rows of 15 columns. These are the documented limits, but they are below the stress size of a million rows.
-- Without hosts, an invitation names only the writers that existed when it was created. If none of them, nor the
-  inviter, is reachable, the joiner stays in `CONNECTING` with no `last_error`.
-- A retry with an idempotency key returns the commit id, but not the first call's results.
-- From reading the code: a group whose SQLite file cannot be opened can be neither forgotten nor joined again through
-  the API. The file has to be moved away by hand.
-- A host with `--metrics` logs a Micrometer warning at each start, and `rig relay` logs stack traces if devices dial
-  during its shutdown.
-
-Not checked: power loss, a full disk (507), wrong clocks, one-way cuts, corrupted records, `demo`, and more than 41
-devices in a group. `up` was only started and stopped.
-
-## Second check: rowid tables, drops and deletion
-
-A model that had written none of the code drove commit `95888ea` over HTTP, with three or four `node` processes at
-`-Xmx256m`, direct connections and no hosts. It read the capture path, the row storage, and the classes for deletions,
-drops and use limits, but not the merger or the snapshot code. Each check ran once.
-
-| Check | Result |
+| Fault | Test |
 | --- | --- |
-| 4,680 random transactions (1,975 accepted) in eight groups: key updates, REPLACE, upserts, cascades, ADD COLUMN, DROP and CREATE. Three rounds of offline edits with `kill -9`, then a late joiner and concurrent edits. | Equal rows on all devices. No oracle checked which write won. |
-| Writes to the rowid as `oid` or `'rowid'` | Refused. |
-| DROP of 120,000 and 180,000 rows: with other writes in its transaction, `kill -9`, concurrent edits, or a new table of that name | A polling peer saw no partial state. The concurrent insert stayed, and the update became a conflict. |
-| Idempotent retries after `kill -9`, and of a batch without changes | The first results. |
-| A deletion by a removed admin, with `kill -9` before it was voided | All rows returned, an unsent write included. |
-| A DROP by an admin who had become a reader | The table returned empty on every device, as documented. |
-| An inviter restored from before the only use of its invitation | The second joiner was rejected. |
-| Transactions, seeds and results past their limits, also eight at once | 413, and no `OutOfMemoryError`. |
-| At `3eb1327`: the tutorial in an empty directory after an install from a `file://` clone; `demo` from the unpacked archive | Both passed. |
+| Without hosts, the invitations of a reader, or of a member without an address, never finished. | `HostlessInvitationTest` |
+| Other statements under a used idempotency key were acknowledged, and never ran. | `TransactionTest` |
+| `ensureSchema` failed on a reader with nothing missing. | `TransactionTest` |
+| After a kill between write and fsync, a commit could be confirmed from the page cache. | `GroupDatabaseTest` |
+| A deleted group's file kept the results of idempotent batches. | `MemberManagementTest` |
 
-**Fixed.** After the first step of a deletion, the SQLite file still held the result rows of idempotent batches in
-plain text. They are now erased with the tables, and `MemberManagementTest` fails without that. A retry after a void
-deletion therefore returns the commit id without results.
+## The code against its dependencies
 
-**Not fixed by this check:**
+About half of the main code of the device, the host and the relay was read. The rules that resolve membership and the
+snapshot codecs were not.
 
-- An INSERT ... SELECT of 3.5 GB was refused only after 9-10 s. One of 700 MB first wrote a temporary file of that
-  size, so the transaction limit does not bound SQLite's temporary files.
-- `SELECT oid FROM t` returns the device's own rowid, although `rowid` is refused.
+| Dependency | Compared | Mismatch |
+| --- | --- | --- |
+| SQLite | WAL with `synchronous=FULL`, recovery, checkpoints, rollback after errors, size limits, text encoding, affinity | Four, above |
+| RocksDB | Synced, unsynced and unlogged writes, iterator status, use after close, background errors | One, above |
+| Netty | Bounded writes, paused reads, frame limits, buffer release | None |
+| Noise | IK, the nonce format, 65,535-byte messages, small-order keys, a replayed first message | None |
+| SOCKS5, WebSocket | Credential lengths, remote name resolution, frame limits, pings under backpressure | None |
+| zstd, Protocol Buffers | A bound on the content size before allocation; bounds on messages before parsing | None |
+
+## Open
+
+The second, third and seventh follow from the code or the manual; the others were observed.
+
+- **A row whose bytes change on a device's disk is not detected there**, and that device's next snapshot gives the wrong value
+  to joiners. Only log records have checksums. A fix needs a checksum per row, and a replay of the log as the repair.
+- Without hosts, a write is lost if its author and the one member that stored it both forget the group. The second cannot
+  know of the first.
+- An expired invitation still gets new keys until it is revoked, so its holder can decrypt with a host's help. The
+  threat model says so. Withholding the keys would gain little, because that host could also admit the holder.
+- A device whose heap is too small for a commit stays behind, with `STORAGE_FAILURE` in its status. A 25 MB commit
+  needed over 176 MiB.
+- Past the quota, the other members report `caught_up` without the refused writes.
+- A joiner that reaches nobody stays in `CONNECTING` with no `last_error`.
+- One transaction changes at most 100,000 rows.
+- Each SIGKILL of a node leaves sqlite-jdbc's 1 MB library in the temporary directory.
+
+Not checked: power loss, `wss`, LAN discovery, JDBC, Android, limited bandwidth, the 30-day retentions, and groups of more
+than seven running devices.
