@@ -46,12 +46,16 @@ generators were near saturation at 11,000. Below the peak, huge pages saved 4-9%
 | Run 3 | 3,203 | 2,915 | 2,752 | 2,736 |
 
 The host's CPU stayed constant, so 5-15% of it was wasted. A socket waited 160 ms in that backlog, in which its
-device can dial again or give up. The backlog is now 64 sockets per core, and at least 256.
+device can dial again or give up. The backlog is now 64 sockets per core, and at least 256. That change is
+not measured.
 
 ## When the network saturates first
 
 The separate machines pass all packets through a single-threaded tunnel. With an 8-core host, that thread reached
 a whole core while the host used under five, so these runs measure a congested link and not the host's capacity.
+
+The joins and the three-core host used `bin/bench-fleet-machines overload` with three generators, other rates, and
+15,000 groups of 35 KiB or 21,000 of 1 KiB.
 
 | Eight cores, one run each | Served per second, by the rate offered |
 | --- | --- |

@@ -108,7 +108,7 @@ follow it at 320 groups a second, or 40 under load.
 With four 8-core hosts on separate machines, 8,000 groups and the load above, the join's p99 went from 227 ms to
 244 ms during an add and to 1,059 ms during the drain that followed (one run). Nearly all joins above 0.6 s fell in
 the drain's first 4 s. The repair queue had kept the limits that it reached during the add, so each repair now starts
-from the smallest ones.
+from the smallest ones. That change is not measured.
 
 ## Dropping a group
 
