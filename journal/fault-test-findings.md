@@ -67,13 +67,13 @@ The unconfirmed explanation is that slow handshakes outlive their attempts, whos
 
 These three findings led to [member-search.md](member-search.md) and [backlog-sources.md](backlog-sources.md).
 
-## Open: two late heals in the first full hour
+## Two late heals in the first full hour
 
 With those changes (commit 81e88eb, seed 3), the first 85 heals were in time. Rounds 85 and 93 were late in three
 groups, on one or two devices each, when a device held about 45 groups. Nothing was lost. During round 85 a second
 fault test was running on the same machine. During round 93 the 16 monitored cores were saturated, partly by
-idle-priority work, so that does not show what the devices needed. The cause was not established. The next step is a
-run alone on the machine, with a profile of a restarted process: it opens and dials for all of its idle groups at once.
+idle-priority work, so that does not show what the devices needed. The cause was the
+[member search of idle groups](member-search.md#idle-groups). With that changed, the same seed ran for an hour without a late heal.
 
 ## Slow first writes of a new JVM on an overloaded machine
 

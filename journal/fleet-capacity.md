@@ -156,7 +156,7 @@ gives this result: it compared the writes only when the joiner's status changed,
 status. So a donor that was behind at the moment of the join counted as a loss, and the restarted host had been up to
 13 s behind. The check also counted a failed join as a loss. It now polls within the same timeout, and reports late
 writes, missing writes and failed joins separately. The disks of that run are gone, so its cause is not proved.
-Three small runs on one machine, with a paused or killed host, had no late and no missing write. Three reruns at the
+Four small runs on one machine, with a paused or killed host, had no late and no missing write. Three reruns at the
 stress load missed their start time on a machine whose other tenants withheld ten cores.
 
 On the 32-core machine, with 6 cores per host and two generator processes, the join's p99 was 1,237 ms before the

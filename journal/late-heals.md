@@ -27,7 +27,8 @@ Times after a fix are rounded up to the check's 500 ms. The first six fixes were
 
 ## What remains
 
-The tail has many causes, each about once in 100,000 seeds. A search of the seeds 200,000-225,000 that have 900 ms on every
+The tail has many causes, each about once in 100,000 seeds. The fixes were guided by seeds 1-100,000, so that range
+understates it. A search of the seeds 200,000-225,000 that have 900 ms on every
 link, after the first six fixes, found two more that were not fixed. Both had 1 Mbit/s links, with about a third of the
 directions cut or a clone. In 209410 (12.1 s) a device first had to learn a new host list from a former host, and then dial
 again. In 214074 (11.1 s) a clone caused a false assumption on a congested link.

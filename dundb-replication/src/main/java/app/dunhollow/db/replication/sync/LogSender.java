@@ -281,7 +281,7 @@ final class LogSender {
     }
   }
 
-  /** A peer is further along this machine's own chain only if this disk was restored or cloned. */
+  /** A peer ahead on this machine's own chain, or two instances of an author, indicate a fork. */
   private boolean mayHaveForked(ChainId chain) {
     return (chain.author().equals(context.self) || hasConnectedClones(chain.author()))
         && estimateBacklogBytes() <= MAX_FORK_RESEND_BYTES;
