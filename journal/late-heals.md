@@ -32,3 +32,6 @@ understates it. A search of the seeds 200,000-225,000 that have 900 ms on every
 link, after the first six fixes, found two more that were not fixed. Both had 1 Mbit/s links, with about a third of the
 directions cut or a clone. In 209410 (12.1 s) a device first had to learn a new host list from a former host, and then dial
 again. In 214074 (11.1 s) a clone caused a false assumption on a congested link.
+
+On real processes, the hostless heal after 300 s of isolation took 9.6 s in one run and 11.0 s in another, although the second
+machine was then running no other heal and no simulator. So contention from outside does not explain it. It has not been traced.
