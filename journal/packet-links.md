@@ -73,3 +73,9 @@ server's wait is still in it.
 | CUBIC | 3.4 / 3.9 | 10.2 / 21.6 | 67 / 81 | 206 / 256 | 76 / 88 | 15.7 / 16.1 |
 | BBR | 3.4 / 3.8 | 5.5 / 6.9 | 15.2 / 33 | 36 / 61 | 37 / 41 | 15.6 / 16.1 |
 | The better median, without that wait | 2.7 | 4.6 | 14.5 | 35 | 37 | 14.8 |
+
+## Why several machines
+
+One 32-core machine left two questions. Which misses of the matrix are the product's, and which come from cells that
+compete for cores (a relayed cell took 4.2 s alone and 11.4 s beside others)? And do 100,000 simulator seeds pass, which
+would take that machine hours? So each cell, and each range of seeds, runs on an 8-core machine of its own.
