@@ -66,10 +66,13 @@ final class ConvergenceCheck {
             * groups.stream()
                 .mapToLong(healed -> new LostRecords(healed.connectivity()).countReplicas())
                 .sum();
-    awaitDeliveries(
-        pathDelayMillis -> budget.computeLimitMillis(pathDelayMillis) + recoveryMillis, workload);
+    long slackMillis =
+        awaitDeliveries(
+            pathDelayMillis -> budget.computeLimitMillis(pathDelayMillis) + recoveryMillis,
+            workload);
     if (recoveryMillis == 0) {
-      world.trace.recordHeal(getElapsedMillis());
+      world.trace.recordHeal(
+          new SeedResult.Heal(healMillis, getElapsedMillis(), slackMillis, fullyHealed));
     } else {
       world.trace.countState(RareState.HEAL_WITH_LOST_RECORD);
     }
@@ -80,7 +83,9 @@ final class ConvergenceCheck {
     awaitDeliveries(pathDelayMillis -> timeoutMillis, () -> {});
   }
 
-  private void awaitDeliveries(LongUnaryOperator computeLimit, Runnable workload) {
+  /** Returns the least time that any delivery had left, rounded down to the poll interval. */
+  private long awaitDeliveries(LongUnaryOperator computeLimit, Runnable workload) {
+    long slackMillis = HealBudget.PROMISED_MILLIS;
     for (List<Delivery> pending = listPending(computeLimit);
         !pending.isEmpty();
         pending = listPending(computeLimit)) {
@@ -90,8 +95,10 @@ final class ConvergenceCheck {
           remainingMillis > 0, () -> describeLateHeal(next, computeLimit));
       workload.run();
       world.scheduler.advanceTime(Math.min(POLL_MILLIS, remainingMillis));
+      slackMillis = Math.min(slackMillis, Math.max(0, next.limitMillis() - getElapsedMillis()));
     }
     world.trace.logEvent("converged after " + getElapsedMillis() + " ms");
+    return slackMillis;
   }
 
   private String describeLateHeal(Delivery late, LongUnaryOperator computeLimit) {

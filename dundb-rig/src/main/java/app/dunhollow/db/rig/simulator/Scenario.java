@@ -2,6 +2,7 @@ package app.dunhollow.db.rig.simulator;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The parameters that a seed determines before its first event.
@@ -29,8 +30,11 @@ record Scenario(
     List<Fault> faults) {
   private static final int MAX_MACHINE_COUNT = 40;
 
-  /** The rare long outage is drawn from {@code rareChoices}, so that it shifts no other draw. */
-  static Scenario generate(Choices choices, Choices rareChoices, int minDeviceCount) {
+  /** The rare long outage is drawn from a separate stream, so that it shifts no other draw. */
+  static Scenario generate(long seed, Choices choices, Map<Feature, Choices> features) {
+    Choices rareChoices = new Choices(~seed);
+    Choices sizeChoices = features.get(Feature.MANY_DEVICES);
+    int minDeviceCount = sizeChoices == null ? 0 : sizeChoices.drawInt(11, 18);
     int hostCount = choices.pickOne(List.of(0, 0, 1, 3, 3));
     int maxDelayMillis = choices.pickOne(List.of(50, 450, 900, 900));
     return new Scenario(

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param features those that the seed enabled
  * @param traceHash covers every action, and the time and content of every disk commit
- * @param slowestHealMillis the longest convergence to which the 10-second budget applied
+ * @param heals those to which the 10-second budget applied
  */
 public record SeedResult(
     long seed,
@@ -17,10 +17,18 @@ public record SeedResult(
     @Nullable Failure failure,
     long traceHash,
     long virtualMillis,
-    long slowestHealMillis,
+    List<Heal> heals,
     Map<RareState, Long> stateCounts) {
   /** The first violated invariant of a seed. */
   public record Failure(Invariant invariant, String detail) {}
+
+  /**
+   * One heal that ended within its budget.
+   *
+   * @param slackMillis the least time that the delivery of any write had left
+   * @param complete whether all links worked afterward
+   */
+  public record Heal(long startMillis, long durationMillis, long slackMillis, boolean complete) {}
 
   SeedResult withFailure(Invariant invariant, String detail) {
     return new SeedResult(
@@ -29,7 +37,7 @@ public record SeedResult(
         new Failure(invariant, detail),
         traceHash,
         virtualMillis,
-        slowestHealMillis,
+        heals,
         stateCounts);
   }
 }

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -61,6 +62,16 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--only", description = "Skips the seeds that do not enable this feature.")
   @Nullable Feature requiredFeature;
 
+  @Option(
+      names = "--min-delay",
+      description = "Skips the seeds that allow a one-way delay below this, in ms.")
+  int minDelayMillis;
+
+  @Option(
+      names = "--min-slack",
+      description = "Prints each heal that leaves less than this of its budget, in ms.")
+  long minSlackMillis = 1_000;
+
   @Spec @Nullable CommandSpec spec;
 
   @Override
@@ -72,7 +83,7 @@ public final class SimulateCommand implements Callable<Integer> {
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.app.dunhollow.db", "error");
     SignatureCache.setSlotCount(SIGNATURE_CACHE_SLOT_COUNT);
     PrintWriter output = requireNonNull(spec).commandLine().getOut();
-    SimulationReport report = new SimulationReport(output);
+    SimulationReport report = new SimulationReport(output, minSlackMillis);
     long startNanos = System.nanoTime();
     Path directory =
         Files.isWritable(MEMORY_DIRECTORY)
@@ -99,8 +110,9 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   private boolean isSelected(long seed) {
-    return requiredFeature == null
-        || Feature.selectFeatures(seed, getFeatures()).containsKey(requiredFeature);
+    Map<Feature, Choices> features = Feature.selectFeatures(seed, getFeatures());
+    return (requiredFeature == null || features.containsKey(requiredFeature))
+        && Scenario.generate(seed, new Choices(seed), features).minDelayMillis() >= minDelayMillis;
   }
 
   private Set<Feature> getFeatures() {

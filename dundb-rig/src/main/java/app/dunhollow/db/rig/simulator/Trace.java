@@ -1,6 +1,7 @@
 package app.dunhollow.db.rig.simulator;
 
 import app.dunhollow.db.core.runtime.Clock;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -13,8 +14,8 @@ final class Trace {
   private final Clock clock;
   private final @Nullable Consumer<String> output;
   private final Map<RareState, Long> stateCounts = new EnumMap<>(RareState.class);
+  private final List<SeedResult.Heal> heals = new ArrayList<>();
   private long hash;
-  private long slowestHealMillis;
 
   Trace(Clock clock, @Nullable Consumer<String> output) {
     this.clock = clock;
@@ -55,10 +56,11 @@ final class Trace {
     }
   }
 
-  void recordHeal(long durationMillis) {
-    slowestHealMillis = Math.max(slowestHealMillis, durationMillis);
-    countStateIf(durationMillis > 8_000, RareState.HEAL_ABOVE_EIGHT_SECONDS);
-    countStateIf(durationMillis > HealBudget.PROMISED_MILLIS, RareState.HEAL_ABOVE_TEN_SECONDS);
+  void recordHeal(SeedResult.Heal heal) {
+    heals.add(heal);
+    countStateIf(heal.durationMillis() > 8_000, RareState.HEAL_ABOVE_EIGHT_SECONDS);
+    countStateIf(
+        heal.durationMillis() > HealBudget.PROMISED_MILLIS, RareState.HEAL_ABOVE_TEN_SECONDS);
   }
 
   SeedResult createResult(long seed, Set<Feature> features, SeedResult.@Nullable Failure failure) {
@@ -68,7 +70,7 @@ final class Trace {
         failure,
         hash,
         clock.getMonotonicMillis(),
-        slowestHealMillis,
+        List.copyOf(heals),
         stateCounts);
   }
 }

@@ -56,10 +56,7 @@ final class World {
     this.directory = directory;
     choices = new Choices(seed);
     features = Feature.selectFeatures(seed, candidateFeatures);
-    Choices sizeChoices = features.get(Feature.MANY_DEVICES);
-    scenario =
-        Scenario.generate(
-            choices, new Choices(~seed), sizeChoices == null ? 0 : sizeChoices.drawInt(11, 18));
+    scenario = Scenario.generate(seed, choices, features);
     network = new VirtualNetwork(scheduler, choices.createRandom());
     trace = new Trace(scheduler, traceOutput);
   }
