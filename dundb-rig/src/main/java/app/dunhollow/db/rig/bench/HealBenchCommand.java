@@ -43,7 +43,6 @@ final class HealBenchCommand implements Callable<Integer> {
   private static final int RELAY_COUNT = 2;
   private static final int DEVICES_PER_PROCESS = 20;
   private static final double PROMISED_SECONDS = 10;
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   /** Which machines exist besides the members and two relays. */
   enum Scenario {
@@ -143,6 +142,7 @@ final class HealBenchCommand implements Callable<Integer> {
       List<EmulatedDevice> members =
           testbed.startDeviceProcesses("member", memberCount, DEVICES_PER_PROCESS, List.of());
       NotesGroup group = prepareGroup(testbed, members);
+      group.watchDevices(members);
       for (int seconds : partitionSeconds) {
         Tasks.sleep(Duration.ofSeconds(settleSeconds));
         Shape shape = Shape.values()[heals.size() % Shape.values().length];
@@ -196,8 +196,7 @@ final class HealBenchCommand implements Callable<Integer> {
     partition.cancel();
     List<Double> memberSeconds =
         Tasks.mapInParallel(
-            memberCount,
-            index -> group.awaitAllCommits(members.get(index), healNanos, POLL_INTERVAL));
+            memberCount, index -> group.awaitAllCommits(members.get(index), healNanos));
     Heal heal =
         new Heal(
             seconds,

@@ -1,13 +1,16 @@
 package app.dunhollow.db.rig.bench;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.rig.cluster.DeviceClient.Statement;
 import app.dunhollow.db.rig.cluster.EmulatedDevice;
 import app.dunhollow.db.rig.cluster.Tasks;
 import app.dunhollow.db.rig.dataset.ValueGenerator;
-import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -24,6 +27,7 @@ final class NotesGroup {
   private final String groupId;
   private final String invitation;
   private final AtomicLong commitCount = new AtomicLong();
+  private final Map<String, CountWatcher> watchersByName = new ConcurrentHashMap<>();
 
   NotesGroup(EmulatedDevice founder) {
     groupId = founder.client().createGroup("notes", SCHEMA);
@@ -66,21 +70,22 @@ final class NotesGroup {
     commitCount.incrementAndGet();
   }
 
+  /** Starts the live queries that {@link #awaitAllCommits} needs. */
+  void watchDevices(List<EmulatedDevice> devices) {
+    devices.forEach(
+        device ->
+            watchersByName.put(
+                device.getName(), new CountWatcher(device, groupId, "SELECT count(*) FROM notes")));
+  }
+
   /**
-   * Polls {@code device} until it holds every acknowledged commit.
+   * Waits until {@code device} holds every acknowledged commit.
    *
-   * @return the seconds from {@code startNanos} to that response; infinite after a timeout
+   * @return the seconds from {@code startNanos} to that result; infinite after a timeout
    */
-  double awaitAllCommits(EmulatedDevice device, long startNanos, Duration pollInterval) {
-    while (System.nanoTime() - startNanos < EmulatedDevice.SETUP_TIMEOUT.toNanos()) {
-      long noteCount =
-          device.client().queryRows(groupId, "SELECT count(*) FROM notes").path(0).path(0).asLong();
-      if (noteCount == commitCount.get()) {
-        return (System.nanoTime() - startNanos) / 1e9;
-      }
-      Tasks.sleep(pollInterval);
-    }
-    return Double.POSITIVE_INFINITY;
+  double awaitAllCommits(EmulatedDevice device, long startNanos) {
+    return requireNonNull(watchersByName.get(device.getName()))
+        .awaitCount(commitCount.get(), startNanos);
   }
 
   boolean haveEqualRows(List<EmulatedDevice> devices) {

@@ -36,7 +36,6 @@ import picocli.CommandLine.Option;
 final class ReconnectBenchCommand implements Callable<Integer> {
   private static final int HOST_COUNT = 3;
   private static final int DEVICES_PER_PROCESS = 100;
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
   /** Outlasts the minimum interval between dials, which the previous round has started. */
   private static final int DEFAULT_OUTAGE_MILLIS = 1_100;
@@ -176,6 +175,7 @@ final class ReconnectBenchCommand implements Callable<Integer> {
     List<EmulatedDevice> members =
         testbed.startDeviceProcesses("member", memberCount, DEVICES_PER_PROCESS, List.of());
     group.addMembers(members, random);
+    group.watchDevices(members);
     return new Setup(testbed.getNetwork(), group, writer, members);
   }
 
@@ -208,9 +208,11 @@ final class ReconnectBenchCommand implements Callable<Integer> {
     setup.members().forEach(member -> pollCaughtUp(member, groupId, false));
     Tasks.sleepUntil(healNanos);
     machines.forEach(EmulatedMachine::resetCounters);
+    long startNanos = System.nanoTime();
     partition.cancel();
     return Tasks.mapInParallel(
-        memberCount, index -> measureCatchUp(setup.group(), setup.members().get(index)));
+        memberCount,
+        index -> measureCatchUp(setup.group(), setup.members().get(index), startNanos));
   }
 
   /** Polls the plain status, because a request that waits for it causes traffic of its own. */
@@ -222,15 +224,9 @@ final class ReconnectBenchCommand implements Callable<Integer> {
     }
   }
 
-  private static Sample measureCatchUp(NotesGroup group, EmulatedDevice member) {
+  private static Sample measureCatchUp(NotesGroup group, EmulatedDevice member, long startNanos) {
     EmulatedMachine machine = member.machine();
-    long startNanos = System.nanoTime();
-    // Queries before the first byte would only take CPU from the other members.
-    while (machine.getReceivedByteCount() == 0
-        && System.nanoTime() - startNanos < EmulatedDevice.SETUP_TIMEOUT.toNanos()) {
-      Tasks.sleep(POLL_INTERVAL);
-    }
-    double seconds = group.awaitAllCommits(member, startNanos, POLL_INTERVAL);
+    double seconds = group.awaitAllCommits(member, startNanos);
     pollCaughtUp(member, group.getGroupId(), true);
     return new Sample(
         seconds - (machine.getFirstContactNanos() - startNanos) / 1e9,
@@ -252,7 +248,7 @@ final class ReconnectBenchCommand implements Callable<Integer> {
         index -> {
           EmulatedDevice member = setup.members().get(index);
           return new Sample(
-              setup.group().awaitAllCommits(member, startNanos, POLL_INTERVAL),
+              setup.group().awaitAllCommits(member, startNanos),
               member.machine().getRoundTrip().toMillis() / 1e3,
               0);
         });
@@ -267,11 +263,7 @@ final class ReconnectBenchCommand implements Callable<Integer> {
         index -> {
           EmulatedDevice member = setup.members().get(index);
           long delayNanos = member.machine().getDelay().toNanos();
-          Tasks.sleepUntil(startNanos + delayNanos);
-          return new Sample(
-              setup.group().awaitAllCommits(member, startNanos, POLL_INTERVAL),
-              delayNanos / 1e9,
-              0);
+          return new Sample(setup.group().awaitAllCommits(member, startNanos), delayNanos / 1e9, 0);
         });
   }
 
@@ -282,7 +274,8 @@ final class ReconnectBenchCommand implements Callable<Integer> {
         .anyMatch(sample -> Double.isInfinite(sample.seconds()))) {
       failures.add("A commit did not reach a connected member before the timeout");
     }
-    setup.group().awaitAllCommits(setup.writer(), System.nanoTime(), POLL_INTERVAL);
+    setup.group().watchDevices(List.of(setup.writer()));
+    setup.group().awaitAllCommits(setup.writer(), System.nanoTime());
     if (!setup
         .group()
         .haveEqualRows(
