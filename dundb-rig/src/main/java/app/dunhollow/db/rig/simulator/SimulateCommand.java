@@ -8,10 +8,13 @@ import app.dunhollow.db.core.files.Directories;
 import app.dunhollow.db.rig.cluster.Tasks;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -72,6 +75,11 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "Prints each heal that leaves less than this of its budget, in ms.")
   long minSlackMillis = 1_000;
 
+  @Option(
+      names = "--trace-directory",
+      description = "Receives the trace of each seed that fails or has too little slack.")
+  @Nullable Path traceDirectory;
+
   @Spec @Nullable CommandSpec spec;
 
   @Override
@@ -96,7 +104,9 @@ public final class SimulateCommand implements Callable<Integer> {
             seedCount,
             index -> {
               if (isSelected(firstSeed + index)) {
-                report.addResult(runSeed(firstSeed + index, directory, null));
+                SeedResult result = runSeed(firstSeed + index, directory, null);
+                report.addResult(result);
+                writeTraceIfNeeded(result, directory);
               }
             });
       } else {
@@ -107,6 +117,21 @@ public final class SimulateCommand implements Callable<Integer> {
     }
     report.printSummary(Duration.ofNanos(System.nanoTime() - startNanos));
     return report.hasFailures() ? 1 : 0;
+  }
+
+  private void writeTraceIfNeeded(SeedResult result, Path directory) {
+    if (traceDirectory == null
+        || (result.failure() == null
+            && result.heals().stream().allMatch(heal -> heal.slackMillis() >= minSlackMillis))) {
+      return;
+    }
+    List<String> lines = new ArrayList<>();
+    Simulation.runSeed(result.seed(), getFeatures(), directory, lines::add);
+    try {
+      Files.write(Files.createDirectories(traceDirectory).resolve(result.seed() + ".txt"), lines);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private boolean isSelected(long seed) {
