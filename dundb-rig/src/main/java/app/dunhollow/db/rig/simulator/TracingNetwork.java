@@ -44,7 +44,7 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
       return network.openStream(peer, priority, opening, listener);
     }
     String prefix = formatPrefix(firstOpening, " <d- ", peer.id());
-    printLine(prefix, "dialing");
+    printLine(prefix, "dialing " + priority);
     return network.openStream(peer, priority, opening, traceListener(prefix, peer.id(), listener));
   }
 
@@ -140,6 +140,9 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
         + formatCount("unreachable", state.getRoute().getUnreachableHostsCount())
         + formatFlag("cursor", state.getHoldings().hasCursor())
         + formatFlag("complete", state.getHoldings().getComplete())
+        + formatFlag("hash", state.getHoldings().hasFrontierHash())
+        + formatFlag("mismatch", state.getHashMismatch())
+        + formatFlag("limit=" + state.getReceiveLimit(), state.hasReceiveLimit())
         + formatFlag("restart", state.getHoldings().getRestart())
         + formatCount("tips", state.getHoldings().getTipsCount())
         + formatCount("unproved", state.getHoldings().getUnprovedCount());
