@@ -45,6 +45,7 @@ public final class TestDisk implements GroupStore, ReplicatedState {
   public Error nextApplyError;
 
   public long createdAtMillis = Long.MAX_VALUE;
+  public boolean buildsNoSnapshots;
   public boolean buildsInvalidSnapshots;
   public boolean acceptsInvalidSnapshots;
   public int commitCount;
@@ -182,6 +183,9 @@ public final class TestDisk implements GroupStore, ReplicatedState {
 
   @Override
   public SnapshotSource openSnapshot() {
+    if (buildsNoSnapshots) {
+      return null;
+    }
     List<String> pinnedRows =
         buildsInvalidSnapshots ? List.of("row of an invalid snapshot") : List.copyOf(committedRows);
     return new SnapshotSource() {

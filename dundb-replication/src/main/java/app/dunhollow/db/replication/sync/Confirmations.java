@@ -7,6 +7,7 @@ import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.Batch;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /** The confirmations that one session owes its peer, and those that it has received. */
 final class Confirmations {
@@ -25,6 +26,11 @@ final class Confirmations {
   private boolean replyOwed;
   private boolean sentAwaitsSnapshot;
   private boolean peerAwaitsSnapshot;
+
+  /** Null before the first batch. */
+  private @Nullable Boolean sentCannotBuild;
+
+  private boolean peerCannotBuild;
   private long lastBatchMillis = Long.MIN_VALUE;
 
   Confirmations(SyncContext context, MachineId peer) {
@@ -48,12 +54,18 @@ final class Confirmations {
     recordPeerPositions(peerStoredPosition, 0);
   }
 
+  /** Records the state that the peer reports in {@code batch}, whether or not that is stored. */
+  void recordPeerState(Batch batch) {
+    recordPeerPositions(batch.getStoredPosition(), batch.getReplicatedPosition());
+    peerAwaitsSnapshot = batch.getAwaitsSnapshot();
+    peerCannotBuild = batch.getCannotBuildSnapshot();
+  }
+
   /** Records that the entries of {@code batch} are in the log. */
   void recordStoredBatch(Batch batch, boolean active) {
     storedPosition = batch.getPosition().getPosition();
     lastBatchMillis = context.getNowMillis();
     replyOwed |= batch.getConfirmationRequested();
-    peerAwaitsSnapshot = batch.getAwaitsSnapshot();
     if (context.isTrusted(peer)) {
       context.progress.recordBatch(peer, batch, active);
     }
@@ -81,6 +93,10 @@ final class Confirmations {
     return peerAwaitsSnapshot;
   }
 
+  boolean canPeerBuildSnapshot() {
+    return !peerCannotBuild && context.state.getMembership().isWriter(peer);
+  }
+
   long getPeerStoredPosition() {
     return peerStoredPosition;
   }
@@ -91,7 +107,9 @@ final class Confirmations {
 
   /** Returns whether the peer waits for a confirmation. */
   boolean isReplyOwed() {
-    return replyOwed || (sentAwaitsSnapshot && !awaitsSnapshot());
+    return replyOwed
+        || (sentAwaitsSnapshot && !awaitsSnapshot())
+        || (sentCannotBuild != null && sentCannotBuild != cannotBuildSnapshot());
   }
 
   boolean hasUnsentPosition() {
@@ -101,9 +119,18 @@ final class Confirmations {
   void addToBatch(Batch.Builder batch) {
     batch.setStoredPosition(storedPosition).setReplicatedPosition(replicatedPosition);
     sentAwaitsSnapshot = awaitsSnapshot();
-    batch.setAwaitsSnapshot(sentAwaitsSnapshot);
+    sentCannotBuild = cannotBuildSnapshot();
+    batch.setAwaitsSnapshot(sentAwaitsSnapshot).setCannotBuildSnapshot(sentCannotBuild);
     sentStoredPosition = storedPosition;
     replyOwed = false;
+  }
+
+  private boolean cannotBuildSnapshot() {
+    Membership membership = context.state.getMembership();
+    return !context.isHost()
+        && !context.canBuildSnapshot()
+        && membership.isHost(peer)
+        && membership.isWriter(context.self);
   }
 
   /** Among the devices, only an admin invites new members, and so waits for their snapshot. */

@@ -16,7 +16,6 @@ final class SendPolicy {
 
   private final SyncContext context;
   private final LogSender sender;
-  private final SnapshotSender snapshotSender;
   private final RedundancyWindow redundancy;
   private final ForwardingDelay forwardingDelay;
   private long holdingsExpiryMillis = Long.MIN_VALUE;
@@ -26,10 +25,9 @@ final class SendPolicy {
   /** The end of the prefix that the session has begun to send. */
   private long targetPosition;
 
-  SendPolicy(SyncContext context, LogSender sender, SnapshotSender snapshotSender) {
+  SendPolicy(SyncContext context, LogSender sender) {
     this.context = context;
     this.sender = sender;
-    this.snapshotSender = snapshotSender;
     redundancy = new RedundancyWindow(context);
     forwardingDelay = new ForwardingDelay(context);
   }
@@ -78,7 +76,6 @@ final class SendPolicy {
             : sender.estimateBacklogBytes() <= MAX_UNLIMITED_BYTES)) {
       sender.sendItems(Long.MAX_VALUE, awaitedPosition);
       targetPosition = logEnd;
-      snapshotSender.sendOptionalChunks();
     } else if (hasPeerHoldings()) {
       long endPosition =
           sender.isInsideSnapshot()

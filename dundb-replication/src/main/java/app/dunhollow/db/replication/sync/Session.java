@@ -5,6 +5,7 @@ import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.Route;
+import app.dunhollow.db.replication.proto.SnapshotBuildRequest;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import java.util.List;
@@ -38,7 +39,7 @@ final class Session implements ChannelHandler {
   private long trustVersion;
   private boolean peerIsHost;
   private long peerSnapshotWeight;
-  private boolean snapshotRequested;
+  private @Nullable SnapshotBuildRequest buildRequest;
 
   private final TransferProgress transferProgress = new TransferProgress();
 
@@ -62,7 +63,7 @@ final class Session implements ChannelHandler {
     filter = new CommitFilter(context, channel);
     snapshotReceiver = new SnapshotReceiver(context, channel, sender, filter);
     receiver = new LogReceiver(context, peer, sender, snapshotReceiver, filter, this::listSiblings);
-    sendPolicy = new SendPolicy(context, sender, snapshotSender);
+    sendPolicy = new SendPolicy(context, sender);
     exchange = new StateExchange(context, this, receiver, route, peerRoute);
     channel.setHandler(this);
     channel.getStream().markAuthorized();
@@ -161,6 +162,10 @@ final class Session implements ChannelHandler {
     return snapshotSender.hasOptionalOffer();
   }
 
+  boolean isDownloadingOptionalSnapshot() {
+    return snapshotReceiver.hasOptionalDownload() && !channel.isSuspected();
+  }
+
   /** Returns whether the peer has offered commits that this machine did not store. */
   boolean hasRefusedCommits() {
     return filter.hasRefused();
@@ -174,9 +179,9 @@ final class Session implements ChannelHandler {
     return confirmations.getPeerStoredPosition() < joinTargetPosition;
   }
 
-  /** Returns whether the peer, a host, has asked this device for a snapshot. */
-  boolean isSnapshotRequested() {
-    return snapshotRequested;
+  /** Returns the unanswered request of the peer, a host. */
+  @Nullable SnapshotBuildRequest getBuildRequest() {
+    return buildRequest;
   }
 
   /** Records that the peer has proved its membership against all records of the present log. */
@@ -210,16 +215,19 @@ final class Session implements ChannelHandler {
     peerSnapshotWeight = Math.max(peerSnapshotWeight, weight);
   }
 
-  /** Offers {@code snapshot} to a host that lacks it, once the host holds its entries. */
+  /**
+   * Offers {@code snapshot} to a host that lacks or has requested it, once that holds its entries.
+   */
   void offerSnapshot(@Nullable StoredSnapshot snapshot) {
     if (!sendPolicy.isSending() || !sender.hasSentAll()) {
       return;
     }
-    snapshotRequested = false;
-    if (snapshot != null && snapshot.getManifest().getWeight() > peerSnapshotWeight) {
+    if (snapshot != null
+        && (buildRequest != null || snapshot.getManifest().getWeight() > peerSnapshotWeight)) {
       peerSnapshotWeight = snapshot.getManifest().getWeight();
       snapshotSender.offerOptional(snapshot);
     }
+    buildRequest = null;
   }
 
   /** Sends whatever is due. The log must be durable. */
@@ -237,6 +245,7 @@ final class Session implements ChannelHandler {
     }
     if (trusted) {
       sendPolicy.sendItems(this, Math.max(awaitedPosition, joinTargetPosition));
+      snapshotSender.sendOptionalChunks();
       sender.sendPositions();
       filter.reviewRefusals(isCaughtUp(), receiver.getPeerPosition());
     } else if (provedPosition > 0 && sendPolicy.hasPeerHoldings()) {
@@ -259,7 +268,7 @@ final class Session implements ChannelHandler {
       case CHUNK_REQUEST -> snapshotSender.handleRequest(message.getChunkRequest());
       case CHUNK -> snapshotReceiver.handleChunk(message.getChunk());
       case DIGESTS -> context.digests.handleAnnouncement(this, message.getDigests());
-      case BUILD_REQUEST -> snapshotRequested = peerIsHost;
+      case BUILD_REQUEST -> buildRequest = peerIsHost ? message.getBuildRequest() : null;
       case USE_LIMIT -> context.limitedAdmissions.handleMessage(channel, message.getUseLimit());
       case COMMITS_REFUSED -> filter.handleReport(message.getCommitsRefused(), sender);
       case REPAIR_REQUEST -> context.repair.answerRequest(this, message.getRepairRequest());
@@ -289,7 +298,7 @@ final class Session implements ChannelHandler {
   }
 
   private void handleBatch(Batch batch) {
-    confirmations.recordPeerPositions(batch.getStoredPosition(), batch.getReplicatedPosition());
+    confirmations.recordPeerState(batch);
     boolean restartRequested = receiver.isAwaitingRestart() && !batch.getRestarted();
     boolean wasCaughtUp = isCaughtUp();
 

@@ -87,7 +87,8 @@ final class SnapshotDemand {
     return anyWaiting && invitationPosition > 0;
   }
 
-  private void updateInvitations() {
+  /** Follows the membership and the current snapshot. Call it in each pass. */
+  void updateInvitations() {
     ReplicaState state = context.state;
     if (membershipVersion == state.getMembershipVersion()
         && snapshot == state.getSnapshots().getCurrent()) {

@@ -55,6 +55,10 @@ final class SnapshotReceiver {
     return stagedControls != null || orderedDownload != null;
   }
 
+  boolean hasOptionalDownload() {
+    return optionalDownload != null;
+  }
+
   void stageControls(List<ByteString> serializedEntries) {
     getStagedControls().addEntries(serializedEntries);
   }
@@ -114,12 +118,11 @@ final class SnapshotReceiver {
     endOptionalDownload();
   }
 
+  /** An offer is not repeated, so a download on another session is no reason to decline it. */
   private void handleOptionalOffer(Manifest manifest) {
     endOptionalDownload();
-    StoredSnapshot existing = state.getSnapshots().findById(manifest.getId());
     if (!context.isHost()
         || manifest.getWeight() <= state.getSnapshots().getCurrentWeight()
-        || (existing != null && existing.isInTransfer())
         || !state.getAncestry().containsAll(manifest.getFrontier())
         || !acceptsOptional(manifest)) {
       requestChunks(manifest, manifest.getChunkCount(), manifest.getChunkCount());

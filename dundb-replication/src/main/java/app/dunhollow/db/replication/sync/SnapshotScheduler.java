@@ -4,20 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.core.state.SnapshotSource;
-import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.SnapshotBuildRequest;
-import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.snapshot.SnapshotBuilder;
-import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,29 +20,14 @@ import org.jspecify.annotations.Nullable;
  * An invitation that the present snapshot cannot serve gets a new one at once.
  */
 final class SnapshotScheduler {
-  /** In a quiet group, a join's log tail stays below this fraction of the snapshot. */
-  private static final int QUIET_TAIL_DIVISOR = 16;
-
-  private static final long MIN_QUIET_TAIL_BYTES = 16 * 1024;
-  private static final long QUIET_MILLIS = 1_000;
-
-  /** Under continuous writes and without joins, the tail may grow this many times larger. */
-  private static final int BUSY_TAIL_FACTOR = 8;
-
-  private static final long MIN_BUSY_INTERVAL_MILLIS = 10_000;
-  private static final long RETRY_MILLIS = 60_000;
-
   private final SyncContext context;
   private final ReplicaState state;
   private final SnapshotBuilder builder;
-  private long commitBytes;
-  private long lastCommitMillis;
-  private long lastStartMillis;
+  private final RebuildTimer timer;
+  private final @Nullable HostSnapshots hostSnapshots;
 
-  /** The current snapshot's weight at the last start; while unchanged, that attempt is pending. */
-  private long startWeight = -1;
-
-  private @Nullable Session askedWriter;
+  /** The sessions whose unanswered request precedes the start of the latest build. */
+  private final List<Session> requestersOfLastBuild = new ArrayList<>(0);
 
   SnapshotScheduler(SyncContext context) {
     this.context = context;
@@ -62,17 +41,16 @@ final class SnapshotScheduler {
             context.executor,
             state::verifySubstitute,
             context.digests::announceDigests);
-    lastStartMillis = context.getNowMillis();
+    timer = new RebuildTimer(context);
+    hostSnapshots = context.isHost() ? new HostSnapshots(context, timer) : null;
   }
 
   /** Runs directly after a commit, when the tables hold exactly the log. */
   void update() {
-    if (commitBytes != state.getLog().getLastItem().getTotalCommitBytes()) {
-      commitBytes = state.getLog().getLastItem().getTotalCommitBytes();
-      lastCommitMillis = context.getNowMillis();
-    }
-    if (context.isHost()) {
-      updateHost();
+    timer.detectCommits();
+    context.snapshotDemand.updateInvitations();
+    if (hostSnapshots != null) {
+      hostSnapshots.update();
     } else if (!builder.isBuilding()) {
       updateDevice();
     }
@@ -88,112 +66,40 @@ final class SnapshotScheduler {
     builder.close();
   }
 
-  private void updateHost() {
-    offerCurrent(Session::isPeerHost);
-    if (askedWriter != null && askedWriter.getChannel().isClosed()) {
-      askedWriter = null;
-      startWeight = -1;
-    }
-    boolean urgent =
-        context.snapshotDemand.hasWaitingPeer() || context.snapshotDemand.hasUnservedInvitation();
-    if (context.sessions.stream().allMatch(Session::isPeerHost) || !isRebuildDue(urgent)) {
-      return;
-    }
-    List<Session> writers = new ArrayList<>(context.sessions);
-    writers.removeIf(
-        session ->
-            !session.isActive()
-                || !session.isCaughtUp()
-                || !session.getSender().hasSentAll()
-                || !context.state.getMembership().isWriter(session.getPeer()));
-    if (!writers.isEmpty()) {
-      askedWriter =
-          urgent && startWeight != state.getSnapshots().getCurrentWeight()
-              ? selectProbableInviter(writers)
-              : writers.get(context.machine.environment().random().nextInt(writers.size()));
-      recordStart();
-      askedWriter
-          .getChannel()
-          .sendMessage(
-              SyncMessage.newBuilder().setBuildRequest(SnapshotBuildRequest.getDefaultInstance()));
-    }
-  }
-
-  /**
-   * Prefers the admin with the latest control record, which waits for the snapshot's replication.
-   */
-  private Session selectProbableInviter(List<Session> writers) {
-    return Collections.max(
-        writers,
-        Comparator.comparing(
-                (Session writer) -> state.getMembership().getRole(writer.getPeer()) == Role.ADMIN)
-            .thenComparingLong(
-                writer ->
-                    state.getAncestry().getLastPosition(new ChainId(writer.getPeer(), true))));
-  }
-
   private void updateDevice() {
-    Membership membership = state.getMembership();
-    if (context.snapshotDemand.hasWaitingPeer() && isRebuildDue(/* urgent= */ true)) {
-      startBuild();
-    } else if (membership.getHosts().isEmpty()) {
-      Endpoint self = membership.getDevice(context.self);
-      if (membership.getRole(context.self) == Role.ADMIN
-          && self != null
-          && !self.addresses().isEmpty()
-          && isRebuildDue(context.snapshotDemand.hasUnservedInvitation())) {
-        startBuild();
-      }
-    } else if (context.sessions.stream().anyMatch(Session::isSnapshotRequested)) {
-      // Each request gets at most one build, so that continuous writes cannot postpone the offer.
-      if (startWeight < 0
-          && (getTailRatio() >= 0.5 || context.snapshotDemand.hasUnservedInvitation())) {
-        startBuild();
-      } else {
-        offerCurrent(Session::isSnapshotRequested);
-      }
-    } else if (!context.snapshotDemand.hasWaitingPeer()) {
-      startWeight = -1;
-    }
-  }
-
-  private void offerCurrent(Predicate<Session> recipients) {
-    StoredSnapshot current = state.getSnapshots().getCurrent();
+    boolean requested = false;
     for (Session session : context.sessions) {
-      if (recipients.test(session)) {
-        session.offerSnapshot(current);
+      SnapshotBuildRequest request = session.getBuildRequest();
+      // Each request gets at most one build, so that continuous writes cannot postpone the offer.
+      if (request != null && (requestersOfLastBuild.contains(session) || isMetByCurrent(request))) {
+        session.offerSnapshot(state.getSnapshots().getCurrent());
+      } else {
+        requested |= request != null;
       }
     }
+    requestersOfLastBuild.removeIf(session -> session.getBuildRequest() == null);
+    if (context.canBuildSnapshot() && (requested || isOwnBuildDue())) {
+      startBuild();
+    }
   }
 
-  /** Returns the size of the commits after the current snapshot, relative to the quiet limit. */
-  private double getTailRatio() {
-    StoredSnapshot current = state.getSnapshots().getCurrent();
-    if (current == null) {
-      return (double) commitBytes / MIN_QUIET_TAIL_BYTES;
-    }
-    long limitBytes =
-        Math.max(MIN_QUIET_TAIL_BYTES, current.getManifest().getByteCount() / QUIET_TAIL_DIVISOR);
-    return (double) (commitBytes - current.getState().getCoveredCommitBytes()) / limitBytes;
+  private boolean isMetByCurrent(SnapshotBuildRequest request) {
+    return state.getSnapshots().getCurrentWeight() > request.getSnapshotWeight()
+        && timer.getTailRatio() < 0.5
+        && !context.snapshotDemand.hasUnservedInvitation();
   }
 
-  private boolean isRebuildDue(boolean urgent) {
-    if (!urgent && getTailRatio() < 1) {
-      return false;
+  private boolean isOwnBuildDue() {
+    if (context.snapshotDemand.hasWaitingPeer()) {
+      return timer.isAttemptDue(/* urgent= */ true);
     }
-    if (startWeight == state.getSnapshots().getCurrentWeight()
-        && !context.isDue(lastStartMillis + (urgent ? MIN_BUSY_INTERVAL_MILLIS : RETRY_MILLIS))) {
-      return false;
-    }
-    return urgent
-        || context.isDue(lastCommitMillis + QUIET_MILLIS)
-        || ((getTailRatio() >= BUSY_TAIL_FACTOR || context.lastJoinMillis > lastStartMillis)
-            && context.isDue(lastStartMillis + MIN_BUSY_INTERVAL_MILLIS));
-  }
-
-  private void recordStart() {
-    lastStartMillis = context.getNowMillis();
-    startWeight = state.getSnapshots().getCurrentWeight();
+    Membership membership = state.getMembership();
+    Endpoint self = membership.getDevice(context.self);
+    return membership.getHosts().isEmpty()
+        && membership.getRole(context.self) == Role.ADMIN
+        && self != null
+        && !self.addresses().isEmpty()
+        && timer.isAttemptDue(context.snapshotDemand.hasUnservedInvitation());
   }
 
   /**
@@ -205,7 +111,11 @@ final class SnapshotScheduler {
       context.executor.execute(state::rotateUnsafeKey);
       return;
     }
-    recordStart();
+    timer.recordAttempt();
+    requestersOfLastBuild.clear();
+    context.sessions.stream()
+        .filter(session -> session.getBuildRequest() != null)
+        .forEach(requestersOfLastBuild::add);
     SnapshotSource source =
         keyId == null ? null : requireNonNull(state.getApplier()).openSnapshot();
     if (keyId != null && source != null) {

@@ -63,8 +63,10 @@ final class SnapshotSender {
   }
 
   void offerOptional(StoredSnapshot snapshot) {
-    endOffer(optionalOffer);
-    optionalOffer = sendOffer(snapshot, SnapshotOffer.Mode.OPTIONAL, List.of());
+    if (optionalOffer == null || optionalOffer.snapshot != snapshot) {
+      endOffer(optionalOffer);
+      optionalOffer = sendOffer(snapshot, SnapshotOffer.Mode.OPTIONAL, List.of());
+    }
   }
 
   void handleRequest(ChunkRequest request) {

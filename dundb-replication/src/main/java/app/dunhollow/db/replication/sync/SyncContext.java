@@ -10,6 +10,7 @@ import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.Route;
+import app.dunhollow.db.replication.state.LogApplier;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -120,6 +121,12 @@ final class SyncContext {
   /** Returns whether this machine may send its log to others. A joiner may not. */
   boolean canSync() {
     return isHost() ? state.hasFounding() : state.getGate().isSynced();
+  }
+
+  /** Returns whether this machine is a writer whose tables hold exactly the items of its log. */
+  boolean canBuildSnapshot() {
+    LogApplier applier = state.getApplier();
+    return applier != null && applier.hasAppliedLog() && state.getMembership().isWriter(self);
   }
 
   /**

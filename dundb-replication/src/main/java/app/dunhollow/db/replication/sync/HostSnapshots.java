@@ -1,0 +1,97 @@
+package app.dunhollow.db.replication.sync;
+
+import app.dunhollow.db.replication.log.ChainId;
+import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.proto.SnapshotBuildRequest;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.state.ReplicaState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * On a host: passes the current snapshot to the other hosts, and asks a writer for the next one.
+ */
+final class HostSnapshots {
+  private final SyncContext context;
+  private final ReplicaState state;
+  private final RebuildTimer timer;
+
+  /** The writers that were asked since the current snapshot's weight changed, the latest last. */
+  private final List<Session> askedWriters = new ArrayList<>(0);
+
+  private @Nullable Session pendingWriter;
+  private long weight;
+
+  HostSnapshots(SyncContext context, RebuildTimer timer) {
+    this.context = context;
+    this.state = context.state;
+    this.timer = timer;
+  }
+
+  void update() {
+    if (weight != state.getSnapshots().getCurrentWeight()) {
+      weight = state.getSnapshots().getCurrentWeight();
+      askedWriters.clear();
+    }
+    for (Session session : context.sessions) {
+      if (session.isPeerHost()) {
+        session.offerSnapshot(state.getSnapshots().getCurrent());
+      }
+    }
+    if (pendingWriter != null && !canBuild(pendingWriter)) {
+      pendingWriter = null;
+      timer.cancelAttempt();
+    }
+    SnapshotDemand demand = context.snapshotDemand;
+    boolean urgent = demand.hasWaitingPeer() || demand.hasUnservedInvitation();
+    if (context.sessions.stream().anyMatch(HostSnapshots::canBuild)
+        && timer.isAttemptDue(urgent)
+        && context.sessions.stream().noneMatch(Session::isDownloadingOptionalSnapshot)) {
+      askNextWriter(urgent);
+    }
+  }
+
+  /**
+   * Asks the writers in rotation. If {@code urgent}, the first is the admin with the latest control
+   * record, which probably waits for the snapshot of its invitation.
+   */
+  private void askNextWriter(boolean urgent) {
+    askedWriters.retainAll(context.sessions);
+    List<Session> writers = new ArrayList<>(context.sessions);
+    writers.removeIf(
+        session ->
+            !canBuild(session) || !session.isCaughtUp() || !session.getSender().hasSentAll());
+    Collections.shuffle(writers, context.machine.environment().random());
+    if (urgent) {
+      writers.sort(
+          Comparator.comparing(
+                  (Session session) ->
+                      state.getMembership().getRole(session.getPeer()) != Role.ADMIN)
+              .thenComparingLong(
+                  session ->
+                      -state.getAncestry().getLastPosition(new ChainId(session.getPeer(), true))));
+    }
+    Session writer =
+        writers.stream().min(Comparator.comparingInt(askedWriters::indexOf)).orElse(null);
+    if (writer != null) {
+      pendingWriter = writer;
+      askedWriters.remove(writer);
+      askedWriters.add(writer);
+      timer.recordAttempt();
+      writer
+          .getChannel()
+          .sendMessage(
+              SyncMessage.newBuilder()
+                  .setBuildRequest(SnapshotBuildRequest.newBuilder().setSnapshotWeight(weight)));
+    }
+  }
+
+  private static boolean canBuild(Session session) {
+    return !session.getChannel().isClosed()
+        && session.isActive()
+        && session.getConfirmations().canPeerBuildSnapshot();
+  }
+}
