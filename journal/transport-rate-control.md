@@ -54,6 +54,21 @@ Later changes, each found by a measurement:
 On 300 random links (20-900 ms, 1-50 Mbit/s, queues of 50-1,500 ms, up to 3% of loss, half with jitter and half with bursts),
 transfers of 0.1-1.4 MB took a median 0.73 of their budget, and three exceeded it.
 
+## The train's rate under jitter
+
+1.38 MB, 100 seeds, with [the symbols for bursts](transport-repair.md#bursts):
+
+| Estimator | `mobile`, p99 over the budget | `worst` with bursts and jitter, transfers over the budget | Random links, likewise |
+| --- | --- | --- | --- |
+| Median over windows of ten gaps | 0.94 | 21% | 3% |
+| Mean | 0.89 | 32% | 6% |
+| The greater of those two | 0.90 | 16% | 2% |
+| Mean without the first quarter | 0.95 | 19% | 4% |
+| **Mean without the longest and the shortest gap** | 0.82 | 10% | 3% |
+
+These runs also let a report of 4-11 gaps raise the rate by 2 Mbit/s per gap. That rule gained nothing by itself (0.90 and 21%
+without it in the first line), and was removed.
+
 ## What failed
 
 - **Subtracting every lost byte from the window.** In theory that leaves the window at what was delivered. But an
@@ -69,6 +84,6 @@ transfers of 0.1-1.4 MB took a median 0.73 of their budget, and three exceeded i
 ## Limits
 
 - At 15% of random loss the controller sees congestion: 1.38 MB at 5 Mbit/s and 100 ms takes 21 / 32 s against a floor of 2.4.
-- With 20 ms of jitter on `worst`, the 19 ms train is too short, and the rate is too low for the whole join: 4.73 / 6.57 s
-  against a budget of 4.71.
+- With 20 ms of jitter on `worst`, the train lasts 19 ms, the most that the amplification limit allows, so its rate can be half
+  the true one for the whole join. That costs up to 0.6 s. Guessing higher would cost 1.8 s wherever the queue is short.
 - A queue that drops early and stays under 30 ms, or 10 ms after 2 MB, is noticed only at 8% of loss.

@@ -40,3 +40,19 @@ Virtual time, seconds, p50 / p99 of 100 seeds, and the sent IP bytes over the si
 Symbols follow each block of 128 segments, not the whole transfer, so that the joiner installs chunks while later ones
 arrive. A block gets none while more than 1.5 windows are queued behind it, because its retransmissions then cost no time.
 That saves 3% of the bytes and 2-3% of the time for 1.38 MB on `broadband` and `narrow`.
+
+## Bursts
+
+Bursts of three packets give a block's losses five times the variance, so on `worst` with bursts and jitter a fifth of the
+1.38 MB transfers needed a retransmission. Once all data has left, each undelivered block now gets the further symbols that
+twice the loss rate would need. They use an idle path, so unlike the 8% above they delay nothing. They are omitted on a
+shared bottleneck and below a window of 400 KB: at 0.5 Mbit/s they raised 50 KB from 1.56x to 1.64x, past the byte target.
+
+| `worst` with bursts and jitter | Over the budget | p99 over the budget | Sent |
+| --- | --- | --- | --- |
+| 165 KB, 500 seeds: without, with | 5.6%, 1.2% | 1.42, 1.19 | 1.19x, 1.25x |
+| 1.38 MB, 100 seeds: without, with | 41%, 21% | 1.77, 1.41 | 1.20x, 1.27x |
+
+Most of the rest is [a rate that jitter has distorted](transport-rate-control.md). Not built: interleaving four blocks, which
+delays the installation of the last 600 KB; and one code over the whole transfer, which needs about half the symbols but five
+times the donor's CPU.

@@ -1,5 +1,7 @@
 package app.dunhollow.db.transport.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.transport.path.NetworkPath;
 import app.dunhollow.db.transport.wire.Ack;
@@ -21,6 +23,9 @@ public final class ReliableSender {
 
   /** A new connection sends less than this in the time that others need to open. */
   private static final int BULK_BYTES = 64_000;
+
+  /** Such a path could carry several blocks in the time of one retransmission. */
+  private static final int LARGE_WINDOW_BYTES = 400_000;
 
   private final SegmentSource source;
   private final RttEstimator rtt;
@@ -239,9 +244,14 @@ public final class ReliableSender {
   }
 
   /** A block needs no repair if its retransmissions will arrive before the queued data has. */
-  private int countRepairs(int segmentCount) {
-    return isOnDatagrams() && source.countQueuedBytes() < 1.5 * congestion.getWindowBytes()
-        ? repairPolicy.countRepairs(segmentCount, rtt.getSmoothedMicros())
-        : 0;
+  private RepairPolicy.Counts countRepairs(int segmentCount) {
+    double windowBytes = congestion.getWindowBytes();
+    if (!isOnDatagrams() || source.countQueuedBytes() >= 1.5 * windowBytes) {
+      return RepairPolicy.Counts.NONE;
+    }
+    boolean hasSpareCapacity =
+        windowBytes >= LARGE_WINDOW_BYTES
+            && !bottlenecks.isShared(requireNonNull(dataPath).getChannel().getRemoteHost());
+    return repairPolicy.countRepairs(segmentCount, rtt.getSmoothedMicros(), hasSpareCapacity);
   }
 }

@@ -14,6 +14,14 @@ final class RepairPolicy {
 
   private static final double MIN_FAILURE_PROBABILITY = 0.001;
 
+  /** Bursts put this many times the expected loss into some blocks. */
+  private static final double BURST_FACTOR = 2;
+
+  /** Of a block's {@code total} symbols, {@code immediate} precede the next block. */
+  record Counts(int immediate, int total) {
+    static final Counts NONE = new Counts(0, 0);
+  }
+
   private double packetCount = PRIOR_PACKET_COUNT;
   private double lostCount = PRIOR_LOSS_RATE * PRIOR_PACKET_COUNT;
 
@@ -26,10 +34,18 @@ final class RepairPolicy {
     }
   }
 
-  /** The longer a retransmission would take, the less often a block may need one. */
-  int countRepairs(int segmentCount, long rttMicros) {
-    double tolerated = Math.max(MIN_FAILURE_PROBABILITY, Math.pow(SHORT_RTT_MICROS / rttMicros, 2));
+  /** {@code forBursts} adds the symbols that few blocks need. */
+  Counts countRepairs(int segmentCount, long rttMicros, boolean forBursts) {
     double lossRate = Math.min(lostCount / packetCount, MAX_LOSS_RATE);
+    int immediate = computeCount(segmentCount, rttMicros, lossRate);
+    return new Counts(
+        immediate,
+        forBursts ? computeCount(segmentCount, rttMicros, BURST_FACTOR * lossRate) : immediate);
+  }
+
+  /** The longer a retransmission would take, the less often a block may need one. */
+  private static int computeCount(int segmentCount, long rttMicros, double lossRate) {
+    double tolerated = Math.max(MIN_FAILURE_PROBABILITY, Math.pow(SHORT_RTT_MICROS / rttMicros, 2));
     // The losses before segmentCount arrivals have a negative binomial distribution.
     double probability = Math.pow(1 - lossRate, segmentCount);
     double failureProbability = 1 - probability;

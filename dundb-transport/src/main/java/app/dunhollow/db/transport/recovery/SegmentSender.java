@@ -6,18 +6,21 @@ import app.dunhollow.db.transport.wire.Packet;
 import app.dunhollow.db.transport.wire.Repair;
 import com.google.protobuf.ByteString;
 import java.net.ProtocolException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.IntUnaryOperator;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers the segments of one direction, keeps them until they are delivered, and chooses what the
- * next packet carries: a repair symbol, a lost segment or new ones.
+ * next packet carries: a repair symbol, a lost segment or new ones. When the path would be idle,
+ * the undelivered blocks get further symbols, for bursts of loss.
  */
 final class SegmentSender {
   /** More data often follows within this time, and then shares the block's repair symbols. */
@@ -32,8 +35,12 @@ final class SegmentSender {
     }
   }
 
+  /** The repair symbols {@code firstIndex} to {@code endIndex - 1} of one block. */
+  private record RepairRange(long blockStart, int segmentCount, int firstIndex, int endIndex) {}
+
   private final SegmentSource source;
-  private final IntUnaryOperator countRepairs;
+  private final IntFunction<RepairPolicy.Counts> countRepairs;
+  private final Deque<RepairRange> deferredRepairs = new ArrayDeque<>(0);
   private final NavigableMap<Long, SentSegment> segments = new TreeMap<>();
   private final NavigableSet<Long> lostNumbers = new TreeSet<>();
   private long deliveredEnd;
@@ -44,14 +51,14 @@ final class SegmentSender {
 
   private long blockDueMicros = Long.MAX_VALUE;
 
-  /** The block that ends at {@link #openBlockStart}, while some of its symbols are unsent. */
+  /** The block of {@link #repairs}, while some of those symbols are unsent. */
   private @Nullable ErasureCode code;
 
-  private long codeStart;
-  private int remainingRepairCount;
+  private RepairRange repairs = new RepairRange(0, 0, 0, 0);
+  private int nextRepairIndex;
 
   /** {@code countRepairs} maps a block's unacknowledged segments to the symbols that it needs. */
-  SegmentSender(SegmentSource source, IntUnaryOperator countRepairs) {
+  SegmentSender(SegmentSource source, IntFunction<RepairPolicy.Counts> countRepairs) {
     this.source = source;
     this.countRepairs = countRepairs;
   }
@@ -65,7 +72,7 @@ final class SegmentSender {
   }
 
   boolean hasPayload() {
-    return code != null || !lostNumbers.isEmpty() || hasNewSegment();
+    return code != null || !lostNumbers.isEmpty() || hasNewSegment() || hasDeferredRepair();
   }
 
   /** Returns when {@link #closeBlockIfDue} has work, or {@link Long#MAX_VALUE}. */
@@ -82,16 +89,19 @@ final class SegmentSender {
   /** Adds a payload to {@code packet}. Requires {@link #hasPayload}. */
   void pollPayload(
       Packet.Builder packet, int maxSegmentBytes, int maxSegmentCount, long nowMicros) {
+    if (code == null && lostNumbers.isEmpty() && hasDeferredRepair()) {
+      startRepairs(deferredRepairs.remove());
+    }
     if (code != null) {
-      int index = --remainingRepairCount;
+      int index = nextRepairIndex++;
       packet
-          .setFirstSegment(codeStart)
+          .setFirstSegment(repairs.blockStart())
           .setRepair(
               Repair.newBuilder()
-                  .setSegmentCount((int) (openBlockStart - codeStart))
+                  .setSegmentCount(repairs.segmentCount())
                   .setIndex(index)
                   .setSymbol(code.encodeRepair(index)));
-      code = index == 0 ? null : code;
+      code = nextRepairIndex == repairs.endIndex() ? null : code;
       return;
     }
     Long lostNumber = lostNumbers.pollFirst();
@@ -110,7 +120,7 @@ final class SegmentSender {
     if (isBlockFull()) {
       closeBlock();
     } else if (!hasNewSegment()
-        && countRepairs.applyAsInt((int) (nextNumber - openBlockStart)) > 0) {
+        && countRepairs.apply((int) (nextNumber - openBlockStart)).immediate() > 0) {
       blockDueMicros = nowMicros + BLOCK_DELAY_MICROS;
     }
   }
@@ -144,6 +154,7 @@ final class SegmentSender {
       deliveredEnd = end;
       segments.headMap(end).clear();
       lostNumbers.headSet(end).clear();
+      deferredRepairs.removeIf(range -> range.blockStart() < end);
     }
     if (end >= openBlockStart) {
       openBlockStart = end;
@@ -155,21 +166,40 @@ final class SegmentSender {
     return nextNumber - deliveredEnd < SegmentReceiver.WINDOW_SEGMENTS && source.hasSegment();
   }
 
+  private boolean hasDeferredRepair() {
+    return !deferredRepairs.isEmpty() && openBlockStart == nextNumber && !source.hasSegment();
+  }
+
   private boolean isBlockFull() {
     return nextNumber - openBlockStart == ErasureCode.MAX_BLOCK_SEGMENTS;
   }
 
   private void closeBlock() {
-    List<ByteString> members = new ArrayList<>();
     int unacknowledgedCount = 0;
     for (SentSegment segment : segments.tailMap(openBlockStart).values()) {
-      members.add(segment.bytes);
       unacknowledgedCount += segment.acknowledged ? 0 : 1;
     }
-    remainingRepairCount = countRepairs.applyAsInt(unacknowledgedCount);
-    code = remainingRepairCount == 0 ? null : new ErasureCode(members);
-    codeStart = openBlockStart;
+    RepairPolicy.Counts counts = countRepairs.apply(unacknowledgedCount);
+    int segmentCount = (int) (nextNumber - openBlockStart);
+    if (counts.immediate() > 0) {
+      startRepairs(new RepairRange(openBlockStart, segmentCount, 0, counts.immediate()));
+    }
+    if (counts.total() > counts.immediate()) {
+      deferredRepairs.add(
+          new RepairRange(openBlockStart, segmentCount, counts.immediate(), counts.total()));
+    }
     openBlockStart = nextNumber;
     blockDueMicros = Long.MAX_VALUE;
+  }
+
+  private void startRepairs(RepairRange range) {
+    List<ByteString> members = new ArrayList<>();
+    segments
+        .subMap(range.blockStart(), range.blockStart() + range.segmentCount())
+        .values()
+        .forEach(segment -> members.add(segment.bytes));
+    code = new ErasureCode(members);
+    repairs = range;
+    nextRepairIndex = range.firstIndex();
   }
 }

@@ -54,6 +54,10 @@ public final class SharedBottlenecks {
         });
   }
 
+  boolean isShared(Object remoteHost) {
+    return countUplinkShares() > 1 || transferCounts.getOrDefault(remoteHost, 1) > 1;
+  }
+
   double getShareBytesPerSecond(Object remoteHost) {
     return START_BYTES_PER_SECOND / transferCounts.getOrDefault(remoteHost, 1);
   }

@@ -2,7 +2,7 @@ package app.dunhollow.db.transport.recovery;
 
 import app.dunhollow.db.transport.wire.Ack;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 
 /** Measures the rate of a path's bottleneck from the gaps between packets that left together. */
@@ -11,7 +11,7 @@ final class TrainMeter {
 
   private static final int MAX_GAP_COUNT = 32;
 
-  private static final int GAPS_PER_SAMPLE = 10;
+  private static final int MIN_TRIMMED_GAP_COUNT = 5;
 
   private record Gap(int byteCount, long micros) {}
 
@@ -35,16 +35,15 @@ final class TrainMeter {
     previousMicros = arrivalMicros;
   }
 
-  /** A pause of either process distorts only the samples around it, so the median ignores it. */
+  /** Jitter or a pause of either process lengthens one gap, so the rate is a trimmed mean. */
   void addReport(Ack.Builder ack) {
     if (gaps.isEmpty()) {
       return;
     }
-    int length = Math.min(GAPS_PER_SAMPLE, gaps.size());
-    long[] rates = new long[gaps.size() - length + 1];
-    Arrays.setAll(rates, start -> computeRate(gaps.subList(start, start + length)));
-    Arrays.sort(rates);
-    long bytesPerSecond = rates[rates.length / 2];
+    List<Gap> sorted = new ArrayList<>(gaps);
+    sorted.sort(Comparator.comparingLong(Gap::micros));
+    int trimCount = gaps.size() < MIN_TRIMMED_GAP_COUNT ? 0 : 1;
+    long bytesPerSecond = computeRate(sorted.subList(trimCount, sorted.size() - trimCount));
     ack.setTrainGapCount(gaps.size())
         .setTrainBytesPerSecond((int) Math.min(bytesPerSecond, Integer.MAX_VALUE));
   }

@@ -6,6 +6,8 @@ import app.dunhollow.db.core.id.Bytes;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -45,6 +47,17 @@ class TransferTest {
           .as("seed %d", seed)
           .isEqualTo(roundTripCount);
     }
+  }
+
+  @Test
+  void burstsOfLossRarelyCostRoundTrip() {
+    long lateCount =
+        LongStream.range(0, 40)
+            .map(seed -> TestLink.BURSTY.createFixture(seed).download(CONTENT))
+            .filter(millis -> millis > 2.75 * TestLink.BURSTY.getRoundTripMillis())
+            .count();
+
+    assertThat(lateCount).isLessThanOrEqualTo(1);
   }
 
   @ParameterizedTest
