@@ -4,6 +4,7 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.error.ErrorCode;
+import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.Replica;
@@ -113,10 +114,15 @@ final class HostedGroup implements ReplicaListener {
       if (!digest.equals(storedDigest)) {
         allChanges.put(HostStorage.DIGEST_KEY, digest);
       }
-      if (changes.keySet().stream().allMatch(RecordType::isExpendable)) {
-        store.commitWithoutSync(allChanges);
-      } else {
-        store.commit(allChanges);
+      try {
+        if (changes.keySet().stream().allMatch(RecordType::isExpendable)) {
+          store.commitWithoutSync(allChanges);
+        } else {
+          store.commit(allChanges);
+        }
+      } catch (StorageException e) {
+        owner.getListener().onCommitFailed(groupId);
+        throw e;
       }
       storedDigest = digest;
     }

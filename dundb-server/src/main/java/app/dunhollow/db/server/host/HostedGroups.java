@@ -37,6 +37,9 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
   interface Listener {
     default void onStoreFailed(GroupId groupId) {}
 
+    /** Entries that another host has sent, and will not send again unasked, may be lost. */
+    default void onCommitFailed(GroupId groupId) {}
+
     /** This host stores the group, and the group's records do not name it as a host. */
     default void onNotOwned(GroupId groupId) {}
   }

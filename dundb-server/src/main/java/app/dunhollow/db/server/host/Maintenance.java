@@ -69,6 +69,11 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
   }
 
   @Override
+  public void onCommitFailed(GroupId groupId) {
+    context.executor().execute(() -> repairQueue.addFetches(groupId));
+  }
+
+  @Override
   public void onNotOwned(GroupId groupId) {
     context.executor().execute(() -> repairQueue.addHandover(groupId));
   }

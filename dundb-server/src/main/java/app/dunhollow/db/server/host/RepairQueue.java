@@ -103,6 +103,16 @@ final class RepairQueue {
     startTasks();
   }
 
+  /** Queues {@code groupId} for each other owner if it is stored here, whatever their digests. */
+  void addFetches(GroupId groupId) {
+    for (MachineId owner : context.policy().getHostList().selectHostIds(groupId)) {
+      if (!owner.equals(context.self()) && context.storage().findDigest(groupId) != null) {
+        addTask(new Task(groupId, owner), ByteString.EMPTY);
+      }
+    }
+    startTasks();
+  }
+
   /** Returns whether {@code task} is required. */
   private boolean addTask(Task task, ByteString sourceDigest) {
     boolean required = isRequired(task, sourceDigest);

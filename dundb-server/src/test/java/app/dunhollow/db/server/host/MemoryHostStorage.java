@@ -4,6 +4,7 @@ import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.core.storage.MemoryGroupStore;
+import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.server.proto.GroupSummary;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
@@ -13,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 
 /** A host's disk on the heap. */
 final class MemoryHostStorage implements HostStorage {
@@ -20,10 +22,11 @@ final class MemoryHostStorage implements HostStorage {
 
   final Set<GroupId> unflushedGroupIds = new HashSet<>();
   int flushCount;
+  boolean full;
 
   @Override
   public GroupStore getStore(GroupId groupId) {
-    return stores.computeIfAbsent(groupId.bytes(), id -> new MemoryGroupStore());
+    return stores.computeIfAbsent(groupId.bytes(), id -> new FillableStore());
   }
 
   @Override
@@ -64,4 +67,27 @@ final class MemoryHostStorage implements HostStorage {
 
   @Override
   public void close() {}
+
+  private final class FillableStore implements GroupStore {
+    private final GroupStore records = new MemoryGroupStore();
+
+    @Override
+    public ByteString get(ByteString key) {
+      return records.get(key);
+    }
+
+    @Override
+    public void scan(
+        ByteString startKey, ByteString endKey, BiPredicate<ByteString, ByteString> visitor) {
+      records.scan(startKey, endKey, visitor);
+    }
+
+    @Override
+    public void commit(SortedMap<ByteString, ByteString> changes) {
+      if (full) {
+        throw StorageException.forFullDisk("The test disk is full", null);
+      }
+      records.commit(changes);
+    }
+  }
 }

@@ -39,6 +39,25 @@ class RepairTest {
   }
 
   @Test
+  void hostFetchesWhatItMissedWhileItsDiskWasFull() {
+    VirtualDevice founder = fleet.foundOfflineGroups(1).get(0);
+    VirtualFleet.VirtualHost fullHost = fleet.listOwners(founder.groupId).get(2);
+    fullHost.storage.full = true;
+    founder.start();
+    founder.writeText("second");
+    founder.awaitReplicated();
+    founder.stop();
+    fleet.scheduler.advanceTime(120_000);
+
+    fullHost.storage.full = false;
+    fleet.scheduler.advanceTime(10_000);
+
+    assertThat(fleet.hosts)
+        .extracting(each -> each.storage.findDigest(founder.groupId))
+        .containsOnly(fullHost.storage.findDigest(founder.groupId));
+  }
+
+  @Test
   void batchesShareFlushesAndAGroupAdmitsNobodyBeforeItsFlush() {
     List<VirtualDevice> founders = fleet.foundOfflineGroups(4 * BatchWindow.MIN_BATCH_SIZE);
     fleet.waitUntil(() -> fleet.hosts.get(1).readGauge("dundb.loaded.groups") == 0);
