@@ -153,6 +153,41 @@ class SnapshotInstallationTest {
     assertThat(joiner.disk.getRows()).isEqualTo(admin.disk.getRows());
   }
 
+  @Test
+  void keyThatArrivesDuringTheDownloadOpensTheSnapshot() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine founder = group.founder;
+    Invitation invitation = founder.createInvitation();
+    TestMachine source = group.startJoin(invitation);
+    TestMachine keyHolder = group.addMember();
+    TestMachine inviter = group.addMember(founder, Role.ADMIN);
+    List<TestMachine> founderSide = List.of(founder, source, keyHolder);
+    group.partition(List.of(inviter), founderSide);
+    TestMachine member = group.startJoin(inviter.createInvitation());
+    group.partition(List.of(member), founderSide);
+    founder.replica.rotateKey();
+    founder.replica.flush();
+    group.waitUntilQuiet();
+    List.of(inviter, keyHolder).forEach(TestMachine::powerOff);
+    loadRows(group);
+    source.restartWith(new TestDisk());
+    source.replica.join(invitation);
+    group.waitUntilQuiet();
+    founder.writeRow("after the snapshot");
+    founder.writeRows("later", 10, 10_000);
+    group.waitUntilQuiet();
+    founder.powerOff();
+    group.network.healAllLinks();
+    group.partition(List.of(source), List.of(keyHolder));
+    group.getLink(source, member).getBottleneck().setBytesPerSecond(40_000);
+    group.assertWithin(10_000, () -> member.getReceivedBytes(source) > 20_000);
+
+    keyHolder.start();
+
+    group.assertWithin(60_000, () -> member.disk.getRows().contains("after the snapshot"));
+    assertThat(member.disk.installedSnapshotCount).isOne();
+  }
+
   private static void loadRows(TestGroup group) {
     group.founder.writeRows("row", 40, 10_000);
     group.waitUntilQuiet();

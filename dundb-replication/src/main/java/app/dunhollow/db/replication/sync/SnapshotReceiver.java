@@ -233,7 +233,12 @@ final class SnapshotReceiver {
       return;
     }
     endOrderedDownload();
-    if (!state.appendSnapshot(download.snapshot(), download.controls(), download.key())) {
+    // The key can have arrived on another session during the download.
+    SymmetricKey key =
+        download.key() != null || context.isHost()
+            ? download.key()
+            : state.getKeyRing().findKey(download.snapshot().getManifest().getKeyId());
+    if (!state.appendSnapshot(download.snapshot(), download.controls(), key)) {
       filter.refuseInvalidSnapshot(download.snapshot().getManifest());
       state.appendControls(download.controls());
     }
