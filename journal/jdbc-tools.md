@@ -6,7 +6,7 @@ Flyway, Liquibase and jOOQ's generator failed on missing metadata, and an idle O
 replaces them, and `sqlite_schema`, by subqueries over a JSON literal from the catalog, and the SQL guard still applies.
 In the first run three of five tools passed. Liquibase also needed `ResultSet.setFetchSize`, and jOOQ a reserved name as
 text in an `IN` list. Definitions keep the strict rule for such lists, because all releases must agree on their validity.
-jOOQ then needed `index_xinfo`. Liquibase's `addColumn` still fails, because it renames and copies the table.
+jOOQ then needed `index_xinfo`. Liquibase's `addColumn` needed [table rebuilds](migrations.md) and REINDEX.
 
 **Read transactions.** Reading the latest state without a lock would lose updates. SQLite's rule, which fails the first
 write after any other commit, would make each synced row fail a transaction. Neither was built. A transaction pins one

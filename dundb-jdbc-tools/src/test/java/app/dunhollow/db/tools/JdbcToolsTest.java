@@ -124,12 +124,17 @@ class JdbcToolsTest {
             id: add
             author: test
             changes:
-            - sql: {sql: ALTER TABLE tasks ADD COLUMN done INT}
+            - addColumn: {tableName: tasks, columns: [column: {name: done, type: int}]}
+            - addColumn: {tableName: tasks, columns: [column: {name: due, type: date}]}
+            - renameColumn: {tableName: tasks, oldColumnName: title, newColumnName: name}
+            - dropColumn: {tableName: tasks, columnName: due, columns: [column: {name: due}]}
             - update: {tableName: tasks, columns: [column: {name: done, valueNumeric: 1}]}
         """);
 
     waitForRow(founder, "DATABASECHANGELOG", "id = 'add'");
-    waitForRow(founder, "tasks", "title = 'Cook' AND done");
+    waitForRow(founder, "tasks", "name = 'Cook' AND done");
+    assertThat(founder.query("SELECT * FROM tasks").columns())
+        .containsExactly("id", "name", "done");
   }
 
   @Test

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.tables.SpecificationFold.Kind;
 import app.dunhollow.db.tables.SpecificationFold.Operation;
-import app.dunhollow.db.tables.merge.CommitPayload;
-import app.dunhollow.db.tables.merge.PayloadDecoder;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import java.nio.file.Path;
@@ -82,8 +80,9 @@ class FoldPropertyTest {
         defaults.isEmpty()
             ? "CREATE TABLE items (id INTEGER PRIMARY KEY, " + definition + ")"
             : "ALTER TABLE items ADD " + definition);
-    Version version = decodeLastCommit(device).schemaChanges().get(0).version();
-    definitions.put(getLastCommit(device), new ColumnDefinition(version, column, nextValue));
+    Version version = device.decodeLastCommit().schemaChanges().get(0).version();
+    definitions.put(
+        TestCluster.getLastCommit(device), new ColumnDefinition(version, column, nextValue));
   }
 
   private void changeRow(TestDevice device) {
@@ -102,15 +101,14 @@ class FoldPropertyTest {
       return;
     }
     assertThat(device.commits).hasSize(commitCount + 1);
-    Version version =
-        decodeLastCommit(device).rows().iterator().next().change().getHighestVersion();
+    Version version = device.getLastRowVersion();
     assertThat(version.timestamp()).isGreaterThanOrEqualTo(cluster.clock.wallMillis);
     for (Kind kind : List.of(Kind.INSERT, Kind.UPDATE, Kind.DELETE)) {
       assertThat(version).isGreaterThan(SpecificationFold.findLatest(history, key, kind));
     }
     Map<String, Long> assigned = Map.of(column, nextValue);
     operations.put(
-        getLastCommit(device),
+        TestCluster.getLastCommit(device),
         kinds.stream()
             .map(
                 kind ->
@@ -208,13 +206,5 @@ class FoldPropertyTest {
     return cluster.getHeldCommits(device).stream()
         .flatMap(commit -> operations.getOrDefault(commit, List.of()).stream())
         .toList();
-  }
-
-  private static TestCluster.Commit getLastCommit(TestDevice device) {
-    return new TestCluster.Commit(device.id, device.commits.get(device.commits.size() - 1));
-  }
-
-  private static CommitPayload decodeLastCommit(TestDevice device) {
-    return PayloadDecoder.decodePayload(getLastCommit(device).output().payload(), device.id);
   }
 }

@@ -41,7 +41,7 @@ class SqlRefusalTest extends TwoDeviceFixture {
           CREATE VIRTUAL TABLE title USING fts5(title, content=chores) | must differ
           CREATE VIRTUAL TABLE sqlite USING fts5(title, content=chores) | reserved
           CREATE VIRTUAL TABLE t USING fts5(title, content=chores, tokenize=icu) | unicode61
-          ALTER TABLE chores RENAME TO tasks                        | add a new column or table
+          ALTER TABLE chores ALTER title SET NOT NULL               | ADD, RENAME or DROP
           ALTER TABLE chores ADD due TEXT NOT NULL                  | constant default
           ALTER TABLE chores ADD due TEXT NOT NULL DEFAULT (NULL)   | constant default
           ALTER TABLE chores ADD due TEXT CHECK (due >= date('now')) | chores.due: SQLite fails each write

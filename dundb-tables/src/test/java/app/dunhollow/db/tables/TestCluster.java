@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -57,6 +58,15 @@ final class TestCluster implements AutoCloseable {
     Set<Commit> commits = new LinkedHashSet<>(receivedCommits.get(device));
     device.commits.forEach(output -> commits.add(new Commit(device.id, output)));
     return commits;
+  }
+
+  /** Returns the values of {@code byCommit} for the commits that {@code device} holds. */
+  <T> List<T> listHeld(TestDevice device, Map<Commit, T> byCommit) {
+    return getHeldCommits(device).stream().map(byCommit::get).filter(Objects::nonNull).toList();
+  }
+
+  static Commit getLastCommit(TestDevice device) {
+    return new Commit(device.id, device.commits.get(device.commits.size() - 1));
   }
 
   /** Applies to {@code receiver} all that {@code senders} hold. */

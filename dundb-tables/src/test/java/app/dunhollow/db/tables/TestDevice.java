@@ -6,7 +6,10 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.tables.capture.LocalTransaction;
+import app.dunhollow.db.tables.merge.CommitPayload;
+import app.dunhollow.db.tables.merge.PayloadDecoder;
 import app.dunhollow.db.tables.query.StatementResult;
+import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.sql.Names;
 import java.nio.file.Path;
@@ -57,6 +60,15 @@ public final class TestDevice implements AutoCloseable {
       database.applyCommit(author.id, commit.payload(), commit.needsAdmin());
     }
     database.commit(new TreeMap<>(Bytes.ORDER));
+  }
+
+  public CommitPayload decodeLastCommit() {
+    return PayloadDecoder.decodePayload(commits.get(commits.size() - 1).payload(), id);
+  }
+
+  /** Returns the version of the first row in the last commit. */
+  public Version getLastRowVersion() {
+    return decodeLastCommit().rows().iterator().next().change().getHighestVersion();
   }
 
   /** Returns the rows of {@code sql} as text. */

@@ -23,6 +23,7 @@ import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.schema.Definition;
 import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.schema.SchemaStatement;
+import app.dunhollow.db.tables.schema.TableCopy;
 import app.dunhollow.db.tables.sql.Parameters;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.storage.MemoryBudget;
@@ -63,9 +64,10 @@ public final class LocalTransaction {
   private final Merger merger;
   private final TableStore.Savepoint savepoint;
   private final PendingChanges pendingChanges = new PendingChanges();
-  private final List<SchemaChange> schemaChanges = new ArrayList<>();
+  private List<SchemaChange> schemaChanges = new ArrayList<>();
   private final List<ByteString> precedingPayloads = new ArrayList<>();
   private final PayloadEncoder encoder;
+  private final PendingCopies copies;
   private final ReferenceChecks references;
   private final StatementRunner runner;
   private final SavepointStack savepoints;
@@ -82,6 +84,7 @@ public final class LocalTransaction {
     this.versions = versions;
     this.merger = merger;
     encoder = new PayloadEncoder(versions.getAuthor());
+    copies = new PendingCopies(store, encoder);
     references = new ReferenceChecks(connection);
     runner = new StatementRunner(store, recorder, pendingChanges, references);
     savepoints = new SavepointStack(store, this::markState);
@@ -128,16 +131,22 @@ public final class LocalTransaction {
       return runner.runStatement(statement, parameters, memory, () -> {});
     }
     if (statement.kind() != ParsedStatement.Kind.SCHEMA_CHANGE) {
-      return changeRows(statement, parameters, memory);
+      return copies.runWrite(statement, write -> changeRows(write, parameters, memory));
     }
     SchemaStatement schemaStatement = SchemaStatement.parse(statement.sql());
     if (!parameters.isEmpty()) {
       throw new InvalidRequestException("A schema statement takes no parameters");
     }
-    if (schemaStatement instanceof SchemaStatement.AddColumn addColumn) {
-      publishLocalColumns(store.getCatalog().getTable(addColumn.table()).getId());
+    if (schemaStatement instanceof SchemaStatement.Alteration alteration) {
+      publishLocalColumns(store.getCatalog().getTable(alteration.table()).getId());
     }
-    editSchema(editor -> editor.executeStatement(schemaStatement));
+    TableCopy copy =
+        schemaStatement instanceof SchemaStatement.Drop drop ? copies.findCopy(drop) : null;
+    if (copy != null) {
+      rebuildTable(copy);
+    } else {
+      editSchema(editor -> editor.executeStatement(schemaStatement));
+    }
     return StatementResult.EMPTY;
   }
 
@@ -195,7 +204,7 @@ public final class LocalTransaction {
         "Changed row count of the transaction",
         (long) encoder.getRowCount() + events.size(),
         Limits.MAX_COMMIT_ROWS);
-    store.runAtomically(() -> writeSeedRows(statement, table, events)).forEach(encoder::addRow);
+    store.runAtomically(() -> writeSeedRows(statement, table, events)).forEach(copies::addRow);
   }
 
   /** Deletes a batch of the dropped rows of {@code tableId}, whose {@code retention} has ended. */
@@ -232,6 +241,7 @@ public final class LocalTransaction {
     savepoints.releaseAll();
     references.runDeferredChecks();
     savePendingRows();
+    copies.flushRows();
     store.updateDroppedTables();
     encoder.getTableIds().forEach(this::publishLocalColumns);
     encoder.getTableIds().forEach(merger::markChanged);
@@ -262,11 +272,17 @@ public final class LocalTransaction {
 
   /** Returns an action that restores all that this transaction now holds outside of SQLite. */
   private Runnable markState() {
+    List<SchemaChange> initialChanges = schemaChanges;
     int schemaChangeCount = schemaChanges.size();
     int payloadCount = precedingPayloads.size();
     List<Runnable> parts =
-        List.of(pendingChanges.markState(), encoder.markState(), references.markState());
+        List.of(
+            pendingChanges.markState(),
+            encoder.markState(),
+            copies.markState(),
+            references.markState());
     return () -> {
+      schemaChanges = initialChanges;
       schemaChanges.subList(schemaChangeCount, schemaChanges.size()).clear();
       precedingPayloads.subList(payloadCount, precedingPayloads.size()).clear();
       parts.forEach(Runnable::run);
@@ -284,7 +300,7 @@ public final class LocalTransaction {
       if (rows.readState(key).isEmpty()) {
         Map<String, @Nullable Object> values = new HashMap<>();
         table
-            .getValueColumns()
+            .getStoredColumns()
             .forEach(column -> values.put(column.id(), row.values().get(values.size())));
         RowState state =
             new RowState(
@@ -385,6 +401,19 @@ public final class LocalTransaction {
     }
   }
 
+  private void rebuildTable(TableCopy copy) {
+    publishLocalColumns(copy.sourceId());
+    references.runDeferredChecks();
+    savePendingRows();
+    TableRebuilder rebuilder = new TableRebuilder(store, versions, copy);
+    TableRebuilder.Output output = store.runAtomically(() -> rebuilder.rebuildTable(merger));
+    schemaChanges = new ArrayList<>(schemaChanges);
+    schemaChanges.removeIf(rebuilder::isDiscarded);
+    schemaChanges.add(output.change());
+    copies.discardTable(copy.targetId());
+    output.rows().forEach(copies::addRow);
+  }
+
   private void editSchema(Consumer<SchemaEditor> edit) {
     references.runDeferredChecks();
     savePendingRows();
@@ -396,7 +425,7 @@ public final class LocalTransaction {
               merger.applyDrops();
               return editor.getChanges();
             }));
-    editor.getMarkedRows().forEach(encoder::addRow);
+    editor.getMarkedRows().forEach(copies::addRow);
     precedingPayloads.addAll(editor.getPrecedingPayloads());
   }
 
@@ -404,7 +433,7 @@ public final class LocalTransaction {
   private void savePendingRows() {
     try {
       if (!pendingChanges.isEmpty()) {
-        pendingChanges.saveChanges(store, versions, encoder::addRow);
+        pendingChanges.saveChanges(store, versions, copies::addRow);
       }
     } catch (StorageException e) {
       connection.markAborted();

@@ -121,8 +121,9 @@ final class PendingRow {
     Map<String, @Nullable Object> values = new LinkedHashMap<>();
     Map<String, Cell> cells = new LinkedHashMap<>();
     for (int index = 0; kind != Base.Kind.DELETE && index < row.size(); index++) {
-      String column = table.getValueColumns().get(index).id();
-      if (kind != Base.Kind.INSERT && updatedColumns.contains(column)) {
+      String column = table.getStoredColumns().get(index).id();
+      if (kind != Base.Kind.INSERT
+          && updatedColumns.contains(table.getValueColumns().get(index).id())) {
         cells.put(column, new Cell(version, row.get(index)));
       } else if (kind != Base.Kind.NONE) {
         values.put(column, row.get(index));

@@ -8,7 +8,6 @@ import app.dunhollow.db.error.UnsupportedSchemaException;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.guard.SqlGuard;
 import app.dunhollow.db.tables.merge.RowUpdate;
-import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
@@ -38,13 +37,17 @@ final class SchemaEditor {
   private final List<RowUpdate> markedRows = new ArrayList<>();
   private final List<ByteString> precedingPayloads = new ArrayList<>();
 
-  private Version lastVersion;
+  private final SchemaChangeFactory factory;
+
+  /** Has the names that the app's definitions use. */
+  private Catalog declaredCatalog;
 
   SchemaEditor(TableStore store, VersionSource versions) {
     this.store = store;
     this.versions = versions;
     validator = new SchemaValidator(store);
-    lastVersion = store.getCatalog().getHighestVersion();
+    factory = new SchemaChangeFactory(store, versions);
+    declaredCatalog = store.getCatalog();
   }
 
   List<SchemaChange> getChanges() {
@@ -61,34 +64,56 @@ final class SchemaEditor {
   }
 
   void executeStatement(SchemaStatement statement) {
-    SchemaOverride override = store.getCatalog().getOverride();
     if (statement instanceof SchemaStatement.Create create) {
-      Definition existing = store.getCatalog().findDefinition(create.definition().name());
-      if (existing == null) {
-        validator.checkDefinition(create.definition());
-        createObject(create.definition());
-      } else if (!create.ifNotExists() || existing.kind() != create.definition().kind()) {
-        throw createNameCollision(existing);
-      }
+      executeCreate(create.definition(), create.ifNotExists());
     } else if (statement instanceof SchemaStatement.AddColumn addColumn) {
-      CatalogTable table = store.getCatalog().getTable(addColumn.table());
-      Definition.Table expected = addColumn.addColumn().apply(table.getDefinition());
-      addMissingColumns(table, expected);
-      validator.checkAlteration(table.getDefinition(), expected);
+      executeAddColumn(addColumn);
+    } else if (statement instanceof SchemaStatement.RenameTable rename) {
+      checkUnused(store.getCatalog(), rename.newName());
+      changes.add(
+          new MigrationEditor(store, factory, rename.table()).renameTable(rename.newName()));
+    } else if (statement instanceof SchemaStatement.RenameColumn rename) {
+      changes.add(
+          new MigrationEditor(store, factory, rename.table())
+              .renameColumn(rename.column(), rename.newName()));
+    } else if (statement instanceof SchemaStatement.DropColumn drop) {
+      changes.add(new MigrationEditor(store, factory, drop.table()).dropColumn(drop.column()));
     } else if (statement instanceof SchemaStatement.Drop drop) {
       dropObject(drop);
+      SchemaOverride override = store.getCatalog().getOverride();
+      applyWithinLimit(changes.isEmpty() ? override : override.withoutObject(drop.name()));
     }
-    for (SchemaChange change : changes) {
-      override =
-          statement instanceof SchemaStatement.AddColumn
-              ? override.withColumns((Definition.Table) change.definition())
-              : override.withChange(change);
+  }
+
+  private void executeCreate(Definition definition, boolean ifNotExists) {
+    Catalog catalog = store.getCatalog();
+    Definition existing = catalog.findDefinition(definition.name());
+    if (ifNotExists && existing != null && existing.kind() == definition.kind()) {
+      return;
     }
-    applyWithinLimit(override);
-    if (statement instanceof SchemaStatement.Create create
-        && !changes.isEmpty()
-        && create.definition() instanceof Definition.Index index) {
+    checkUnused(catalog, definition.name());
+    checkUnused(catalog.getReplicated(), definition.name());
+    validator.checkDefinition(definition);
+    createObject(definition);
+    applyWithinLimit(catalog.getOverride().withDefinition(definition));
+    if (definition instanceof Definition.Index index) {
       validator.checkUniqueness(index);
+    }
+  }
+
+  private void executeAddColumn(SchemaStatement.AddColumn statement) {
+    Catalog catalog = store.getCatalog();
+    CatalogTable table = catalog.getTable(statement.table());
+    Definition.Table expected = statement.addColumn().apply(table.getDefinition());
+    Definition.Table addition = addMissingColumns(table, expected);
+    validator.checkAlteration(table.getDefinition(), expected);
+    applyWithinLimit(catalog.getOverride().withColumns(addition));
+  }
+
+  private static void checkUnused(Catalog catalog, String name) {
+    Definition existing = catalog.findDefinition(name);
+    if (existing != null) {
+      throw createNameCollision(existing);
     }
   }
 
@@ -96,7 +121,7 @@ final class SchemaEditor {
   void ensureSchema(List<Definition> definitions, SchemaScope scope) {
     SchemaOverride present = store.getCatalog().getOverride();
     SchemaOverride override = SchemaOverride.fromDefinitions(definitions);
-    addMissingObjects(definitions);
+    addMissingObjects(definitions, override);
     if (!override.equals(present)) {
       definitions.forEach(validator::checkDefinition);
     }
@@ -118,7 +143,8 @@ final class SchemaEditor {
                     .getCatalog()
                     .getOverride()
                     .definitions()
-                    .get(Names.normalize(table.getName())))));
+                    .get(Names.normalize(table.getName())))),
+        store.getCatalog().getOverride());
     store.mergeSchema(changes);
   }
 
@@ -133,8 +159,9 @@ final class SchemaEditor {
   /**
    * Adds what {@code definitions} has and the replicated catalog lacks, except what was dropped.
    */
-  private void addMissingObjects(List<Definition> definitions) {
-    Catalog catalog = store.getCatalog().getReplicated();
+  private void addMissingObjects(List<Definition> definitions, SchemaOverride override) {
+    Catalog catalog = new Catalog(store.getCatalog().getReplicated(), override);
+    declaredCatalog = catalog;
     Set<String> names = new HashSet<>();
     for (Definition definition : definitions) {
       Definition existing = catalog.findDefinition(definition.name());
@@ -157,15 +184,13 @@ final class SchemaEditor {
   }
 
   private void createObject(Definition definition) {
-    addChange(
-        definition,
-        definition instanceof Definition.Table
-            ? store.getCatalog().getNextGeneration(definition.name())
-            : 0,
-        SchemaChange.Action.DEFINE);
+    changes.add(
+        factory.createChange(
+            declaredCatalog.toReplicatedNames(definition), SchemaChange.Action.DEFINE));
   }
 
-  private void addMissingColumns(CatalogTable table, Definition.Table expected) {
+  /** Returns the definition of the added columns. */
+  private Definition.Table addMissingColumns(CatalogTable table, Definition.Table expected) {
     Definition.Table present = table.getDefinition();
     List<Column> columns = new ArrayList<>(expected.columns());
     columns.removeIf(column -> present.findColumn(column.id()) != null);
@@ -190,8 +215,7 @@ final class SchemaEditor {
     Definition.Table addition =
         new Definition.Table(
             present.name(), List.copyOf(allColumns), expected.keyIds(), foreignKeys, constraints);
-    if (!CatalogTable.deriveGenesis(store.getGroupId(), addition, table.getGeneration())
-        .equals(table.getId())) {
+    if (!table.hasKeyOf(addition)) {
       // After a concurrent creation with another key, the expected table lives on under a suffix.
       if (store
               .getCatalog()
@@ -199,7 +223,7 @@ final class SchemaEditor {
               .findTableById(
                   CatalogTable.deriveGenesis(store.getGroupId(), addition, table.getGeneration()))
           != null) {
-        return;
+        return addition;
       }
       throw new UnsupportedSchemaException(
           "The primary key of "
@@ -208,8 +232,13 @@ final class SchemaEditor {
     }
     validator.checkTypes(table, expected);
     if (addsColumns) {
-      addChange(addition, table.getGeneration(), SchemaChange.Action.DEFINE);
+      changes.add(
+          createTableChange(
+              table,
+              (Definition.Table) declaredCatalog.toReplicatedNames(addition),
+              SchemaChange.Action.DEFINE));
     }
+    return addition;
   }
 
   private void dropObject(SchemaStatement.Drop drop) {
@@ -223,19 +252,16 @@ final class SchemaEditor {
     }
     CatalogTable table = store.getCatalog().findTable(drop.name());
     if (table == null) {
-      addChange(definition, 0, SchemaChange.Action.DROP);
+      changes.add(factory.createChange(definition, SchemaChange.Action.DROP));
       return;
     }
     refuseIfReferenced(table);
     dropTable(
         table,
-        createChange(
-            table.getDefinition().toMinimalTable(),
-            table.getGeneration(),
-            SchemaChange.Action.DROP));
+        createTableChange(table, table.getDefinition().toMinimalTable(), SchemaChange.Action.DROP));
     for (Definition other : store.getCatalog().getIndexesAndViews()) {
       if (Names.normalize(table.getName()).equals(other.table())) {
-        addChange(other, 0, SchemaChange.Action.DROP);
+        changes.add(factory.createChange(other, SchemaChange.Action.DROP));
       }
     }
   }
@@ -264,19 +290,10 @@ final class SchemaEditor {
     changes.add(drop);
   }
 
-  private void addChange(Definition definition, int generation, SchemaChange.Action action) {
-    changes.add(createChange(definition, generation, action));
-  }
-
-  private SchemaChange createChange(
-      Definition definition, int generation, SchemaChange.Action action) {
-    lastVersion = versions.createVersion(lastVersion);
-    // Parsing the normalized text gives exactly the definition that every peer will have.
-    SchemaChange change =
-        new SchemaChange(
-            lastVersion, SchemaStatement.parseDefinition(definition.toSql()), generation, action);
-    store.checkChange(change);
-    return change;
+  private SchemaChange createTableChange(
+      CatalogTable table, Definition.Table definition, SchemaChange.Action action) {
+    return factory.createChange(
+        table, definition, action, table.assignStoredIds(definition.columns()));
   }
 
   private void applyWithinLimit(SchemaOverride override) {

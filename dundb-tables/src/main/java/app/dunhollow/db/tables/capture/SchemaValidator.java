@@ -10,6 +10,7 @@ import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.guard.SqlGuard;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
+import app.dunhollow.db.tables.schema.ColumnHistory;
 import app.dunhollow.db.tables.schema.Definition;
 import app.dunhollow.db.tables.schema.ForeignKey;
 import app.dunhollow.db.tables.schema.SchemaChange;
@@ -130,15 +131,17 @@ final class SchemaValidator {
   private boolean wasDefined(CatalogTable table, Column column) {
     for (SchemaChange change : store.getCatalog().getChanges()) {
       if (change.definition() instanceof Definition.Table earlier
-          && CatalogTable.deriveGenesis(store.getGroupId(), earlier, change.generation())
-              .equals(table.getId())) {
+          && change.resolveTableId(store.getGroupId()).equals(table.getId())) {
         Column defined = earlier.findColumn(column.id());
         if (defined != null && defined.affinity() == column.affinity()) {
           return true;
         }
       }
     }
-    return false;
+    return table.getColumnHistory().formerColumns().stream()
+        .map(ColumnHistory.FormerColumn::column)
+        .anyMatch(
+            former -> former.id().equals(column.id()) && former.affinity() == column.affinity());
   }
 
   private boolean hasParentRow(ForeignKey foreignKey, Column column) {

@@ -4,6 +4,7 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.tables.row.Version;
+import java.util.function.UnaryOperator;
 
 /**
  * Creates this device's versions. The salt is drawn once per open, so that it compresses in a
@@ -27,6 +28,13 @@ public final class VersionSource {
 
   MachineId getAuthor() {
     return self;
+  }
+
+  /** Returns a function that gives a version directly after its argument, with a new salt. */
+  UnaryOperator<Version> createSuccessorSource() {
+    long reservedSalt = salt + 1;
+    salt += 2;
+    return held -> held.createNext(0, self, reservedSalt);
   }
 
   /** Returns a new version that is after {@code held} and at least the wall time. */

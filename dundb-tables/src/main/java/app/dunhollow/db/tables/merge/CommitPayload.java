@@ -17,8 +17,11 @@ public record CommitPayload(
   /** Precedes the plain or compressed format if a schema change has an extended definition. */
   static final int EXTENDED_FORMAT = 4;
 
+  /** Replaces {@link #EXTENDED_FORMAT} if a schema change has a revision. */
+  static final int REVISED_FORMAT = 5;
+
   /** A greater format byte belongs to a later release. */
-  static final int LATEST_FORMAT = EXTENDED_FORMAT;
+  static final int LATEST_FORMAT = REVISED_FORMAT;
 
   /** Returns whether only an admin may commit {@code groupName} and {@code schemaChanges}. */
   public static boolean needsAdmin(@Nullable String groupName, List<SchemaChange> schemaChanges) {

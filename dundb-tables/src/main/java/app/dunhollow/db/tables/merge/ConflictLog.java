@@ -122,7 +122,7 @@ public final class ConflictLog {
   void recordDroppedValues(TableRows rows, KeyedRow row, Predicate<MachineId> isOwnAuthor) {
     CatalogTable table = requireNonNull(rows.getTable());
     Map<String, @Nullable Object> values = new LinkedHashMap<>();
-    for (Column column : table.getValueColumns()) {
+    for (Column column : table.getStoredColumns()) {
       Cell cell = row.state().findVisibleCell(column.id());
       if (cell != null
           && isOwnAuthor.test(cell.version().author())

@@ -61,7 +61,8 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
     BinaryReader prefix = new BinaryReader(bytes);
     BigInteger commitCount = readCommitCount(bytes, prefix);
     long format = prefix.readFixed(1);
-    boolean extended = format == CommitPayload.EXTENDED_FORMAT;
+    boolean revised = format == CommitPayload.REVISED_FORMAT;
+    boolean extended = revised || format == CommitPayload.EXTENDED_FORMAT;
     if (extended) {
       format = prefix.readFixed(1);
     }
@@ -74,7 +75,8 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
     }
     CommitPayload payload = readPayload(new BinaryReader(body), author, commitCount);
     checkData(
-        extended || !SchemaChange.hasExtendedDefinition(payload.schemaChanges()),
+        (extended || !SchemaChange.hasExtendedDefinition(payload.schemaChanges()))
+            && (revised || !SchemaChange.hasRevision(payload.schemaChanges())),
         "invalid definition for the payload format");
     return payload;
   }

@@ -91,7 +91,9 @@ public final class PayloadEncoder {
       prefix.writeNumber(CommitPayload.COUNTED_FORMAT);
       prefix.writeBytes(Bytes.wrap(commitCount.toByteArray()));
     }
-    if (SchemaChange.hasExtendedDefinition(schemaChanges)) {
+    if (SchemaChange.hasRevision(schemaChanges)) {
+      prefix.writeNumber(CommitPayload.REVISED_FORMAT);
+    } else if (SchemaChange.hasExtendedDefinition(schemaChanges)) {
       prefix.writeNumber(CommitPayload.EXTENDED_FORMAT);
     }
     prefix.writeNumber(compresses ? CommitPayload.COMPRESSED_FORMAT : CommitPayload.PLAIN_FORMAT);

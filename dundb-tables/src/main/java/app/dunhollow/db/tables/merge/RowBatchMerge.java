@@ -107,7 +107,7 @@ final class RowBatchMerge {
   private void recordLosses(
       CatalogTable definition, KeyedRow row, RowState before, RowState after, Causality causality) {
     Map<String, @Nullable Object> ownValues = new LinkedHashMap<>();
-    for (Column column : definition.getValueColumns()) {
+    for (Column column : definition.getStoredColumns()) {
       Cell winner = after.findVisibleCell(column.id());
       Cell stored = findLostCell(before, column, winner);
       if (stored != null

@@ -1,5 +1,6 @@
 package app.dunhollow.db.tables.schema;
 
+import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.row.DropMarks;
@@ -25,21 +26,30 @@ import org.jspecify.annotations.Nullable;
  * except for {@link #markReplaced}.
  *
  * <p>A table has the union of its columns, each with its earliest definition. An index or a view
- * has its latest definition. Tables win name collisions.
+ * has its latest definition. Tables win name collisions. Migrations apply in the order of their
+ * revisions.
  */
 public final class Catalog {
   private static final Comparator<SchemaChange> CHANGE_ORDER =
-      Comparator.comparing(SchemaChange::version)
+      Comparator.comparingInt(SchemaChange::revision)
+          .thenComparing(SchemaChange::version)
           .thenComparing(change -> change.definition().toSql())
           .thenComparingInt(SchemaChange::generation)
-          .thenComparing(SchemaChange::action);
+          .thenComparing(SchemaChange::action)
+          .thenComparing(SchemaChange::tableId, Bytes.ORDER)
+          .thenComparing(change -> Names.quoteAll(change.storedIds()));
 
   private final List<SchemaChange> changes;
   private final SchemaOverride override;
   private final @Nullable Catalog replicated;
-  private final Map<ByteString, CatalogTable> tablesById = new LinkedHashMap<>();
+  private final Map<ByteString, CatalogTable> tablesById;
+  private final SchemaObjects objects;
+
+  /** They turn the names of this device's app version into the replicated ones. */
+  private final List<Renaming> renamings;
+
   private final Map<String, CatalogTable> visibleTables = new LinkedHashMap<>();
-  private final Map<String, Definition> indexesAndViews = new LinkedHashMap<>();
+  private final Map<String, Definition> indexesAndViews;
   private final List<Definition.Trigger> triggers = new ArrayList<>();
   private final List<CatalogTable> droppedTables = new ArrayList<>();
   private final Set<String> droppedNames = new HashSet<>();
@@ -47,6 +57,7 @@ public final class Catalog {
 
   private final Map<ByteString, DropMarks> dropMarks = new HashMap<>();
 
+  private final Set<ByteString> tablesWithLocalColumns = new HashSet<>();
   private volatile boolean replaced;
 
   /**
@@ -62,9 +73,19 @@ public final class Catalog {
       Predicate<ByteString> hasRows) {
     override = SchemaOverride.NONE;
     replicated = null;
+    objects = new SchemaObjects();
+    tablesById = objects.getTables();
+    indexesAndViews = objects.getDependents();
+    renamings = List.of();
     changes = new ArrayList<>(allChanges);
     changes.sort(CHANGE_ORDER);
+    Set<SchemaChange> migrations = new HashSet<>();
     for (SchemaChange change : changes) {
+      if (change.action().isMigration()
+          && change.revision() < SchemaChange.MAX_REVISION
+          && !migrations.add(change.withoutVersion())) {
+        continue;
+      }
       String name = Names.normalize(change.definition().name());
       boolean dropped = change.dropped();
       if (dropped) {
@@ -75,13 +96,11 @@ public final class Catalog {
       if (dropped) {
         droppedNames.add(name);
       }
-      if (change.definition() instanceof Definition.Table table) {
-        ByteString id = CatalogTable.deriveGenesis(groupId, table, change.generation());
-        tablesById.merge(
-            id,
-            new CatalogTable(id, table.name(), table, change.generation(), dropped),
-            Catalog::mergeTables);
-        if (dropped) {
+      if (change.definition() instanceof Definition.Table) {
+        ByteString id = change.resolveTableId(groupId);
+        objects.applyChange(id, change);
+        if (dropped && tablesById.containsKey(id)) {
+          objects.putTable(objects.getTable(id).toDropped());
           dropMarks
               .computeIfAbsent(id, unused -> new DropMarks(new HashSet<>()))
               .columnIds()
@@ -92,8 +111,16 @@ public final class Catalog {
             name, (unused, previous) -> change.dropped() ? null : change.definition());
       }
     }
+    for (SchemaObjects.FormerName former : objects.getFormerNames()) {
+      if (objects.getTable(former.tableId()).isDropped()) {
+        droppedNames.add(former.name());
+      }
+    }
     assignNames(hasRows);
     tablesById.values().stream().filter(CatalogTable::isDropped).forEach(droppedTables::add);
+    for (CatalogTable table : droppedTables) {
+      droppedNames.add(Names.normalize(table.getDefinition().name()));
+    }
     resolveDependentObjects();
   }
 
@@ -102,16 +129,7 @@ public final class Catalog {
    * dropped.
    */
   public Catalog(GroupId groupId, Catalog replicated, SchemaOverride override) {
-    this.override = override;
-    this.replicated = replicated;
-    changes = replicated.changes;
-    tablesById.putAll(replicated.tablesById);
-    visibleTables.putAll(replicated.visibleTables);
-    indexesAndViews.putAll(replicated.indexesAndViews);
-    droppedTables.addAll(replicated.droppedTables);
-    droppedNames.addAll(replicated.droppedNames);
-    dropIds.addAll(replicated.dropIds);
-    dropMarks.putAll(replicated.dropMarks);
+    this(replicated, override);
     for (Definition definition : override.definitions().values()) {
       if (definition instanceof Definition.Table table) {
         overrideTable(groupId, table);
@@ -122,16 +140,40 @@ public final class Catalog {
     resolveDependentObjects();
   }
 
+  /** Gives {@code replicated} the names of {@code override}, but none of its definitions. */
+  public Catalog(Catalog replicated, SchemaOverride override) {
+    this.override = override;
+    this.replicated = replicated;
+    changes = replicated.changes;
+    objects = replicated.objects.createCopy();
+    tablesById = objects.getTables();
+    indexesAndViews = objects.getDependents();
+    renamings = getRevision() == 0 ? List.of() : DeclaredNames.restoreNames(objects, override);
+    for (CatalogTable shared : replicated.getVisibleTables()) {
+      CatalogTable table = objects.getTable(shared.getId());
+      visibleTables.put(Names.normalize(table.getName()), table);
+    }
+    droppedTables.addAll(replicated.droppedTables);
+    droppedNames.addAll(replicated.droppedNames);
+    dropIds.addAll(replicated.dropIds);
+    dropMarks.putAll(replicated.dropMarks);
+  }
+
   private void overrideTable(GroupId groupId, Definition.Table declared) {
     CatalogTable table = findTable(declared.name());
-    ByteString id =
-        CatalogTable.deriveGenesis(groupId, declared, table == null ? 0 : table.getGeneration());
     if (table == null && !wasDropped(declared.name())) {
-      table = new CatalogTable(id, declared.name(), declared, 0, false);
+      int generation = getReplicated().getNextGeneration(declared.name());
+      table =
+          new CatalogTable(
+              CatalogTable.deriveGenesis(groupId, declared, generation), declared, generation);
+      tablesWithLocalColumns.add(table.getId());
     }
-    if (table != null && table.getId().equals(id)) {
+    if (table != null && table.hasKeyOf(declared)) {
       CatalogTable overridden = table.withOverride(declared);
-      tablesById.put(id, overridden);
+      if (overridden.getValueColumns().size() > table.getValueColumns().size()) {
+        tablesWithLocalColumns.add(table.getId());
+      }
+      objects.putTable(overridden);
       visibleTables.put(Names.normalize(declared.name()), overridden);
     }
   }
@@ -166,10 +208,28 @@ public final class Catalog {
 
   /** Returns whether only the override defines the table {@code tableId} or one of its columns. */
   public boolean hasLocalColumns(ByteString tableId) {
-    CatalogTable table = findTableById(tableId);
-    CatalogTable shared = getReplicated().findTableById(tableId);
-    return table != null
-        && (shared == null || shared.getValueColumns().size() < table.getValueColumns().size());
+    return tablesWithLocalColumns.contains(tableId);
+  }
+
+  /** Returns {@code definition} with the replicated names in its references to tables. */
+  public Definition toReplicatedNames(Definition definition) {
+    Definition renamed = definition;
+    for (Renaming renaming : renamings) {
+      renamed = renaming.renameReferences(renamed);
+    }
+    return renamed;
+  }
+
+  /**
+   * Returns whether the last RENAME of {@code table} since its last rebuild replaced {@code name}.
+   */
+  public boolean wasRenamedFrom(CatalogTable table, String name) {
+    return getReplicated().objects.wasRenamedFrom(table, name);
+  }
+
+  /** Returns the length of the longest sequence of migrations. */
+  public int getRevision() {
+    return changes.isEmpty() ? 0 : changes.get(changes.size() - 1).revision();
   }
 
   /** Call before the file's schema changes. */
@@ -182,7 +242,7 @@ public final class Catalog {
     return replaced;
   }
 
-  /** Returns the changes in version order. */
+  /** Returns the changes by revision, and then by version. */
   public List<SchemaChange> getChanges() {
     return changes;
   }
@@ -193,7 +253,7 @@ public final class Catalog {
   }
 
   public Version getHighestVersion() {
-    return changes.isEmpty() ? Version.ZERO : changes.get(changes.size() - 1).version();
+    return changes.stream().map(SchemaChange::version).reduce(Version.ZERO, Version::max);
   }
 
   /** Returns all tables, hidden ones too, in the order of their creation. */
@@ -280,17 +340,22 @@ public final class Catalog {
                         && Names.normalize(earlier.name()).equals(name));
   }
 
-  /** Returns the first generation of {@code name} that has not been dropped. */
+  /** Returns the first generation of {@code name} that has not been dropped or renamed. */
   public int getNextGeneration(String name) {
-    Set<Integer> droppedGenerations = new HashSet<>();
+    Set<Integer> usedGenerations = new HashSet<>();
     for (CatalogTable table : tablesById.values()) {
       if (table.isDropped()
           && Names.normalize(table.getDefinition().name()).equals(Names.normalize(name))) {
-        droppedGenerations.add(table.getGeneration());
+        usedGenerations.add(table.getGeneration());
+      }
+    }
+    for (SchemaObjects.FormerName former : objects.getFormerNames()) {
+      if (former.name().equals(Names.normalize(name))) {
+        usedGenerations.add(objects.getTable(former.tableId()).getGeneration());
       }
     }
     int generation = 0;
-    while (droppedGenerations.contains(generation)) {
+    while (usedGenerations.contains(generation)) {
       generation++;
     }
     return generation;
@@ -300,15 +365,7 @@ public final class Catalog {
   public List<String> toSql() {
     List<String> statements = new ArrayList<>();
     for (CatalogTable table : visibleTables.values()) {
-      Definition.Table definition = table.getDefinition();
-      statements.add(
-          new Definition.Table(
-                  table.getName(),
-                  definition.columns(),
-                  definition.keyIds(),
-                  definition.foreignKeys(),
-                  definition.constraints())
-              .toSql());
+      statements.add(table.getDefinition().withName(table.getName()).toSql());
     }
     indexesAndViews.values().forEach(definition -> statements.add(definition.toSql()));
     return statements;
@@ -324,22 +381,12 @@ public final class Catalog {
         continue;
       }
       while (visibleTables.containsKey(Names.normalize(name))) {
-        // The separator is not an underscore, which would turn "sqlite" into a reserved prefix.
-        name += "$" + formatId(table.getId().substring(0, Integer.BYTES));
+        name = table.addSuffix(name);
       }
       CatalogTable named = table.withName(name);
       tablesById.put(table.getId(), named);
       visibleTables.put(Names.normalize(name), named);
     }
-  }
-
-  private static CatalogTable mergeTables(CatalogTable earlier, CatalogTable later) {
-    return new CatalogTable(
-        earlier.getId(),
-        earlier.getName(),
-        earlier.getDefinition().mergeWith(later.getDefinition()),
-        earlier.getGeneration(),
-        earlier.isDropped() || later.isDropped());
   }
 
   static String formatId(ByteString id) {

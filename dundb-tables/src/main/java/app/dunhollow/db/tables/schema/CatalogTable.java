@@ -8,8 +8,11 @@ import app.dunhollow.db.tables.sql.Names;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One table history as the catalog resolves it, and its layout in SQLite. */
@@ -24,6 +27,8 @@ public final class CatalogTable {
   private final List<Column> keyColumns;
   private final List<Column> valueColumns;
   private final List<TableConstraint> checks;
+  private final ColumnHistory columnHistory;
+  private final List<Column> storedColumns;
 
   /** The definition in this device's {@link SchemaOverride}, if that has the table. */
   private final Definition.@Nullable Table declared;
@@ -31,9 +36,8 @@ public final class CatalogTable {
   /** The replicated columns that {@link #declared} has replaced, by id. */
   private final Map<String, Column> replacedColumns;
 
-  CatalogTable(
-      ByteString id, String name, Definition.Table definition, int generation, boolean dropped) {
-    this(id, name, definition, generation, dropped, null, Map.of());
+  CatalogTable(ByteString id, Definition.Table definition, int generation) {
+    this(id, definition.name(), definition, generation, false, ColumnHistory.EMPTY, null, Map.of());
   }
 
   private CatalogTable(
@@ -42,6 +46,7 @@ public final class CatalogTable {
       Definition.Table definition,
       int generation,
       boolean dropped,
+      ColumnHistory columnHistory,
       Definition.@Nullable Table declared,
       Map<String, Column> replacedColumns) {
     this.declared = declared;
@@ -55,6 +60,11 @@ public final class CatalogTable {
     checks = definition.listConstraints(TableConstraint.Kind.CHECK);
     valueColumns = new ArrayList<>(definition.columns());
     valueColumns.removeIf(column -> definition.keyIds().contains(column.id()));
+    this.columnHistory = columnHistory;
+    storedColumns = new ArrayList<>();
+    for (Column column : valueColumns) {
+      storedColumns.add(column.withId(columnHistory.getStoredId(column.id())));
+    }
   }
 
   /**
@@ -65,9 +75,10 @@ public final class CatalogTable {
     BinaryWriter identity = new BinaryWriter();
     identity.writeText(Names.normalize(table.name()));
     identity.writeNumber(generation);
-    for (Column column : table.listKeyColumns()) {
-      identity.writeText(column.id());
-      identity.writeText(column.type().isEmpty() ? "ANY" : column.affinity().name());
+    List<String> keyTypes = table.listKeyTypes();
+    for (int index = 0; index < keyTypes.size(); index++) {
+      identity.writeText(table.keyIds().get(index));
+      identity.writeText(keyTypes.get(index));
     }
     return Hashes.computeHash("dundb/table/1", groupId.bytes(), identity.toByteString())
         .substring(0, ID_LENGTH);
@@ -106,6 +117,67 @@ public final class CatalogTable {
 
   public List<Column> getValueColumns() {
     return valueColumns;
+  }
+
+  /** Returns the value columns, each with its stored id in place of its id. */
+  public List<Column> getStoredColumns() {
+    return storedColumns;
+  }
+
+  public ColumnHistory getColumnHistory() {
+    return columnHistory;
+  }
+
+  /** Returns the id of {@code column} in row states. */
+  public String getStoredId(Column column) {
+    return columnHistory.getStoredId(column.id());
+  }
+
+  public @Nullable Column findStoredColumn(String storedId) {
+    for (Column column : definition.columns()) {
+      if (getStoredId(column).equals(storedId)) {
+        return column;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the stored id of each of {@code columns}: a new one if this table lacks its name. */
+  public List<String> assignStoredIds(List<Column> columns) {
+    return assignStoredIds(columns, column -> definition.findColumn(column.id()));
+  }
+
+  /**
+   * Returns for each of {@code columns} the stored id of its {@code findSource}, or else one that
+   * this table never had. Devices that run the same migrations assign the same ids.
+   */
+  public List<String> assignStoredIds(
+      List<Column> columns, Function<Column, @Nullable Column> findSource) {
+    Set<String> usedIds = new HashSet<>();
+    definition.columns().forEach(column -> usedIds.add(getStoredId(column)));
+    columnHistory.formerColumns().forEach(former -> usedIds.add(former.storedId()));
+    List<String> storedIds = new ArrayList<>();
+    for (Column column : columns) {
+      Column source = findSource.apply(column);
+      String storedId =
+          source != null
+              ? getStoredId(source)
+              : ColumnHistory.createUnusedName(column.id(), usedIds::contains);
+      usedIds.add(storedId);
+      storedIds.add(storedId);
+    }
+    return storedIds;
+  }
+
+  /** Returns whether an app version that declares {@code other} can write this table's keys. */
+  public boolean hasKeyOf(Definition.Table other) {
+    return definition.listKeyTypes().equals(other.listKeyTypes())
+        && (definition.keyIds().equals(other.keyIds())
+            || (other.hasHiddenKey() && other.keyIds().contains(getStoredId(keyColumns.get(0)))));
+  }
+
+  public boolean canDropColumn(Column column) {
+    return !definition.keyIds().contains(column.id()) && definition.columns().size() > 1;
   }
 
   /** Returns the error message for an invalid value in the key column {@code column}. */
@@ -189,7 +261,45 @@ public final class CatalogTable {
 
   public CatalogTable withName(String newName) {
     return new CatalogTable(
-        id, newName, definition, generation, dropped, declared, replacedColumns);
+        id, newName, definition, generation, dropped, columnHistory, declared, replacedColumns);
+  }
+
+  /** Returns the name that this table gets if {@code usedName} belongs to another. */
+  String addSuffix(String usedName) {
+    // The separator is not an underscore, which would turn "sqlite" into a reserved prefix.
+    return usedName + "$" + Catalog.formatId(id.substring(0, Integer.BYTES));
+  }
+
+  CatalogTable toDropped() {
+    return new CatalogTable(
+        id, name, definition, generation, true, columnHistory, declared, replacedColumns);
+  }
+
+  /** {@code newDefinition} must have the same columns. */
+  CatalogTable withDefinition(Definition.Table newDefinition) {
+    return new CatalogTable(
+        id, name, newDefinition, generation, dropped, columnHistory, declared, replacedColumns);
+  }
+
+  /** {@code newIds} has the stored ids of the new and renamed columns of {@code newDefinition}. */
+  CatalogTable withMigration(Definition.Table newDefinition, Map<String, String> newIds) {
+    Set<Column> newColumns = new HashSet<>(newDefinition.columns());
+    List<Column> changedColumns = new ArrayList<>(definition.columns());
+    changedColumns.removeIf(
+        column ->
+            newColumns.contains(column)
+                && newIds
+                    .getOrDefault(column.id(), getStoredId(column))
+                    .equals(getStoredId(column)));
+    return new CatalogTable(
+        id,
+        name,
+        newDefinition,
+        generation,
+        dropped,
+        columnHistory.withChange(changedColumns, newIds),
+        declared,
+        replacedColumns);
   }
 
   /** Returns this replicated table as an app version that declares {@code override} sees it. */
@@ -213,12 +323,28 @@ public final class CatalogTable {
         new Definition.Table(
                 definition.name(), columns, definition.keyIds(), unknownKeys, List.of())
             .mergeWith(override);
-    return new CatalogTable(id, name, merged, generation, dropped, override, replaced);
+    List<String> storedIds = assignStoredIds(merged.columns());
+    Map<String, String> newIds = new HashMap<>();
+    merged.columns().forEach(column -> newIds.put(column.id(), storedIds.get(newIds.size())));
+    return new CatalogTable(
+        id,
+        name,
+        merged,
+        generation,
+        dropped,
+        columnHistory.withChange(List.of(), newIds),
+        override,
+        replaced);
   }
 
   /** Returns whether this device's app version declares the table. */
   boolean isDeclared() {
     return declared != null;
+  }
+
+  /** Returns false if this device's app version declares the table without {@code column}. */
+  public boolean isKnownColumn(Column column) {
+    return declared == null || declared.findColumn(column.id()) != null;
   }
 
   boolean declaresForeignKey(ForeignKey foreignKey) {
@@ -235,7 +361,12 @@ public final class CatalogTable {
     List<String> descriptions = new ArrayList<>();
     descriptions.add(toChecksSql());
     for (Column column : definition.columns()) {
-      descriptions.add(toColumnSql(column) + "; " + getReplicatedColumn(column).defaultSql());
+      descriptions.add(
+          toColumnSql(column)
+              + "; "
+              + getReplicatedColumn(column).defaultSql()
+              + "; "
+              + getStoredId(column));
     }
     return descriptions;
   }
@@ -258,6 +389,20 @@ public final class CatalogTable {
         + definition.toPrimaryKeySql()
         + toChecksSql()
         + (hasLocalRowid() || hasAssignedKey() ? ")" : ") WITHOUT ROWID");
+  }
+
+  /** Returns a statement that compiles if and only if this table can be created. */
+  public String toProbeSql() {
+    return withName(Names.INTERNAL_PREFIX + "probe").toStorageSql();
+  }
+
+  /** Returns this table with NULL in place of each expression over its columns. */
+  public CatalogTable withoutExpressions() {
+    List<Column> columns = new ArrayList<>(definition.columns());
+    columns.replaceAll(column -> column.withName(column.name(), expression -> "(NULL)"));
+    return withDefinition(
+        new Definition.Table(
+            definition.name(), columns, definition.keyIds(), List.of(), List.of()));
   }
 
   private String toChecksSql() {

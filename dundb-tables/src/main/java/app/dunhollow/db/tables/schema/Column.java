@@ -5,12 +5,13 @@ import app.dunhollow.db.tables.sql.Names;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The definition of a column.
  *
- * @param id the lower-case name, which identifies the column on every device
+ * @param id the lower-case name; see {@link ColumnHistory} for the id in row states
  * @param collation empty for the default
  * @param defaultSql empty if there is no default
  * @param constantDefault the default is a literal, so it can stand in for a missing value
@@ -113,6 +114,31 @@ public record Column(
     allChecks.add(check);
     return new Column(
         name, id, type, affinity, collation, defaultSql, constantDefault, notNull, allChecks);
+  }
+
+  /** Returns this column as {@code newName}, with {@code rewrite} applied to its expressions. */
+  Column withName(String newName, UnaryOperator<String> rewrite) {
+    List<String> newChecks = new ArrayList<>(checks);
+    newChecks.replaceAll(rewrite);
+    return new Column(
+        newName,
+        Names.normalize(newName),
+        type,
+        affinity,
+        collation,
+        defaultSql,
+        constantDefault,
+        notNull,
+        newChecks);
+  }
+
+  Column withId(String newId) {
+    return new Column(
+        name, newId, type, affinity, collation, defaultSql, constantDefault, notNull, checks);
+  }
+
+  public Column withConstantDefault(String literal) {
+    return new Column(name, id, type, affinity, collation, literal, true, notNull, checks);
   }
 
   /** Expresses the rules of a STRICT table as a constraint. */

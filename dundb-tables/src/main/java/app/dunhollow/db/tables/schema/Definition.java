@@ -6,6 +6,7 @@ import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -97,6 +98,40 @@ public sealed interface Definition {
           keyIds,
           List.of(),
           List.of());
+    }
+
+    public Table withName(String newName) {
+      return new Table(newName, columns, keyIds, foreignKeys, constraints);
+    }
+
+    /** Appends {@code column}, or replaces the column with its id. */
+    public Table withColumn(Column column) {
+      List<Column> allColumns = new ArrayList<>(columns);
+      allColumns.replaceAll(present -> present.id().equals(column.id()) ? column : present);
+      if (findColumn(column.id()) == null) {
+        allColumns.add(column);
+      }
+      return new Table(name, allColumns, keyIds, foreignKeys, constraints);
+    }
+
+    /** Removes the columns with {@code ids}, and the constraints that name one of them. */
+    public Table withoutColumns(Set<String> ids) {
+      List<Column> keptColumns = new ArrayList<>(columns);
+      keptColumns.removeIf(column -> ids.contains(column.id()));
+      List<ForeignKey> keptKeys = new ArrayList<>(foreignKeys);
+      keptKeys.removeIf(key -> !Collections.disjoint(ids, key.columns()));
+      List<TableConstraint> keptConstraints = new ArrayList<>(constraints);
+      keptConstraints.removeIf(constraint -> !Collections.disjoint(ids, constraint.columnIds()));
+      return new Table(name, keptColumns, keyIds, keptKeys, keptConstraints);
+    }
+
+    /** Returns the affinity of each key column, or ANY if it has no type. */
+    public List<String> listKeyTypes() {
+      List<String> types = new ArrayList<>();
+      for (Column column : listKeyColumns()) {
+        types.add(column.type().isEmpty() ? "ANY" : column.affinity().name());
+      }
+      return types;
     }
 
     public @Nullable Column findColumn(String id) {

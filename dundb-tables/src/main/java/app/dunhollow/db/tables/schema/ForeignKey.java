@@ -29,6 +29,12 @@ public record ForeignKey(
     }
   }
 
+  ForeignKey withNames(
+      List<String> newColumns, String newParentTable, List<String> newParentColumns) {
+    return new ForeignKey(
+        newColumns, newParentTable, newParentColumns, onDelete, onUpdate, deferred);
+  }
+
   String toSql() {
     return "FOREIGN KEY ("
         + Names.quoteAll(columns)

@@ -32,12 +32,18 @@ public final class InsertRewriter {
     this.statement = statement;
     this.clauses = clauses;
     this.table = table;
-    columnIds = new ArrayList<>(statement.insertedColumns());
+    columnIds = listTargetColumns(statement, table);
+  }
+
+  /** Returns the ids of the columns for which the INSERT {@code statement} has values. */
+  static List<String> listTargetColumns(ParsedStatement statement, CatalogTable table) {
+    List<String> columnIds = new ArrayList<>(statement.insertedColumns());
     if (columnIds.isEmpty()) {
       table.getDefinition().columns().forEach(column -> columnIds.add(column.id()));
     } else {
       columnIds.replaceAll(name -> table.resolveColumn(name).id());
     }
+    return columnIds;
   }
 
   /**

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /**
  * The schema that this device's app version has declared. It takes precedence over the replicated
@@ -39,28 +40,48 @@ public record SchemaOverride(Map<String, Definition> definitions) {
     return writer.toByteString();
   }
 
-  /** Returns this override after {@code change}, which the app has made by a DDL statement. */
-  public SchemaOverride withChange(SchemaChange change) {
+  /** Returns this override after the app has created {@code definition} by a DDL statement. */
+  public SchemaOverride withDefinition(Definition definition) {
     if (definitions.isEmpty()) {
       return this;
     }
     Map<String, Definition> changed = new LinkedHashMap<>(definitions);
-    String name = Names.normalize(change.definition().name());
-    if (change.dropped()) {
-      changed.remove(name);
-    } else {
-      changed.put(name, change.definition());
-    }
+    changed.put(Names.normalize(definition.name()), definition);
     return new SchemaOverride(changed);
   }
 
   /** Returns this override after ADD COLUMN, whose change has the definition {@code addition}. */
   public SchemaOverride withColumns(Definition.Table addition) {
+    return withChangedTable(addition.name(), table -> table.mergeWith(addition));
+  }
+
+  /** Applies {@code change} to the table {@code tableName}, if this override declares it. */
+  public SchemaOverride withChangedTable(String tableName, UnaryOperator<Definition.Table> change) {
     Map<String, Definition> changed = new LinkedHashMap<>(definitions);
     changed.computeIfPresent(
-        Names.normalize(addition.name()),
+        Names.normalize(tableName),
         (name, declared) ->
-            declared instanceof Definition.Table table ? table.mergeWith(addition) : declared);
+            declared instanceof Definition.Table table ? change.apply(table) : declared);
+    changed
+        .values()
+        .removeIf(
+            declared -> declared instanceof Definition.Table table && table.columns().isEmpty());
+    return new SchemaOverride(changed);
+  }
+
+  public SchemaOverride withRenaming(Renaming renaming) {
+    List<Definition> renamed =
+        new ArrayList<>(
+            withChangedTable(renaming.table(), renaming::renameTable).definitions.values());
+    renamed.replaceAll(renaming::renameReferences);
+    return fromDefinitions(renamed);
+  }
+
+  /** Removes the object {@code name}, and the objects that belong to it. */
+  public SchemaOverride withoutObject(String name) {
+    Map<String, Definition> changed = new LinkedHashMap<>(definitions);
+    changed.remove(Names.normalize(name));
+    changed.values().removeIf(definition -> Names.normalize(name).equals(definition.table()));
     return new SchemaOverride(changed);
   }
 }

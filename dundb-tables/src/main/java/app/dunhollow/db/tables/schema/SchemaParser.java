@@ -45,24 +45,19 @@ final class SchemaParser {
   }
 
   SchemaStatement parseStatement() {
+    if (tokens.accept("REINDEX")) {
+      if (!tokens.isAtEnd()) {
+        tokens.readObjectName();
+      }
+      return finishStatement(new SchemaStatement.Reindex());
+    }
     if (tokens.accept("DROP")) {
       Definition.Kind kind = parseKind();
       boolean ifExists = tokens.accept("IF", "EXISTS");
       return finishStatement(new SchemaStatement.Drop(kind, tokens.readObjectName(), ifExists));
     }
     if (tokens.accept("ALTER", "TABLE")) {
-      String name = tokens.readObjectName();
-      if (!tokens.accept("ADD")) {
-        throw new UnsupportedSchemaException(
-            "ALTER TABLE supports only ADD COLUMN, because older app versions keep using the old names; "
-                + "instead of RENAME or DROP COLUMN, add a new column or table and stop using the old one");
-      }
-      tokens.accept("COLUMN");
-      return new SchemaStatement.AddColumn(
-          name,
-          table ->
-              finishStatement(
-                  new TableParser(tokens, table.name(), maxColumnCount).parseAddedColumn(table)));
+      return parseAlteration(tokens.readObjectName());
     }
     tokens.expect("CREATE");
     boolean virtual = tokens.startsWith("VIRTUAL", "TABLE") && tokens.accept("VIRTUAL");
@@ -82,6 +77,32 @@ final class SchemaParser {
           case VIEW -> new Definition.View(name, tokens.readRemainingText());
         };
     return finishStatement(new SchemaStatement.Create(definition, ifNotExists));
+  }
+
+  private SchemaStatement parseAlteration(String name) {
+    if (tokens.accept("RENAME", "TO")) {
+      String newName = tokens.readName();
+      checkName(newName);
+      return finishStatement(new SchemaStatement.RenameTable(name, newName));
+    }
+    if (!tokens.peek().matchesAny("ADD", "RENAME", "DROP")) {
+      throw tokens.createSyntaxError("ADD, RENAME or DROP");
+    }
+    Token action = tokens.next();
+    tokens.accept("COLUMN");
+    if (action.matches("ADD")) {
+      return new SchemaStatement.AddColumn(
+          name,
+          table ->
+              finishStatement(
+                  new TableParser(tokens, table.name(), maxColumnCount).parseAddedColumn(table)));
+    }
+    String column = tokens.readName();
+    if (action.matches("DROP")) {
+      return finishStatement(new SchemaStatement.DropColumn(name, column));
+    }
+    tokens.expect("TO");
+    return finishStatement(new SchemaStatement.RenameColumn(name, column, tokens.readName()));
   }
 
   private <T> T finishStatement(T result) {

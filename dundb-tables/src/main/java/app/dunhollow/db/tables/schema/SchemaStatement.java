@@ -10,9 +10,25 @@ public sealed interface SchemaStatement {
   /** Any CREATE statement. */
   record Create(Definition definition, boolean ifNotExists) implements SchemaStatement {}
 
+  /** Any ALTER TABLE statement. */
+  sealed interface Alteration extends SchemaStatement {
+    String table();
+  }
+
   /** ADD COLUMN; {@code addColumn} maps the table's present definition to its new one, once. */
-  record AddColumn(String table, UnaryOperator<Definition.Table> addColumn)
-      implements SchemaStatement {}
+  record AddColumn(String table, UnaryOperator<Definition.Table> addColumn) implements Alteration {}
+
+  /** ALTER TABLE with RENAME TO. */
+  record RenameTable(String table, String newName) implements Alteration {}
+
+  /** ALTER TABLE with RENAME COLUMN. */
+  record RenameColumn(String table, String column, String newName) implements Alteration {}
+
+  /** ALTER TABLE with DROP COLUMN. */
+  record DropColumn(String table, String column) implements Alteration {}
+
+  /** REINDEX, which has no effect, because no collation can change. */
+  record Reindex() implements SchemaStatement {}
 
   /** Any DROP statement. */
   record Drop(Definition.Kind kind, String name, boolean ifExists) implements SchemaStatement {}

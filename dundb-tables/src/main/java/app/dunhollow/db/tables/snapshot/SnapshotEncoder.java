@@ -9,7 +9,6 @@ import app.dunhollow.db.tables.merge.LostWrites;
 import app.dunhollow.db.tables.query.ReaderPool;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.schema.CatalogTable;
-import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.snapshot.column.Vocabulary;
 import app.dunhollow.db.tables.snapshot.column.VocabularyBuilder;
 import app.dunhollow.db.tables.snapshot.format.HeaderBody;
@@ -81,7 +80,7 @@ public final class SnapshotEncoder implements SnapshotSource {
         .forEach((id, timestamp) -> header.addLossIds(id).addLossTimestamps(timestamp));
     Optional.ofNullable(store.readGroupName()).ifPresent(header::setGroupName);
     return SnapshotHeader.encodeHeader(
-        header.build(), SchemaChange.hasExtendedDefinition(store.getCatalog().getChanges()));
+        header.build(), SnapshotHeader.selectVersion(store.getCatalog().getChanges()));
   }
 
   @Override

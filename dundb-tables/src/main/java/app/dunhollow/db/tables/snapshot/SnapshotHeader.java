@@ -21,6 +21,9 @@ public final class SnapshotHeader {
   /** The version of a snapshot whose catalog has an extended definition. */
   private static final int EXTENDED_VERSION = 2;
 
+  /** The version of a snapshot whose catalog has a migration. */
+  private static final int REVISED_VERSION = 3;
+
   private static final int MAX_BODY_BYTES = 8 * 1024 * 1024;
 
   private SnapshotHeader() {}
@@ -43,20 +46,28 @@ public final class SnapshotHeader {
     return changes;
   }
 
-  static ByteString encodeHeader(HeaderBody body, boolean extended) {
+  static ByteString encodeHeader(HeaderBody body, int formatVersion) {
     Limits.checkLimit("Snapshot header size in bytes", body.getSerializedSize(), MAX_BODY_BYTES);
     return HeaderChunk.newBuilder()
-        .setFormatVersion(extended ? EXTENDED_VERSION : FORMAT_VERSION)
+        .setFormatVersion(formatVersion)
         .setCompressedBody(Compression.compressBytes(body.toByteArray()))
         .build()
         .toByteString();
+  }
+
+  /** Returns the lowest format version that can hold {@code changes}. */
+  static int selectVersion(List<SchemaChange> changes) {
+    if (SchemaChange.hasRevision(changes)) {
+      return REVISED_VERSION;
+    }
+    return SchemaChange.hasExtendedDefinition(changes) ? EXTENDED_VERSION : FORMAT_VERSION;
   }
 
   /** Returns whether {@code chunk} has the format version of a later release. */
   public static boolean hasUnknownFormat(ByteString chunk) {
     try {
       return Integer.toUnsignedLong(HeaderChunk.parseFrom(chunk).getFormatVersion())
-          > EXTENDED_VERSION;
+          > REVISED_VERSION;
     } catch (InvalidProtocolBufferException e) {
       return false;
     }
@@ -66,15 +77,15 @@ public final class SnapshotHeader {
   static HeaderBody decodeHeader(ByteString chunk) {
     try {
       HeaderChunk header = HeaderChunk.parseFrom(chunk);
-      if (header.getFormatVersion() != FORMAT_VERSION
-          && header.getFormatVersion() != EXTENDED_VERSION) {
+      if (header.getFormatVersion() < FORMAT_VERSION
+          || header.getFormatVersion() > REVISED_VERSION) {
         throw new MalformedDataException(
             "Format version is "
                 + header.getFormatVersion()
                 + ", expected "
                 + FORMAT_VERSION
-                + " or "
-                + EXTENDED_VERSION);
+                + " to "
+                + REVISED_VERSION);
       }
       return HeaderBody.parseFrom(
           Compression.decompressBytes(header.getCompressedBody(), MAX_BODY_BYTES));

@@ -50,7 +50,7 @@ public record ParsedStatement(
   /** Classifies {@code sql}, and refuses what cannot replicate. */
   public static ParsedStatement parse(String sql) {
     TokenStream tokens = new TokenStream(sql);
-    if (tokens.peek().matchesAny("CREATE", "ALTER", "DROP")) {
+    if (tokens.peek().matchesAny("CREATE", "ALTER", "DROP", "REINDEX")) {
       return new ParsedStatement(
           Kind.SCHEMA_CHANGE, sql, "", Set.of(), List.of(), false, false, false, null, "", null);
     }

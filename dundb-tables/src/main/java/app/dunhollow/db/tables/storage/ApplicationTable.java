@@ -104,7 +104,7 @@ final class ApplicationTable {
     @Nullable Object[] values =
         new Object[columns.size() + key.size() + (table.hasLocalRowid() ? 1 : 0)];
     for (int index = 0; index < columns.size(); index++) {
-      values[index] = getVisibleValue(row.state(), columns.get(index));
+      values[index] = getVisibleValue(row.state(), index);
     }
     for (int index = 0; index < key.size(); index++) {
       values[columns.size() + index] = key.get(index);
@@ -118,8 +118,8 @@ final class ApplicationTable {
     BitSet changedColumns = new BitSet();
     List<@Nullable Object> parameters = new ArrayList<>();
     for (int index = 0; index < columns.size(); index++) {
-      Object value = getVisibleValue(after, columns.get(index));
-      if (!Objects.equals(value, getVisibleValue(before, columns.get(index)))) {
+      Object value = getVisibleValue(after, index);
+      if (!Objects.equals(value, getVisibleValue(before, index))) {
         changedColumns.set(index);
         parameters.add(value);
       }
@@ -166,11 +166,12 @@ final class ApplicationTable {
     return "UPDATE OR FAIL " + name + " SET " + String.join(", ", assignments) + rowCondition;
   }
 
-  private @Nullable Object getVisibleValue(RowState state, Column column) {
-    Cell cell = state.findVisibleCell(column.id());
+  private @Nullable Object getVisibleValue(RowState state, int columnIndex) {
+    Cell cell = state.findVisibleCell(table.getStoredColumns().get(columnIndex).id());
     if (cell != null) {
       return cell.value();
     }
+    Column column = columns.get(columnIndex);
     if (!defaults.containsKey(column.id())) {
       defaults.put(column.id(), evaluateDefault(connection, table.getReplicatedColumn(column)));
     }

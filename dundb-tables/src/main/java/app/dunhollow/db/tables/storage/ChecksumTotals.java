@@ -93,6 +93,10 @@ public final class ChecksumTotals {
     schemaSum += hashSchemaChange(author, change);
   }
 
+  void removeSchemaChange(ByteString author, ByteString change) {
+    schemaSum -= hashSchemaChange(author, change);
+  }
+
   /** Returns an action that restores the present sums. */
   Runnable markState() {
     int initialRowSum = rowSum;

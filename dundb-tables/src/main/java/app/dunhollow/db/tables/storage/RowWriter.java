@@ -45,7 +45,7 @@ public final class RowWriter {
     this.tableNumber = tableNumber;
     this.dropMarks = dropMarks;
     applicationTable = table == null ? null : new ApplicationTable(connection, table);
-    columns = table == null ? List.of() : table.getValueColumns();
+    columns = table == null ? List.of() : table.getStoredColumns();
     visibleRecords = new BatchedInsert(connection, "_dundb_visible", 3, OR_UPDATE);
     hiddenRecords = new BatchedInsert(connection, "_dundb_hidden", 3, OR_UPDATE);
   }

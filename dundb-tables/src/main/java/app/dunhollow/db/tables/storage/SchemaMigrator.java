@@ -1,6 +1,5 @@
 package app.dunhollow.db.tables.storage;
 
-import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.guard.SqlGuard;
 import app.dunhollow.db.tables.row.DropMarks;
 import app.dunhollow.db.tables.schema.Affinity;
@@ -24,6 +23,7 @@ final class SchemaMigrator {
   private final SqlConnection connection;
   private final IdDictionary ids;
   private final ChecksumTotals checksums;
+  private boolean hasMigrations;
 
   SchemaMigrator(SqlConnection connection, IdDictionary ids, ChecksumTotals checksums) {
     this.connection = connection;
@@ -32,6 +32,7 @@ final class SchemaMigrator {
   }
 
   void migrate(Catalog oldCatalog, Catalog newCatalog) {
+    hasMigrations = newCatalog.getRevision() > 0;
     SearchIndexes.dropStaleIndexes(connection, oldCatalog, newCatalog);
     Set<String> missingSql = new LinkedHashSet<>();
     newCatalog.getIndexesAndViews().stream()
@@ -92,8 +93,9 @@ final class SchemaMigrator {
           new TableRows(connection, ids, checksums, table.getId(), oldTable, DropMarks.NONE);
       Object defaultValue = ApplicationTable.evaluateDefault(connection, column);
       if (!column.constantDefault()
+          || !canCreate(table)
           || !column.defaultSql().equals(table.getReplicatedColumn(column).defaultSql())
-          || rows.hasValueWithoutColumn(column.id())
+          || rows.hasValueWithoutColumn(table.getStoredId(column))
           || (defaultValue instanceof Number
               && (column.affinity() == Affinity.TEXT || column.affinity() == Affinity.BLOB))) {
         return false;
@@ -116,7 +118,7 @@ final class SchemaMigrator {
       renameTable(oldTable, table);
       return;
     }
-    connection.execute(table.toStorageSql());
+    connection.execute((canCreate(table) ? table : table.withoutExpressions()).toStorageSql());
     TableRows rows =
         new TableRows(connection, ids, checksums, table.getId(), table, DropMarks.NONE);
     if (oldTable == null) {
@@ -146,13 +148,17 @@ final class SchemaMigrator {
             + Names.quote(renamed.getName()));
   }
 
+  /**
+   * A modified peer can rename a column that looks like a keyword, so that its CHECK is invalid.
+   */
+  private boolean canCreate(CatalogTable table) {
+    return !hasMigrations || connection.canCompile(table.toProbeSql());
+  }
+
+  /** An index can arrive before its column; the next migration tries it again. */
   private void createIfValid(String sql) {
-    try {
-      connection.checkCompiles(sql);
-    } catch (InvalidSqlException e) {
-      // An index can arrive before its column; the next migration tries it again.
-      return;
+    if (connection.canCompile(sql)) {
+      connection.execute(sql);
     }
-    connection.execute(sql);
   }
 }

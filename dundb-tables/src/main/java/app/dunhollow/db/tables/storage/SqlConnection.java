@@ -242,6 +242,15 @@ public final class SqlConnection implements AutoCloseable {
     }
   }
 
+  public boolean canCompile(String sql) {
+    try {
+      checkCompiles(sql);
+      return true;
+    } catch (InvalidSqlException e) {
+      return false;
+    }
+  }
+
   /** Sets the size limit of a value or a row. */
   public void setLengthLimit(int byteCount) {
     try {

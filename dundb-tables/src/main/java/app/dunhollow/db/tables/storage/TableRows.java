@@ -66,7 +66,7 @@ public final class TableRows {
     tableHash = RowChecksums.hashBytes(tableId);
     this.table = table;
     this.dropMarks = dropMarks;
-    columns = table == null ? List.of() : table.getValueColumns();
+    columns = table == null ? List.of() : table.getStoredColumns();
   }
 
   public @Nullable CatalogTable getTable() {
@@ -105,6 +105,23 @@ public final class TableRows {
       writeRows(target -> allNew.set(target.tryAppendRows(rows)));
     }
     return allNew.get();
+  }
+
+  /** Returns whether no key has a state, not even a tombstone. */
+  public boolean isEmpty() {
+    return connection.queryValue(
+            "SELECT 1 FROM _dundb_visible WHERE table_number = ?1 UNION ALL SELECT 1 FROM _dundb_hidden WHERE table_number = ?1",
+            ids.findNumber(tableId))
+        == null;
+  }
+
+  /** Deletes every state, before the caller drops the application's table. */
+  void deleteStates() {
+    scanStates((key, state) -> checksums.replaceRow(computeChecksum(key, state), 0));
+    for (String metadataTable : List.of("_dundb_visible", "_dundb_hidden")) {
+      connection.execute(
+          "DELETE FROM " + metadataTable + " WHERE table_number = ?", ids.findNumber(tableId));
+    }
   }
 
   /** Returns the state of the row with {@code key}, from {@link RowKeys#encodeKey}. */

@@ -7,7 +7,6 @@ import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.tables.guard.SqlGuard;
 import app.dunhollow.db.tables.row.BinaryReader;
-import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.row.DropMarks;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -196,14 +196,13 @@ public final class TableStore {
     Set<SchemaChange> merged = new HashSet<>(catalog.getChanges());
     for (SchemaChange change : changes) {
       if (merged.add(change)) {
-        BinaryWriter writer = new BinaryWriter();
-        change.writeTo(writer);
+        ByteString encoded = change.toByteString();
         connection.execute(
             "INSERT OR IGNORE INTO _dundb_schema VALUES (?, ?)",
             change.version().author().bytes(),
-            writer.toByteString());
+            encoded);
         if (Objects.equals(connection.queryValue("SELECT changes()"), 1L)) {
-          checksums.addSchemaChange(change.version().author().bytes(), writer.toByteString());
+          checksums.addSchemaChange(change.version().author().bytes(), encoded);
         }
       }
     }
@@ -211,6 +210,27 @@ public final class TableStore {
       replaceCatalog(merged);
       updateDroppedTables();
     }
+  }
+
+  /**
+   * Removes a table that no commit names, with its rows and the changes that {@code definesTable}.
+   */
+  public void discardTable(ByteString tableId, Predicate<SchemaChange> definesTable) {
+    getRows(tableId).deleteStates();
+    List<SchemaChange> keptChanges = new ArrayList<>();
+    for (SchemaChange change : catalog.getChanges()) {
+      ByteString author = change.version().author().bytes();
+      if (definesTable.test(change)) {
+        connection.execute(
+            "DELETE FROM _dundb_schema WHERE author = ? AND change = ?",
+            author,
+            change.toByteString());
+        checksums.removeSchemaChange(author, change.toByteString());
+      } else {
+        keptChanges.add(change);
+      }
+    }
+    replaceCatalog(keptChanges);
   }
 
   /** Stores {@code override}, and migrates the tables. */

@@ -245,8 +245,7 @@ class SnapshotTest {
         snapshot.decodeHeader().toBuilder().setColumnIds(0, "a".repeat(200_000)).build();
     TestDevice joiner = createDevice();
 
-    assertThat(
-            snapshot.withChunk(0, SnapshotHeader.encodeHeader(header, false)).installInto(joiner))
+    assertThat(snapshot.withChunk(0, SnapshotHeader.encodeHeader(header, 1)).installInto(joiner))
         .isFalse();
 
     assertThat(joiner.database.listConflicts().toString()).contains("Field count is");
@@ -255,7 +254,7 @@ class SnapshotTest {
   @Test
   void unknownFormatVersionIsReported() {
     TestDevice joiner = createDevice();
-    ByteString header = HeaderChunk.newBuilder().setFormatVersion(3).build().toByteString();
+    ByteString header = HeaderChunk.newBuilder().setFormatVersion(4).build().toByteString();
 
     assertThat(joiner.database.hasUnknownSnapshotFormat(header)).isTrue();
     assertThat(
@@ -267,7 +266,7 @@ class SnapshotTest {
     assertThat(new TestSnapshot(List.of(header)).installInto(joiner)).isFalse();
 
     assertThat(joiner.database.listConflicts().toString())
-        .contains("Format version is 3, expected 1 or 2");
+        .contains("Format version is 4, expected 1 to 3");
   }
 
   @Test

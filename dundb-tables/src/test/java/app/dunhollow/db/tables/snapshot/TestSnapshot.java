@@ -56,7 +56,7 @@ public record TestSnapshot(List<ByteString> chunks) {
     return withChunk(
         0,
         SnapshotHeader.encodeHeader(
-            decodeHeader().toBuilder().clearLossIds().clearLossTimestamps().build(), false));
+            decodeHeader().toBuilder().clearLossIds().clearLossTimestamps().build(), 1));
   }
 
   TestSnapshot withChunk(int index, ByteString chunk) {

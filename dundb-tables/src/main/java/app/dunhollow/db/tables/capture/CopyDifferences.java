@@ -1,0 +1,148 @@
+package app.dunhollow.db.tables.capture;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.tables.merge.RowUpdate;
+import app.dunhollow.db.tables.row.Base;
+import app.dunhollow.db.tables.row.Cell;
+import app.dunhollow.db.tables.row.RowKeys;
+import app.dunhollow.db.tables.row.RowState;
+import app.dunhollow.db.tables.row.Version;
+import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.schema.Column;
+import app.dunhollow.db.tables.sql.Names;
+import app.dunhollow.db.tables.storage.RowCursor;
+import app.dunhollow.db.tables.storage.SqlConnection;
+import app.dunhollow.db.tables.storage.TableRows;
+import app.dunhollow.db.tables.storage.TableStore;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes the changes that make a rebuilt table equal to its copy. Each gets the lowest possible
+ * version, so that a value which a migration has computed loses to a member's concurrent edit.
+ */
+final class CopyDifferences {
+  private final SqlConnection connection;
+  private final UnaryOperator<Version> createSuccessor;
+  private final TableRows rows;
+  private final CatalogTable table;
+  private final CatalogTable copy;
+
+  CopyDifferences(TableStore store, VersionSource versions, ByteString tableId, CatalogTable copy) {
+    this.copy = copy;
+    connection = store.getConnection();
+    createSuccessor = versions.createSuccessorSource();
+    rows = store.getRows(tableId);
+    table = requireNonNull(rows.getTable());
+  }
+
+  List<RowUpdate> listUpdates() {
+    List<RowUpdate> updates = new ArrayList<>();
+    String valuesSql =
+        Names.joinSql(
+            copy.getValueColumns(),
+            "",
+            column -> String.format(", a.%1$s, b.%1$s", Names.quote(column.id())));
+    scanPairs(
+        copy,
+        table,
+        valuesSql,
+        "1",
+        (key, values) -> Optional.ofNullable(compareRow(key, values)).ifPresent(updates::add));
+    scanPairs(
+        table,
+        copy,
+        "",
+        "b." + copy.getRowNumberColumn() + " ISNULL",
+        (key, values) -> {
+          RowState held = rows.readState(key);
+          updates.add(
+              replaceRow(
+                  key, held, Base.forDelete(createSuccessor.apply(held.getHighestVersion()))));
+        });
+    return updates;
+  }
+
+  /**
+   * Visits each key of {@code left}, as {@code a}, beside its row in {@code right}, as {@code b}.
+   */
+  private void scanPairs(
+      CatalogTable left,
+      CatalogTable right,
+      String valuesSql,
+      String condition,
+      BiConsumer<ByteString, List<@Nullable Object>> visitor) {
+    List<String> keyIds = copy.getDefinition().keyIds();
+    String sql =
+        String.format(
+            "SELECT %s%s FROM %s AS a LEFT JOIN %s AS b ON %s WHERE %s",
+            Names.joinSql(keyIds, ", ", id -> "a." + Names.quote(id)),
+            valuesSql,
+            Names.quote(left.getName()),
+            Names.quote(right.getName()),
+            Names.joinSql(keyIds, " AND ", id -> String.format("a.%1$s = b.%1$s", Names.quote(id))),
+            condition);
+    try (RowCursor cursor = connection.query(sql)) {
+      for (@Nullable Object[] row = cursor.readValues(); row != null; row = cursor.readValues()) {
+        List<Object> key = new ArrayList<>();
+        while (key.size() < keyIds.size()) {
+          key.add(requireNonNull(row[key.size()]));
+        }
+        visitor.accept(RowKeys.encodeKey(key), Arrays.asList(row).subList(key.size(), row.length));
+      }
+    }
+  }
+
+  /**
+   * {@code pairs} has the copy's and the table's value of each column. Returns null if all are
+   * equal.
+   */
+  private @Nullable RowUpdate compareRow(ByteString key, List<@Nullable Object> pairs) {
+    RowState held = rows.readState(key);
+    Map<String, @Nullable Object> values = new LinkedHashMap<>();
+    List<String> changedIds = new ArrayList<>();
+    for (Column column : copy.getValueColumns()) {
+      int index = 2 * values.size();
+      values.put(table.getStoredId(column), pairs.get(index));
+      if (!Objects.equals(pairs.get(index), pairs.get(index + 1))) {
+        changedIds.add(column.id());
+      }
+    }
+    if (!held.isVisible()) {
+      return replaceRow(
+          key, held, Base.forInsert(createSuccessor.apply(held.getHighestVersion()), values));
+    }
+    table.addConnectedColumns(changedIds);
+    changedIds.replaceAll(table.getColumnHistory()::getStoredId);
+    Map<String, Cell> cells = new HashMap<>(held.cells());
+    cells.keySet().retainAll(changedIds);
+    Version version = createSuccessor.apply(new RowState(held.base(), cells).getHighestVersion());
+    changedIds.forEach(id -> cells.put(id, new Cell(version, values.get(id))));
+    return cells.isEmpty()
+        ? null
+        : new RowUpdate(
+            table.getId(),
+            key,
+            new RowState(Base.NONE, cells),
+            PendingRow.listOverwritten(held, changedIds));
+  }
+
+  private RowUpdate replaceRow(ByteString key, RowState held, Base base) {
+    return new RowUpdate(
+        table.getId(),
+        key,
+        new RowState(base, Map.of()),
+        PendingRow.listOverwritten(held, held.listColumns()));
+  }
+}

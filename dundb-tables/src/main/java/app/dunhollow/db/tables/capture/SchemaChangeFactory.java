@@ -1,0 +1,65 @@
+package app.dunhollow.db.tables.capture;
+
+import app.dunhollow.db.tables.row.Version;
+import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.schema.Definition;
+import app.dunhollow.db.tables.schema.SchemaChange;
+import app.dunhollow.db.tables.schema.SchemaStatement;
+import app.dunhollow.db.tables.storage.TableStore;
+import com.google.protobuf.ByteString;
+import java.util.List;
+
+/** Creates the validated schema changes of one statement, with ascending versions. */
+final class SchemaChangeFactory {
+  private final TableStore store;
+  private final VersionSource versions;
+  private Version lastVersion;
+
+  SchemaChangeFactory(TableStore store, VersionSource versions) {
+    this.store = store;
+    this.versions = versions;
+    lastVersion = store.getCatalog().getHighestVersion();
+  }
+
+  /** Returns a change of an object other than a table, or the first change of a new table. */
+  SchemaChange createChange(Definition definition, SchemaChange.Action action) {
+    int generation =
+        definition instanceof Definition.Table
+            ? store.getCatalog().getReplicated().getNextGeneration(definition.name())
+            : 0;
+    return createChange(definition, generation, action, ByteString.EMPTY, List.of());
+  }
+
+  /** Returns a change of the existing {@code table}. */
+  SchemaChange createChange(
+      CatalogTable table,
+      Definition.Table definition,
+      SchemaChange.Action action,
+      List<String> storedIds) {
+    return action.isMigration() || store.getCatalog().getRevision() > 0
+        ? createChange(definition, 0, action, table.getId(), storedIds)
+        : createChange(definition, table.getGeneration(), action, ByteString.EMPTY, List.of());
+  }
+
+  private SchemaChange createChange(
+      Definition definition,
+      int generation,
+      SchemaChange.Action action,
+      ByteString tableId,
+      List<String> storedIds) {
+    lastVersion = versions.createVersion(lastVersion);
+    int revision = store.getCatalog().getRevision() + (action.isMigration() ? 1 : 0);
+    // Parsing the normalized text gives exactly the definition that every peer will have.
+    SchemaChange change =
+        new SchemaChange(
+            lastVersion,
+            SchemaStatement.parseDefinition(definition.toSql()),
+            generation,
+            action,
+            Math.min(revision, SchemaChange.MAX_REVISION),
+            tableId,
+            storedIds);
+    store.checkChange(change);
+    return change;
+  }
+}
