@@ -92,7 +92,7 @@ final class MemberSelector {
     }
     List<Candidate> selected = Candidate.listOf(listLikelyUpstreams(upstream), DialPriority.NORMAL);
     searchPostponed = canAwaitSearchOfOthers();
-    if (searchPostponed) {
+    if (searchPostponed && upstream != null) {
       searchEndMillis.clear();
       return selected;
     }
@@ -107,7 +107,7 @@ final class MemberSelector {
    */
   private void updateSearch(@Nullable Session upstream) {
     Set<MachineId> searched = new LinkedHashSet<>(sample.selectMembers(members.keySet()));
-    if (MemberTree.isTracked(deviceCount) && !sample.isStartingIdle()) {
+    if (MemberTree.isTracked(deviceCount) && !searchPostponed && !sample.isStartingIdle()) {
       members.keySet().stream().filter(tree::isAssignedToSelf).forEach(searched::add);
     }
     long nowMillis = context.getNowMillis();
@@ -128,7 +128,8 @@ final class MemberSelector {
 
   /**
    * A member whose log differs is not idle or was in another tree, so it dials this device.
-   * Otherwise each idle group would answer every short outage with a dial to every member.
+   * Otherwise each idle group would answer every short outage with a dial to every member. A device
+   * that finds no upstream still dials its sample, because the members below a host dial nobody.
    */
   private boolean canAwaitSearchOfOthers() {
     return context.holdings.wasIdleAt(context.getNowMillis())
