@@ -29,16 +29,23 @@ under 20 KB in a minute (`QuotaTest`).
 
 ## A reader that holds a refused commit
 
-Rows cannot be unmerged, so the reader rebuilds. Joining again would need its invitation's donors, which may be gone.
-It instead keeps its control records, erases commits and tables, and syncs like a restored disk. [Group deletion](group-deletion.md) ends with
-the same erasure.
+Rows cannot be unmerged, so the reader replays a log without that commit. The first design erased all commits, synced like
+a restored disk, and replaced the tables once it had caught up with any host or writer. It needed three further rules, and
+still had three faults:
 
-A reader between a writer that accepted the commit and a machine that did not would erase in a loop. It therefore
-erases once per refused entry. A device whose own commits are refused never erases.
+| Found by | Fault |
+| --- | --- |
+| Seed 403750 | The reader caught up with a peer that was behind the refusing one, so accepted rows vanished for a while. |
+| Seed 400894 | It was removed before it had synced again. Its rows were then the only copy, and damage to the file lost them. |
+| `ReaderErasureTest` | To avoid a loop, it erased once per refused entry. A writer sent that entry again and went away, and the reader kept the row for good. |
 
-The first version erased as soon as the refusing peer had the reader's own entries. Commits of other writers that the
-reader had confirmed could then still be in flight. It now erases only when the peer holds its whole log, apart from
-the refused entries.
+Both seeds had `UNKNOWN_FORMATS`, which was the first suspect and had no part in them.
+
+Now the reader truncates its log before the first refused item, and [reattaches](corrupt-records.md) all other items at once,
+so it needs no download and no proof that a peer holds them. A refused snapshot stays stored until peers have sent the
+commits of present writers in it. The tables are replaced only when the log has no gap and every item is readable; until
+then the reader is not caught up. It keeps a refused commit for as long as a connected host or writer holds it, which
+ends the loop without a stored list.
 
 ## A drop by a former admin
 

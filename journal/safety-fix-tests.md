@@ -57,8 +57,10 @@ tests of `dundb-tables` use `GroupDatabase`, and `ModifiedPeerTest` has to forge
 | --- | --- |
 | A late commit needs a host or writer as its forwarder | `RemovalTest.readerDiscardsALateWriteThatNoWriterAccepted` |
 | A session confirms nothing after a refusal | `RemovalTest.demotedWriterKeepsReceivingAndDeliversItsWritesWhenPromoted` |
-| A reader erases once per refused entry | `RemovalTest.readerBetweenAVouchingWriterAndTheFounderErasesOnlyOnce` |
-| It erases only if the peer holds the rest of its log | `ReaderErasureTest.readerErasesNoCommitThatOnlyItHasConfirmed` |
+| A reader keeps a refused commit that a connected writer holds | `RemovalTest.readerBetweenAVouchingWriterAndTheFounderErasesOnlyOnce` |
+| It discards that commit when the writer has gone, and no other | `ReaderErasureTest.readerErasesNoCommitThatOnlyItHasConfirmed` |
+| It keeps accepted commits in its log (403750) | `ReaderErasureTest.readerKeepsAcceptedRowsThatItsNextUpstreamLacks` |
+| Its store can restore its tables at any time (400894) | `ReaderErasureTest.rebuildingReaderRestoresDamagedTablesWithoutAPeer` |
 | A drop needs a valid control record | `FormerAdminTest.dropAfterTheDemotionHasNoEffectInACommitOrASnapshot` |
 | Staged records follow the log's membership | `ModifiedPeerTest.demotedWritersCommitsAndSnapshotsChangeNothing` |
 | A demotion revokes the redeemed invitation | `SeniorityTest.demotionRevokesTheInvitationThatGrantsTheFormerRole` |
@@ -116,7 +118,6 @@ tests of `dundb-tables` use `GroupDatabase`, and `ModifiedPeerTest` has to forge
 
 | Fix | Why no test fails without it |
 | --- | --- |
-| A rebuilding reader sends nothing (2251) | The gate now counts the inviter's commits, which prevents the same fault. |
 | Accepted commits bypass an upstream that is a reader (1370) | `acceptedCommitBypassesAnUpstreamThatIsAReader` passes either way, in three variants. The commit has another route, which was not identified. |
 | Adjacent corrupt entries are repaired in log order (6156) | `adjacentCorruptCommitsAreFetchedAgain` also passes in reverse order. |
 

@@ -39,7 +39,8 @@ fix and a change of the start rate, and were not traced.
 ## A fault of the check
 
 In seed 51162 a reader was syncing again. The budget took its backlog from its rows, 43 KB, although it had to fetch about
-350 KB. It now reads such a device's log.
+350 KB. For a while the budget read such a device's log instead. A review reverted that: it took its condition from a
+flag of the product, and excused a download that was itself the fault. A reader now [keeps its log](late-entries.md#a-reader-that-holds-a-refused-commit).
 
 ## What remains
 

@@ -56,6 +56,22 @@ devices rebuild, once until a comparison agrees, and a writer discards the snaps
 [detached](corrupt-records.md). The old rows that pass their checksums are merged in, because they may be the last copy
 of unsent writes, and a placeholder entry makes a snapshot carry them. The damaged file is kept.
 
+## A signed snapshot with wrong rows
+
+Version 0.1.0 could build one from a damaged disk. A rebuild replays it like any other log item, so its joiners stayed wrong.
+Only the last option was built.
+
+| Option | Assessment |
+| --- | --- |
+| Install a snapshot of the other device | Either device can be the wrong one, and a merge cannot remove a row or change a value of equal version. |
+| Erase the log, and sync again | The peer can send the same snapshot, and `replicated` does not prove that it still has the entries. A write in between precedes its own dependencies in the log. |
+| Follow the parent hashes with `RepairRequest` | One round trip per commit. |
+| **Download the commits beside the log, and then exchange them for the snapshot** | Chosen. Nothing changes until the last one is stored. The exchange is the [rewrite](late-entries.md#a-reader-that-holds-a-refused-commit) that a reader uses. |
+
+The correct device downloads too, once, since its log then has no snapshot. Both thereby store commits with values that
+were deleted before their invitation; their tables never show them. The test with a host found a sibling: the reply with
+the other digests stopped at the host, so a wrong author of the next snapshot never learned of the difference.
+
 ## What failed
 
 | Attempt | Failure | Fix |
@@ -64,6 +80,7 @@ of unsent writes, and a placeholder entry makes a snapshot carry them. The damag
 | Only `SQLITE_CORRUPT` means damage | An overflow page beyond the end of the file is a short read. | It counts too. |
 | Append the placeholder before the replay | The replay marked it as unapplied, so the device truncated its log and never sent its rows. | Append it afterward. |
 | Verify the schema after the vocabulary's scan | Simulator seed 188: that scan failed first, without a report of damage. | Verify it first. |
+| Drop the temporary triggers after the replacement | Seed 400397: SQLite lists a trigger whose table is gone, but cannot drop it. | A change of `temp_store` discards the whole temporary schema. |
 
 ## Lost files and a full disk
 
@@ -75,9 +92,7 @@ interrupted creation or deletion. After a clean stop, SQLite needs space for a n
 ## What remains
 
 - Queries verify nothing. A damaged value that is copied into another row, or a damaged secondary index, goes unnoticed.
-- A validly signed snapshot with wrong rows, as 0.1.0 could build, is replayed like any other log item. The device
-  then keeps reporting `TABLES_DIVERGED`; it does not fetch the original entries. A reader's rebuild (`LogEraser`)
-  was considered for this, and not built. Both devices see the difference, so both could erase, and a rebuilding device
-  sends nothing. The correct one could receive the wrong snapshot, and `replicated` does not prove that a peer still has
-  the original entries. A safe repair must download those entries before it discards the snapshot.
+- Digests are compared only after a new snapshot, and a host serves a snapshot with wrong rows until it gets the next one.
+- If no host or writer holds the commits behind a snapshot as entries, nothing can tell which rows are right. Both devices
+  then report `TABLES_DIVERGED`.
 - A file that has lost its header, SQLite's schema, its gate record or the device's admission is listed as unreadable.

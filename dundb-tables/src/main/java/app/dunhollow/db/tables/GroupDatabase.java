@@ -360,11 +360,27 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
 
   @Override
   public void clearForReplay() {
+    connection.execute("DELETE FROM _dundb_conflicts");
+    clearTables(
+        name -> !name.startsWith(IDEMPOTENCY_PREFIX) && !name.equals(TableStore.OVERRIDE_PROPERTY));
+  }
+
+  @Override
+  public void replaceTables(Runnable replay) {
+    Object lastConflictId =
+        connection.queryValue("SELECT ifnull(max(id), 0) FROM _dundb_conflicts");
+    clearTables(TableStore::isDerivedProperty);
+    replay.run();
+    merger.applyDrops();
+    connection.execute("DELETE FROM _dundb_conflicts WHERE id > ?", lastConflictId);
+  }
+
+  private void clearTables(Predicate<String> deletesProperty) {
     uncommitted = true;
     snapshotMerger = null;
     installedTableNames = Set.of();
     checkpointer.cancelCheckpoint();
-    eraser.clearTables(IDEMPOTENCY_PREFIX);
+    eraser.clearTables(deletesProperty);
   }
 
   @Override
@@ -463,6 +479,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   /** Reloads the file after another connection has replaced its content, and tells the listener. */
   public void reloadReplacedContent() {
     rowCommitCount.incrementAndGet();
+    connection.discardTemporarySchema();
     rollback();
     Set<String> tableNames = new TreeSet<>();
     committedCatalog.getVisibleTables().forEach(table -> tableNames.add(table.getName()));

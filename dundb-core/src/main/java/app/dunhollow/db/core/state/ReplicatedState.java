@@ -75,6 +75,15 @@ public interface ReplicatedState {
   }
 
   /**
+   * Replaces the tables by those that {@code replay} merges. What only this device stores, such as
+   * conflicts and idempotency records, stays unchanged.
+   */
+  default void replaceTables(Runnable replay) {
+    clear();
+    replay.run();
+  }
+
+  /**
    * Returns the ids of the drops of tables, indexes and views that are in effect, those of an open
    * local transaction included.
    */

@@ -81,6 +81,36 @@ public final class Ancestry {
         .anyMatch(record -> record.getFromSnapshot() && record.getFirstPosition() > position);
   }
 
+  /** Returns the position of the first snapshot that added a tip, or 0. */
+  public long getFirstSnapshotPosition() {
+    return branches.stream()
+        .filter(BranchRecord::getFromSnapshot)
+        .mapToLong(BranchRecord::getFirstPosition)
+        .findFirst()
+        .orElse(0);
+  }
+
+  /** Returns the tips that snapshots have added. */
+  public List<EntryId> listSnapshotTips() {
+    List<EntryId> tips = new ArrayList<>();
+    for (int branch = 0; branch < branches.size(); branch++) {
+      if (branches.get(branch).getFromSnapshot()) {
+        tips.add(getId(branch, branches.get(branch).getFirstSequence()));
+      }
+    }
+    return tips;
+  }
+
+  /** Returns the log position of {@code id}, or 0 if it is unknown. */
+  public long findPosition(EntryId id) {
+    BranchPoint point = findEntry(id);
+    return point == null ? 0 : readIndex(point.getBranch(), point.getSequence()).getPosition();
+  }
+
+  EntryId getId(int branch, long sequence) {
+    return new EntryId(getLastId(branch).chain(), sequence, readIndex(branch, sequence).getHash());
+  }
+
   public boolean containsEntry(EntryId id) {
     return findEntry(id) != null;
   }

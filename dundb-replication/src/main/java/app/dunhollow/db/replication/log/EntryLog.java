@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.runtime.Scheduler;
-import app.dunhollow.db.replication.proto.BranchPoint;
-import app.dunhollow.db.replication.proto.BranchRecord;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.replication.store.CorruptRecordException;
@@ -111,12 +109,7 @@ public final class EntryLog {
     EntryId id = ancestry.findEntryAt(position);
     List<EntryId> ids = new ArrayList<>(id == null ? List.of() : List.of(id));
     for (int branch : listSnapshotBranches(position)) {
-      BranchRecord record = ancestry.getBranch(branch);
-      ids.add(
-          new EntryId(
-              EntryId.fromMessage(record.getLast()).chain(),
-              record.getFirstSequence(),
-              ancestry.readIndex(branch, record.getFirstSequence()).getHash()));
+      ids.add(ancestry.getId(branch, ancestry.getBranch(branch).getFirstSequence()));
     }
     return ids;
   }
@@ -198,12 +191,7 @@ public final class EntryLog {
 
   /** Returns the serialized entry {@code id}, or null if it is unknown or inside a snapshot. */
   public @Nullable ByteString findEntryBytes(EntryId id) {
-    BranchPoint point = ancestry.findEntry(id);
-    ByteString bytes =
-        point == null
-            ? ByteString.EMPTY
-            : getItem(ancestry.readIndex(point.getBranch(), point.getSequence()).getPosition())
-                .getEntry();
+    ByteString bytes = getItem(ancestry.findPosition(id)).getEntry();
     return bytes.isEmpty() ? null : bytes;
   }
 

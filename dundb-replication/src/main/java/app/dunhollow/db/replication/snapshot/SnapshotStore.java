@@ -139,6 +139,17 @@ public final class SnapshotStore {
     }
   }
 
+  /** Deletes the snapshots that a truncation has left incomplete, except {@code logItems}. */
+  public void deleteIncomplete(Set<StoredSnapshot> logItems) {
+    for (StoredSnapshot snapshot : List.copyOf(snapshots.values())) {
+      if (!snapshot.getState().getComplete()
+          && !snapshot.isInTransfer()
+          && !logItems.contains(snapshot)) {
+        deleteSnapshot(snapshot);
+      }
+    }
+  }
+
   /** Deletes the snapshots that are no longer needed. */
   public void deleteUnused() {
     if (snapshots.size() < 2) {

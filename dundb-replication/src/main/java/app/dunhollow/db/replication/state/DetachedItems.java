@@ -2,13 +2,16 @@ package app.dunhollow.db.replication.state;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.crypto.SymmetricKey;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.keys.KeyRing;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.proto.DeletionState;
 import app.dunhollow.db.replication.proto.DetachedItem;
 import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import app.dunhollow.db.replication.store.RecordStore;
@@ -19,6 +22,8 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +42,8 @@ public final class DetachedItems {
   private final MachineId self;
   private final RecordStore store;
 
-  /** The ids of the lost items that the latest scan found. */
-  private final List<List<EntryId>> gaps = new ArrayList<>(0);
+  /** For each lost item that the latest scan found: whether the log now holds its commits. */
+  private final List<BooleanSupplier> gaps = new ArrayList<>(0);
 
   /** The ids of the items that the latest scan left outside the log. */
   private final Set<EntryId> remainingIds = new HashSet<>();
@@ -49,6 +54,10 @@ public final class DetachedItems {
   private long scannedMembershipVersion = -1;
   private long truncationPosition;
   private long reattachedOwnPosition;
+  private List<ByteString> insertedEntries = List.of();
+
+  /** By author and log position. Null unless {@link #requestRewrite} was called. */
+  private @Nullable BiPredicate<MachineId, Long> isRefused;
 
   DetachedItems(ReplicaState state, MachineId self) {
     this.state = state;
@@ -58,7 +67,24 @@ public final class DetachedItems {
 
   /** Asks the replica to detach the items from {@code position} on. */
   public void requestTruncation(long position) {
-    truncationPosition = position;
+    truncationPosition =
+        truncationPosition == 0 ? position : Math.min(truncationPosition, position);
+  }
+
+  /**
+   * Like {@link #requestTruncation}, for a {@link LogRewrite}: {@code insertedEntries} return to
+   * the log first, and the items that match {@code isRefused} do not return.
+   */
+  void requestRewrite(
+      long position, List<ByteString> insertedEntries, BiPredicate<MachineId, Long> isRefused) {
+    requestTruncation(position);
+    this.insertedEntries = insertedEntries;
+    this.isRefused = isRefused;
+  }
+
+  /** Returns whether the latest {@link #reattachItems} found commits that peers must send. */
+  boolean hasGap() {
+    return !gaps.isEmpty();
   }
 
   /** Returns whether {@link #truncateLog} was requested, or the log holds an invalid snapshot. */
@@ -84,8 +110,12 @@ public final class DetachedItems {
     }
     long number = state.getGate().getLastDetachedNumber();
     long stepBytes = 0;
-    for (long position = log.getEnd(); position >= truncationPosition; position--) {
-      DetachedItem item = describeItem(position);
+    long startPosition = truncationPosition - insertedEntries.size();
+    for (long position = log.getEnd(); position >= startPosition; position--) {
+      DetachedItem item =
+          position >= truncationPosition
+              ? describeItem(position)
+              : describeEntry(insertedEntries.get((int) (position - startPosition)));
       if (item != null) {
         store.putMessage(RecordType.DETACHED.createKey(++number), item);
         stepBytes += item.getSerializedSize();
@@ -97,6 +127,10 @@ public final class DetachedItems {
       }
     }
     state.getGate().setLastDetachedNumber(number);
+    if (isRefused != null) {
+      state.getGate().setRebuilding(true);
+      store.deleteRecords(RecordType.HISTORY);
+    }
     log.truncateCommits(truncationPosition, state.getGroupId());
     state.getSnapshots().handleTruncation(log);
     // The cursors cover the detached items, which the peers have to send again.
@@ -113,7 +147,7 @@ public final class DetachedItems {
   public boolean reattachItems() {
     if (state.getGate().getLastDetachedNumber() == 0
         || (scannedMembershipVersion == state.getMembershipVersion()
-            && gaps.stream().noneMatch(this::isFilled))) {
+            && gaps.stream().noneMatch(BooleanSupplier::getAsBoolean))) {
       return false;
     }
     scannedMembershipVersion = -1;
@@ -141,8 +175,10 @@ public final class DetachedItems {
       if (item.getSalvaged()) {
         salvagedIds.addAll(ids);
       }
-      if (!isFilled(ids) && (gaps.isEmpty() || (writer && item.getEntry().isEmpty()))) {
-        gaps.add(ids);
+      if (item.getRefused() && !writer && gaps.isEmpty()) {
+        gaps.add(() -> state.getRewrite().canDiscardSnapshot(ids));
+      } else if (!isFilled(ids) && (gaps.isEmpty() || (writer && item.getEntry().isEmpty()))) {
+        gaps.add(() -> isFilled(ids));
       }
       if (item.getInTables() && !hasTables()) {
         store.putMessage(key, item.toBuilder().clearInTables().build());
@@ -159,19 +195,26 @@ public final class DetachedItems {
     return false;
   }
 
-  /** Applies to rebuilt tables the detached commits that the former tables held. */
-  void replayCommits() {
+  /** Applies to rebuilt tables the detached items that the former tables held. */
+  void replayItems() {
+    LogApplier applier = requireNonNull(state.getApplier());
+    KeyRing keyRing = state.getKeyRing();
     for (long number = state.getGate().getLastDetachedNumber(); number > 0; number--) {
       DetachedItem item = readItem(RecordType.DETACHED.createKey(number));
-      if (item != null && item.getInTables() && !item.getEntry().isEmpty()) {
+      if (item == null || !item.getInTables()) {
+        continue;
+      }
+      StoredSnapshot snapshot = state.getSnapshots().findById(item.getSnapshotId());
+      if (snapshot != null && snapshot.isIntact()) {
+        SymmetricKey key = keyRing.findKey(snapshot.getManifest().getKeyId());
+        applier.applySnapshot(snapshot, LogApplier.DETACHED_POSITION, key, keyRing);
+      } else if (!item.getEntry().isEmpty()) {
         Entry entry = Entry.parse(state.getGroupId(), item.getEntry());
         if (!entry.isControl()) {
-          requireNonNull(state.getApplier()).applyCommit(entry, 0, state.getKeyRing());
+          applier.applyCommit(entry, LogApplier.DETACHED_POSITION, keyRing);
         }
       }
     }
-    // A commit that cannot be applied yet is tried again when it returns to the log.
-    store.deleteRecord(RecordType.UNAPPLIED.createKey(0));
   }
 
   /** Returns how many commits of this device wait outside the log, where no peer confirms them. */
@@ -200,14 +243,12 @@ public final class DetachedItems {
     return hasTables() && store.findBytes(RecordType.UNAPPLIED.createKey(position)) == null;
   }
 
-  /** Returns false also if the rows are, or will be, replaced by a replay of the log. */
+  /** Returns false also if a deletion has erased the rows. */
   private boolean hasTables() {
-    return state.getApplier() != null
-        && !state.getGate().isRebuilding()
-        && state.getDeletion().getStage() == DeletionState.Stage.NONE;
+    return state.getApplier() != null && state.getDeletion().getStage() == DeletionState.Stage.NONE;
   }
 
-  /** Returns null for a control record. */
+  /** Returns null for a control record and for a refused commit. */
   private @Nullable DetachedItem describeItem(long position) {
     List<EntryId> ids = state.getLog().listIdsAt(position);
     if (ids.get(0).chain().control()) {
@@ -219,12 +260,23 @@ public final class DetachedItems {
             .setInTables(isInTables(position));
     LogItem item = state.getLog().findIntactItem(position);
     if (item != null && item.getSnapshotSlot() != 0) {
-      detached.setSnapshotId(
-          state.getSnapshots().getBySlot(item.getSnapshotSlot()).getManifest().getId());
-    } else if (item != null) {
-      detached.setEntry(item.getEntry());
+      Manifest manifest = state.getSnapshots().getBySlot(item.getSnapshotSlot()).getManifest();
+      return detached
+          .setSnapshotId(manifest.getId())
+          .setRefused(isRefused != null && isRefused.test(manifest.getAuthor(), position))
+          .build();
     }
-    return detached.build();
+    if (item != null
+        && isRefused != null
+        && isRefused.test(ids.get(0).chain().author(), position)) {
+      return null;
+    }
+    return detached.setEntry(item == null ? ByteString.EMPTY : item.getEntry()).build();
+  }
+
+  private DetachedItem describeEntry(ByteString entry) {
+    EntryId id = Entry.parse(state.getGroupId(), entry).getId();
+    return DetachedItem.newBuilder().addIds(id.toMessage()).setEntry(entry).build();
   }
 
   /** Returns null for a deleted record, and an item without ids for a corrupt one. */
@@ -241,6 +293,9 @@ public final class DetachedItems {
     List<EntryId> ids = EntryId.fromMessages(item.getIdsList());
     if (!ids.isEmpty() && state.getAncestry().containsAll(ids)) {
       return true;
+    }
+    if (item.getRefused() && !writer) {
+      return state.getRewrite().canDiscardSnapshot(ids);
     }
     if (!item.getEntry().isEmpty()) {
       Entry entry = Entry.parse(state.getGroupId(), item.getEntry());

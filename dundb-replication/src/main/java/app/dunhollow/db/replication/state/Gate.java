@@ -142,23 +142,20 @@ public final class Gate {
     return record.getRemoval();
   }
 
-  /**
-   * Returns whether this reader has already erased its commits because of each of {@code hashes}.
-   */
-  public boolean hasErasedFor(List<ByteString> hashes) {
-    return record.getErasedForList().containsAll(hashes);
-  }
-
-  void recordErasure(List<ByteString> hashes) {
-    saveRecord(record.toBuilder().addAllErasedFor(hashes).setRebuilding(!hashes.isEmpty()));
-  }
-
-  /**
-   * Returns whether the log has invitations without the commits that preceded them. A peer that
-   * received them could admit a joiner too early, so such a log is not sent.
-   */
+  /** See {@link LogRewrite}. */
   public boolean isRebuilding() {
     return record.getRebuilding();
+  }
+
+  /** Returns whether a snapshot of the log may have wrong rows. */
+  public boolean isSnapshotSuspected() {
+    return record.getSnapshotSuspected();
+  }
+
+  public void setSnapshotSuspected(boolean suspected) {
+    if (suspected != isSnapshotSuspected()) {
+      saveRecord(record.toBuilder().setSnapshotSuspected(suspected));
+    }
   }
 
   boolean isKeyShared() {
@@ -200,8 +197,10 @@ public final class Gate {
     saveRecord(record.toBuilder().setLastDetachedNumber(number));
   }
 
-  public void markRebuilt() {
-    saveRecord(record.toBuilder().setRebuilding(false));
+  public void setRebuilding(boolean rebuilding) {
+    if (rebuilding != isRebuilding()) {
+      saveRecord(record.toBuilder().setRebuilding(rebuilding));
+    }
   }
 
   void markJoining(Invitation invitation) {

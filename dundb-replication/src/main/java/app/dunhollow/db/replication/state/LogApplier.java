@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * may define their tables.
  */
 public final class LogApplier {
+  /** For an item outside the log. If it cannot be applied, it is tried again when it returns. */
+  static final long DETACHED_POSITION = 0;
+
   /** Stored instead of a key id for an item that waits for a later release. */
   private static final ByteString UPGRADE_MARKER = ByteString.copyFrom(new byte[1]);
 
@@ -116,7 +119,7 @@ public final class LogApplier {
   }
 
   /** Returns whether a commit or snapshot of the log waits for a later release. */
-  boolean hasUnknownFormat() {
+  boolean isUpgradeRequired() {
     return upgradePosition != Long.MAX_VALUE;
   }
 
@@ -176,6 +179,36 @@ public final class LogApplier {
 
   void clearTablesForReplay() {
     tables.clearForReplay();
+  }
+
+  void replaceTables(Runnable replay) {
+    tables.replaceTables(replay);
+  }
+
+  /**
+   * Returns false if a replay could lose rows of the item at {@code position}, or of later ones.
+   */
+  boolean canReplayItem(long position, KeyRing keyRing) {
+    try {
+      return !hasUnknownFormat(log.getItem(position), keyRing);
+    } catch (CorruptRecordException e) {
+      readFailures.add(e);
+      return false;
+    }
+  }
+
+  private boolean hasUnknownFormat(LogItem item, KeyRing keyRing) {
+    if (item.getSnapshotSlot() != 0) {
+      StoredSnapshot snapshot = snapshots.getBySlot(item.getSnapshotSlot());
+      snapshot.verifyChunks();
+      SymmetricKey key = keyRing.findKey(snapshot.getManifest().getKeyId());
+      return key != null && snapshotApplier.hasUnknownFormat(snapshot, key);
+    }
+    Entry entry = Entry.parse(groupId, item.getEntry());
+    SymmetricKey key = keyRing.findKey(entry.getKeyId());
+    return key != null
+        && !entry.isControl()
+        && tables.hasUnknownCommitFormat(decrypt(key, entry.getPayload()));
   }
 
   void applyCommit(Entry entry, long position, KeyRing keyRing) {
@@ -338,12 +371,14 @@ public final class LogApplier {
   }
 
   private void deferUntilUpgrade(long position) {
-    upgradePosition = Math.min(upgradePosition, position);
-    deferItem(position, UPGRADE_MARKER);
+    if (position != DETACHED_POSITION) {
+      upgradePosition = Math.min(upgradePosition, position);
+      deferItem(position, UPGRADE_MARKER);
+    }
   }
 
   private void deferItem(long position, ByteString keyId) {
-    if (!keyId.equals(unappliedItems.put(position, keyId))) {
+    if (position != DETACHED_POSITION && !keyId.equals(unappliedItems.put(position, keyId))) {
       store.putBytes(RecordType.UNAPPLIED.createKey(position), keyId);
     }
   }

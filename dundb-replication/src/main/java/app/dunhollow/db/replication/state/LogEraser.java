@@ -1,6 +1,5 @@
 package app.dunhollow.db.replication.state;
 
-import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.storage.MemoryGroupStore;
@@ -9,14 +8,9 @@ import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.proto.DeletionState;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
-import com.google.protobuf.ByteString;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Erases a group's data on one machine, for a deletion or a reader's rebuild, and reverses a void
- * deletion.
- */
+/** Erases a deleted group's data on one machine, and reverses a void deletion. */
 public final class LogEraser {
   private final ReplicaState state;
   private final Clock clock;
@@ -24,8 +18,7 @@ public final class LogEraser {
   private final DeletionProgress deletion;
   private final @Nullable LogApplier applier;
 
-  /** Null unless {@link #requestErasure} was called. */
-  private @Nullable List<ByteString> refusedHashes;
+  private boolean erasureDue;
 
   LogEraser(ReplicaState state, Clock clock) {
     this.state = state;
@@ -47,7 +40,7 @@ public final class LogEraser {
   public void reverseDeletion() {
     if (deletion.getStage() == DeletionState.Stage.ERASED) {
       // The cursors cover commits that were discarded on arrival, and an erasure resets them.
-      requestErasure(List.of());
+      requestErasure();
       return;
     }
     deletion.markVoid();
@@ -61,31 +54,19 @@ public final class LogEraser {
     }
   }
 
-  /**
-   * Asks the replica to discard its commits.
-   *
-   * @param hashes the entries of a reader that no other member accepts; empty for a deletion
-   */
-  public void requestErasure(List<ByteString> hashes) {
-    refusedHashes = hashes;
-  }
-
-  /** On a reader that has synced again: replaces its tables, which still have the refused rows. */
-  public void finishRebuild() {
-    state.getGate().markRebuilt();
-    requireNonNull(applier).clearTablesForReplay();
-    replayLog();
+  /** Asks the replica to discard its commits. */
+  public void requestErasure() {
+    erasureDue = true;
   }
 
   /** Returns whether {@link #eraseCommits} was requested. */
   public boolean isErasureDue() {
-    return refusedHashes != null;
+    return erasureDue;
   }
 
   /**
-   * Durably replaces the log by its control records, and removes all snapshots. A reader keeps its
-   * tables until {@link #finishRebuild}. The log must be durable, and the state must be discarded
-   * afterward.
+   * Durably replaces the log by its control records, and removes all snapshots and tables. The log
+   * must be durable, and the state must be discarded afterward.
    */
   public void eraseCommits() {
     RecordStore replacement = new RecordStore(new MemoryGroupStore());
@@ -102,13 +83,13 @@ public final class LogEraser {
         store.copyRecords(type, replacement);
       }
     }
-    if (applier != null && requireNonNull(refusedHashes).isEmpty()) {
+    if (applier != null) {
       applier.clearTables();
     }
     if (state.getMembership().isDeleted()) {
       deletion.markErased();
     }
-    state.getGate().recordErasure(requireNonNull(refusedHashes));
+    state.getGate().setRebuilding(false);
     store.commit();
   }
 }

@@ -54,6 +54,7 @@ public final class ReplicaState {
   private final @Nullable ReplicatedState tables;
   private final @Nullable OverwriteTracker overwrites;
   private final LogEraser eraser;
+  private final LogRewrite rewrite = new LogRewrite(this);
   private final DetachedItems detachedItems;
   private final UnsignedCommits unsignedCommits;
   private @Nullable Membership membership;
@@ -170,6 +171,10 @@ public final class ReplicaState {
     return eraser;
   }
 
+  public LogRewrite getRewrite() {
+    return rewrite;
+  }
+
   public DetachedItems getDetachedItems() {
     return detachedItems;
   }
@@ -220,7 +225,7 @@ public final class ReplicaState {
   /** Returns whether the log holds an item whose kind or format only a later release knows. */
   public boolean isUpgradeRequired() {
     return (membership != null && membership.hasUnknownRecord())
-        || (applier != null && applier.hasUnknownFormat());
+        || (applier != null && applier.isUpgradeRequired());
   }
 
   /** Returns a number that changes whenever the membership or the keys may have changed. */

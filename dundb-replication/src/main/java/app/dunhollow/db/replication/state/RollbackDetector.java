@@ -45,7 +45,7 @@ public final class RollbackDetector {
 
   /** Call after an entry or a snapshot tip of {@code author} has arrived from a peer. */
   void inspectReceivedEntry(MachineId author, Membership membership) {
-    // A rebuilding reader has erased its own commits itself.
+    // A rebuilding device has detached its own commits itself.
     boolean own = author.equals(machine.identity().getId()) && !gate.isRebuilding();
     if (own) {
       gate.markKeyShared();

@@ -73,7 +73,7 @@ public final class TableRebuild {
     }
     if (state.hasFounding()) {
       state.getEraser().replayLog();
-      state.getDetachedItems().replayCommits();
+      state.getDetachedItems().replayItems();
       if (!logIntact) {
         recordLoss(state);
       } else {

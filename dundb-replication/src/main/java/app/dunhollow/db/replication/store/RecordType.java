@@ -14,6 +14,8 @@ public enum RecordType {
   DELETION('D'),
   /** The only {@code GateRecord}. */
   GATE('G'),
+  /** On a device: index to an entry of an unfinished history transfer. */
+  HISTORY('H'),
   /** Branch index and sequence to {@code IndexRecord}. */
   INDEX('I'),
   /** Snapshot slot and chunk index to ciphertext. */

@@ -6,7 +6,6 @@ import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.Membership;
-import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.CommitsRefused;
 import app.dunhollow.db.replication.proto.DeletionState;
 import app.dunhollow.db.replication.proto.GateRecord;
@@ -148,34 +147,6 @@ final class CommitFilter {
         report.setQuotaMessage(quotaRefusal.getMessage());
       }
       channel.sendMessage(SyncMessage.newBuilder().setCommitsRefused(report));
-    }
-  }
-
-  /**
-   * Acts on the peer's report. A device never discards its own commits. A reader erases its commits
-   * once per refused entry: if it receives that entry again, a writer has vouched for it.
-   */
-  void handleReport(CommitsRefused report, LogSender sender) {
-    Membership membership = state.getMembership();
-    if (!membership.canVouch(channel.getPeer())) {
-      return;
-    }
-    if (!report.getQuotaMessage().isEmpty()) {
-      context.lastError = new ReplicaError(HostQuota.EXCEEDED_CODE, report.getQuotaMessage());
-    } else if (state.listOwnChains(false).stream()
-        .anyMatch(chain -> report.getAuthorsList().contains(chain.author().bytes()))) {
-      context.lastError =
-          new ReplicaError(
-              "WRITES_REFUSED",
-              "This device became a reader before it sent its last writes; it sends them when it is a writer again");
-    } else if (membership.getRole(context.self) == Role.READER
-        && !state.getGate().hasErasedFor(report.getHashesList())) {
-      if (sender.isHeldByPeerAfter(report.getPosition())) {
-        state.getEraser().requestErasure(report.getHashesList());
-      } else {
-        // The peer has yet to store this log's latest entries. The next session reports again.
-        channel.close();
-      }
     }
   }
 

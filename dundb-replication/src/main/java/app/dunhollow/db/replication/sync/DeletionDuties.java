@@ -7,7 +7,6 @@ import app.dunhollow.db.replication.proto.DeletionState;
 import app.dunhollow.db.replication.state.DeletionProgress;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
-import java.util.List;
 import java.util.function.Predicate;
 
 /** Advances or reverses this machine's {@link DeletionProgress}. See journal/group-deletion.md. */
@@ -37,7 +36,7 @@ final class DeletionDuties {
       state.appendControl(receipt);
     }
     if (stage != DeletionState.Stage.ERASED && mayEraseLog(context, deletions)) {
-      state.getEraser().requestErasure(List.of());
+      state.getEraser().requestErasure();
     }
   }
 

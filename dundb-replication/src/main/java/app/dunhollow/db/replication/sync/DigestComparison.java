@@ -53,6 +53,9 @@ final class DigestComparison {
   private long nextAcceptMillis = Long.MIN_VALUE;
   private @Nullable ReplicaError fault;
 
+  /** The source of the forwarded announcement, until one reply has gone back to it. */
+  private @Nullable Session replyRecipient;
+
   DigestComparison(SyncContext context) {
     this.context = context;
   }
@@ -93,6 +96,14 @@ final class DigestComparison {
 
   void handleAnnouncement(Session source, DigestAnnouncement announcement) {
     if (source.isTrusted()
+        && announcement.getReply()
+        && announcement.getSerializedSize() <= MAX_ANNOUNCEMENT_BYTES
+        && replyRecipient != null
+        && announcement.getFrontierHash().equals(announcedFrontier)) {
+      replyRecipient.getChannel().sendMessage(SyncMessage.newBuilder().setDigests(announcement));
+      replyRecipient = null;
+    }
+    if (source.isTrusted()
         && context.getNowMillis() >= nextAcceptMillis
         && announcement.getSerializedSize() <= MAX_ANNOUNCEMENT_BYTES) {
       pending =
@@ -116,6 +127,7 @@ final class DigestComparison {
     }
     if (!frontierHash.equals(announcedFrontier)) {
       announcedFrontier = frontierHash;
+      replyRecipient = due.source();
       forwardAnnouncement(due);
     }
     if (due.digests() != null) {
@@ -179,11 +191,14 @@ final class DigestComparison {
               + tableNames;
       LOG.error("{}, groupId={}", message, context.state.getGroupId());
       fault = new ReplicaError(ReplicaError.TABLES_DIVERGED, message);
+      context.state.getGate().setSnapshotSuspected(context.state.getAncestry().hasSnapshotAfter(0));
       // The announcer may be the device whose rows are wrong.
       DigestAnnouncement reply = createAnnouncement(due.announcement().getFrontierHash(), actual);
       Session source = requireNonNull(due.source());
-      if (reply != null && source.isTrusted() && !source.isPeerHost()) {
-        source.getChannel().sendMessage(SyncMessage.newBuilder().setDigests(reply));
+      if (reply != null && source.isTrusted() && !due.announcement().getReply()) {
+        source
+            .getChannel()
+            .sendMessage(SyncMessage.newBuilder().setDigests(reply.toBuilder().setReply(true)));
       }
     }
   }

@@ -199,6 +199,12 @@ final class LogSender {
         .allMatch(peerCoverage::containsEntry);
   }
 
+  /** Returns whether the peer has named, sent or confirmed {@code item}. */
+  boolean isHeldByPeer(LogItem item) {
+    return peerCoverage.containsItem(item)
+        || confirmations.getPeerStoredPosition() >= item.getPosition().getPosition();
+  }
+
   QuotaAllowance getAllowance() {
     return allowance;
   }
@@ -248,9 +254,7 @@ final class LogSender {
    * @param awaitedPosition the peer is asked to confirm positions up to this one at once
    */
   void sendItems(long endPosition, long awaitedPosition) {
-    if (context.state.getGate().isRebuilding()) {
-      return;
-    }
+
     snapshots.sendOrderedChunks();
     while (position < Math.min(endPosition, log.getEnd())
         && !snapshots.isBlockingLog()

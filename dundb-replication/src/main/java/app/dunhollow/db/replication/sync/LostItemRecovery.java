@@ -128,6 +128,8 @@ final class LostItemRecovery {
           positions.get(0));
       context.executor.execute(() -> detached.requestTruncation(positions.get(0)));
     } else {
+      // The rows are the last copy of the item, so no replay may replace them.
+      state.getGate().setRebuilding(false);
       scheduler.startBuild();
     }
   }

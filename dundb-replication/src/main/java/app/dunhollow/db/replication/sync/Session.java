@@ -30,6 +30,7 @@ final class Session implements ChannelHandler {
   private final LogSender sender;
   private final LogReceiver receiver;
   private final CommitFilter filter;
+  private final RefusedItems refusedItems;
   private final SendPolicy sendPolicy;
   private final StateExchange exchange;
 
@@ -61,6 +62,7 @@ final class Session implements ChannelHandler {
     snapshotSender = new SnapshotSender(channel);
     sender = new LogSender(context, channel, confirmations, snapshotSender);
     filter = new CommitFilter(context, channel);
+    refusedItems = new RefusedItems(context, peer);
     snapshotReceiver = new SnapshotReceiver(context, channel, sender, filter);
     receiver = new LogReceiver(context, peer, sender, snapshotReceiver, filter, this::listSiblings);
     sendPolicy = new SendPolicy(context, sender);
@@ -248,6 +250,7 @@ final class Session implements ChannelHandler {
       snapshotSender.sendOptionalChunks();
       sender.sendPositions();
       filter.reviewRefusals(isCaughtUp(), receiver.getPeerPosition());
+      refusedItems.update();
     } else if (provedPosition > 0 && sendPolicy.hasPeerHoldings()) {
       sender.sendItems(provedPosition, 0);
     }
@@ -270,7 +273,10 @@ final class Session implements ChannelHandler {
       case DIGESTS -> context.digests.handleAnnouncement(this, message.getDigests());
       case BUILD_REQUEST -> buildRequest = peerIsHost ? message.getBuildRequest() : null;
       case USE_LIMIT -> context.limitedAdmissions.handleMessage(channel, message.getUseLimit());
-      case COMMITS_REFUSED -> filter.handleReport(message.getCommitsRefused(), sender);
+      case COMMITS_REFUSED -> refusedItems.handleReport(message.getCommitsRefused());
+      case HISTORY_REQUEST ->
+          HistoryTransfer.answerRequest(context, this, message.getHistoryRequest());
+      case HISTORY_REPLY -> context.history.handleReply(this, message.getHistoryReply());
       case REPAIR_REQUEST -> context.repair.answerRequest(this, message.getRepairRequest());
       case REPAIR_REPLY -> context.repair.handleReply(message.getRepairReply());
       default -> {
@@ -308,7 +314,7 @@ final class Session implements ChannelHandler {
     if (isCaughtUp()
         && context.state.getGate().isRebuilding()
         && context.state.getMembership().canVouch(peer)) {
-      context.state.getEraser().finishRebuild();
+      context.state.getRewrite().markCaughtUp();
     }
     if (!receiver.isAwaitingRestart()) {
       if (!filter.hasRefused()) {

@@ -44,7 +44,7 @@ final class StatusReporter {
 
   ReplicaStatus createStatus(@Nullable Joiner joiner) {
     ReplicaError readError = findReadError();
-    updateCaughtUp(readError == null);
+    updateCaughtUp(readError == null && !state.getGate().isRebuilding());
     updateAwaitedSnapshot();
     JoinState joinState = getJoinState(joiner);
     Long estimatedBytes = joiner == null ? Long.valueOf(0) : joiner.getEstimatedBytes();

@@ -60,6 +60,7 @@ final class SyncContext {
   final ReliefPeriod relief = new ReliefPeriod(this);
   final ExpiryClock expiryClock = new ExpiryClock(this);
   final DigestComparison digests = new DigestComparison(this);
+  final HistoryTransfer history;
   final SnapshotDemand snapshotDemand = new SnapshotDemand(this);
   final BacklogSources sources = new BacklogSources(this);
   final LimitedAdmissions limitedAdmissions = new LimitedAdmissions(this);
@@ -104,6 +105,7 @@ final class SyncContext {
     this.progress = new Progress(self, state);
     this.holdings = new HoldingsDescriber(state, progress, machine.environment().clock());
     this.repair = new RecordRepair(state);
+    history = new HistoryTransfer(this);
     this.quota = new HostQuota(state, hostPolicy);
     this.catchUp = hostPolicy == null ? null : new HostCatchUp(this, hostPolicy);
   }

@@ -184,6 +184,7 @@ public final class SyncEngine {
     }
     state.applyWaitingCommits();
     DeletionDuties.updateStage(context);
+    state.getRewrite().update();
     context.markTopologyChangedIf(state.getDetachedItems().reattachItems());
     duties.appendDueRecords();
     context.limitedAdmissions.proposeClaims();
@@ -228,6 +229,7 @@ public final class SyncEngine {
       }
     }
     context.repair.sendRequests(context, recovery);
+    context.history.update();
     context.limitedAdmissions.sendMessages();
     if (reinstatementProbe != null) {
       reinstatementProbe.update();

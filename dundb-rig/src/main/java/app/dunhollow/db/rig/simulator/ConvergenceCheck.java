@@ -178,12 +178,7 @@ final class ConvergenceCheck {
       BitSet allWrites = new BitSet();
       component.forEach(replica -> allWrites.or(healed.writes().get(replica)));
       for (SimulatedReplica replica : component) {
-        // A reader that syncs again keeps its rows, but must fetch all that its log lacks.
-        BitSet stored =
-            replica.readGate().getRebuilding()
-                ? replica.readLogWrites(item -> true)
-                : replica.getHeldWrites();
-        BitSet missing = WriteLedger.findMissing(allWrites, stored);
+        BitSet missing = WriteLedger.findMissing(allWrites, replica.getHeldWrites());
         maxBytes = Math.max(maxBytes, healed.group().ledger.countBytes(missing));
       }
     }

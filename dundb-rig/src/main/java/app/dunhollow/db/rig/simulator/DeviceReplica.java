@@ -260,7 +260,7 @@ final class DeviceReplica extends SimulatedReplica {
     return lost;
   }
 
-  /** A reader that holds a refused commit of a removed device erases its copy and syncs again. */
+  /** A reader discards the refused commits of a former writer. */
   private boolean mayDiscardWrites(BitSet writes) {
     return (reader || getState() == JoinState.READ_ONLY)
         && WriteLedger.findMissing(writes, group.findRefusableWrites()).isEmpty();

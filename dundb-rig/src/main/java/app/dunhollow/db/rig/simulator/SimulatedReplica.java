@@ -109,7 +109,7 @@ abstract class SimulatedReplica {
     return machine + group.nameSuffix;
   }
 
-  final GateRecord readGate() {
+  private GateRecord readGate() {
     return new RecordStore(getStore())
         .getMessageOrEmpty(RecordType.GATE.createKey(), GateRecord.parser());
   }

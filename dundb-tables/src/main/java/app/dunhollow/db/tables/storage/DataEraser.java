@@ -2,6 +2,7 @@ package app.dunhollow.db.tables.storage;
 
 import app.dunhollow.db.tables.sql.Names;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Deletes the tables of a group, and then rewrites the file so that no free page keeps a row. */
 public final class DataEraser {
@@ -20,10 +21,10 @@ public final class DataEraser {
   }
 
   /**
-   * Deletes all views, tables and their metadata in the open transaction, except the schema
-   * override and the properties whose names start with {@code keptPrefix}.
+   * Deletes all views, tables and their metadata in the open transaction, and the properties whose
+   * names match {@code deletesProperty}.
    */
-  public void clearTables(String keptPrefix) {
+  public void clearTables(Predicate<String> deletesProperty) {
     SearchIndexes.dropStaleIndexes(connection, store.getCatalog(), null);
     for (List<Object> view :
         connection.queryRows("SELECT name FROM sqlite_master WHERE type = 'view'")) {
@@ -33,12 +34,12 @@ public final class DataEraser {
         .getCatalog()
         .getAllTables()
         .forEach(table -> connection.execute("DROP TABLE " + Names.quote(table.getName())));
-    List.of("visible", "hidden", "losses", "schema", "ids", "conflicts")
+    List.of("visible", "hidden", "losses", "schema", "ids")
         .forEach(table -> connection.execute("DELETE FROM " + Names.INTERNAL_PREFIX + table));
-    connection.execute(
-        "DELETE FROM _dundb_properties WHERE instr(name, ?) <> 1 AND name <> ?",
-        keptPrefix,
-        TableStore.OVERRIDE_PROPERTY);
+    connection.queryRows("SELECT name FROM _dundb_properties").stream()
+        .map(row -> (String) row.get(0))
+        .filter(deletesProperty)
+        .forEach(store::deleteProperty);
     store.reload();
     store.getChecksums().clearSums();
     store.writeProperty(ERASURE_PROPERTY, 1L);

@@ -179,6 +179,19 @@ public final class SqlConnection implements AutoCloseable {
     execute("BEGIN");
   }
 
+  /**
+   * Rolls back, and deletes all temporary objects. DROP TRIGGER cannot do that for a trigger whose
+   * table another connection has removed; a change of {@code temp_store} can.
+   */
+  public void discardTemporarySchema() {
+    try (Statement statement = connection.createStatement()) {
+      statement.executeUpdate(
+          "SAVEPOINT rollback_all; ROLLBACK; PRAGMA temp_store = MEMORY; PRAGMA temp_store = DEFAULT; BEGIN");
+    } catch (SQLException e) {
+      throw SqlErrors.toStorageException(e);
+    }
+  }
+
   /** Runs an internal statement. Parameters are of the types of {@link Values}. */
   public void execute(String sql, @Nullable Object... parameters) {
     written = true;

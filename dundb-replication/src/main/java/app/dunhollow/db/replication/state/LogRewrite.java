@@ -1,0 +1,143 @@
+package app.dunhollow.db.replication.state;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.snapshot.Manifest;
+import app.dunhollow.db.replication.snapshot.StoredSnapshot;
+import com.google.protobuf.ByteString;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/**
+ * Removes the effect of log items from a device, whose rows cannot be unmerged. The log is
+ * truncated before the first such item, and all others return as {@link DetachedItems}. The tables
+ * stay in use until the log again holds everything that they may keep, and a replay then replaces
+ * them in one commit. See journal/late-entries.md and journal/table-repair.md.
+ */
+public final class LogRewrite {
+  private final ReplicaState state;
+
+  /** Whether a host or writer has sent its whole log since the load. */
+  private boolean caughtUp;
+
+  /** The item that prevented the latest attempt at a replay, or 0. */
+  private long blockingPosition;
+
+  LogRewrite(ReplicaState state) {
+    this.state = state;
+  }
+
+  /** Returns, by author, the readable commits and snapshots that have one of {@code hashes}. */
+  public Map<MachineId, LogItem> findItems(List<ByteString> hashes) {
+    Set<ByteString> remainingHashes = new HashSet<>(hashes);
+    Map<MachineId, LogItem> items = new HashMap<>();
+    for (long position = state.getLog().getEnd();
+        position > 0 && !remainingHashes.isEmpty();
+        position--) {
+      LogItem item = state.getLog().findIntactItem(position);
+      if (item != null && item.getSnapshotSlot() != 0) {
+        Manifest manifest = state.getSnapshots().getBySlot(item.getSnapshotSlot()).getManifest();
+        if (remainingHashes.remove(manifest.getId())) {
+          items.put(manifest.getAuthor(), item);
+        }
+      } else if (item != null && remainingHashes.remove(item.getHash())) {
+        items.put(
+            state.getAncestry().getLastId(item.getBranch()).chain().author(),
+            item.toBuilder().clearEntry().build());
+      }
+    }
+    return items;
+  }
+
+  /**
+   * Discards the commits and snapshots of each author from its position in {@code firstPositions}
+   * on.
+   */
+  public void discardItems(Map<MachineId, Long> firstPositions) {
+    state
+        .getDetachedItems()
+        .requestRewrite(
+            Collections.min(firstPositions.values()),
+            List.of(),
+            (author, position) -> position >= firstPositions.getOrDefault(author, Long.MAX_VALUE));
+  }
+
+  /** Replaces the snapshots of the log by {@code entries}, their commits in causal order. */
+  public void replaceSnapshots(List<ByteString> entries) {
+    state
+        .getDetachedItems()
+        .requestRewrite(
+            state.getAncestry().getFirstSnapshotPosition(), entries, (author, position) -> false);
+  }
+
+  public void markCaughtUp() {
+    caughtUp = true;
+  }
+
+  /**
+   * Returns whether peers have sent what must stay of a refused snapshot with the tips {@code ids}.
+   */
+  boolean canDiscardSnapshot(List<EntryId> ids) {
+    return caughtUp
+        && ids.stream()
+            .filter(id -> state.getMembership().isWriter(id.chain().author()))
+            .allMatch(state.getAncestry()::mayContainEntry);
+  }
+
+  /** Continues a rebuild. Call it before each store commit. */
+  public void update() {
+    if (!state.getGate().isRebuilding()) {
+      return;
+    }
+    DetachedItems detached = state.getDetachedItems();
+    state.getUnsignedCommits().appendEntries();
+    // No local commit may come between the steps, because it depends on all of the items.
+    while (detached.reattachItems()) {
+      state.getLog().commit();
+    }
+    if (caughtUp && !detached.hasGap() && canReplayLog()) {
+      state.getGate().setRebuilding(false);
+      requireNonNull(state.getApplier())
+          .replaceTables(
+              () -> {
+                state.getEraser().replayLog();
+                detached.replayItems();
+              });
+      requireNonNull(state.getOverwrites()).extendToLogEnd();
+      if (state.getGate().getLastDetachedNumber() == 0) {
+        state.getSnapshots().deleteIncomplete(listSnapshotsOfLog());
+      }
+    }
+  }
+
+  private boolean canReplayLog() {
+    LongPredicate isBlocking =
+        position -> !requireNonNull(state.getApplier()).canReplayItem(position, state.getKeyRing());
+    if (blockingPosition == 0 || !isBlocking.test(blockingPosition)) {
+      blockingPosition =
+          LongStream.rangeClosed(1, state.getLog().getEnd())
+              .filter(isBlocking)
+              .findFirst()
+              .orElse(0);
+    }
+    return blockingPosition == 0;
+  }
+
+  private Set<StoredSnapshot> listSnapshotsOfLog() {
+    return LongStream.rangeClosed(1, state.getLog().getEnd())
+        .map(position -> state.getLog().getItem(position).getSnapshotSlot())
+        .filter(slot -> slot != 0)
+        .mapToObj(state.getSnapshots()::getBySlot)
+        .collect(Collectors.toSet());
+  }
+}
