@@ -71,7 +71,7 @@ final class CongestionController {
   private double lossRate;
 
   /** What the path has delivered in the latest round trip. */
-  private long deliveredWindowBytes;
+  private double deliveredWindowBytes;
 
   private double trainCreditBytes = TRAIN_BYTES;
   private long trainEndMicros = Long.MAX_VALUE;
@@ -85,8 +85,10 @@ final class CongestionController {
   /** Earlier packets left at a guessed rate, so their fate says nothing about the window. */
   private long reportMicros = Long.MIN_VALUE;
 
-  /** The transfers that presumably share the uplink, and divide their rates by their number. */
-  private int shareCount = 1;
+  /** The divisor of the rate, for the transfers that presumably share the bottleneck. */
+  private double shareCount = 1;
+
+  private double trainBytesPerSecond = Double.POSITIVE_INFINITY;
 
   private double uplinkBytesPerSecond = UNMEASURED_BYTES_PER_SECOND;
 
@@ -111,8 +113,8 @@ final class CongestionController {
         : windowBytes;
   }
 
-  boolean canSend(long bytesInFlight, long nowMicros) {
-    shareCount = bottlenecks.countUplinkShares();
+  boolean canSend(Object remoteHost, long bytesInFlight, long nowMicros) {
+    shareCount = bottlenecks.computeRateDivisor(remoteHost, trainBytesPerSecond);
     uplinkBytesPerSecond = bottlenecks.getUplinkBytesPerSecond();
     if (backlogged
         && creditMicros < trainEndMicros
@@ -171,9 +173,10 @@ final class CongestionController {
       unmeasuredBytesPerSecond = Math.max(lowerBound, Math.min(rate, UNMEASURED_BYTES_PER_SECOND));
       return;
     }
-    setWindow(computeWindow(Math.min(rate, MAX_START_BYTES_PER_SECOND)));
+    trainBytesPerSecond = Math.min(rate, MAX_START_BYTES_PER_SECOND);
+    setWindow(computeWindow(trainBytesPerSecond));
     reportMicros = nowMicros;
-    bottlenecks.recordRate(Math.min(rate, MAX_START_BYTES_PER_SECOND));
+    bottlenecks.recordRate(trainBytesPerSecond);
     growth = MIN_GROWTH;
     roundStartMicros = nowMicros + rtt.getSmoothedMicros();
   }

@@ -99,7 +99,9 @@ public final class ReliableSender {
     }
     dataPath = path;
 
-    return path.isReliable() || congestion.canSend(losses.getBytesInFlight(), nowMicros);
+    return path.isReliable()
+        || congestion.canSend(
+            path.getChannel().getRemoteHost(), losses.getBytesInFlight(), nowMicros);
   }
 
   /**
@@ -160,6 +162,9 @@ public final class ReliableSender {
     for (SentPacket packet : acknowledged) {
       segments.markAcknowledged(packet);
       acknowledgedBytes += packet.byteCount();
+      if (!packet.path().isReliable()) {
+        bottlenecks.recordDelivery(packet.byteCount(), nowMicros);
+      }
       if (isRateSample(packet)) {
         congestion.recordAcknowledged(packet, acknowledgedBytes, nowMicros);
         repairPolicy.recordPacket(false);

@@ -19,6 +19,7 @@ public final class SharedBottlenecks {
   private final Map<Object, Integer> transferCounts = new ConcurrentHashMap<>();
 
   private final AtomicInteger totalCount = new AtomicInteger();
+  private final UplinkMeter uplinkMeter = new UplinkMeter();
   private volatile boolean fastUplink;
 
   private volatile double measuredBytesPerSecond;
@@ -33,13 +34,32 @@ public final class SharedBottlenecks {
     return fastUplink ? 1 : Math.max(1, totalCount.get());
   }
 
+  /**
+   * Returns the divisor of a transfer's rate, given that its train arrived at {@code
+   * pathBytesPerSecond}. An uplink that has carried more than that was not the train's bottleneck.
+   */
+  double computeRateDivisor(Object remoteHost, double pathBytesPerSecond) {
+    int shareCount = countUplinkShares();
+    double divisor =
+        shareCount * pathBytesPerSecond / Math.max(1, uplinkMeter.getPeakBytesPerSecond());
+    return Math.min(shareCount, Math.max(divisor, transferCounts.getOrDefault(remoteHost, 1)));
+  }
+
+  void recordDelivery(int byteCount, long nowMicros) {
+    if (!fastUplink) {
+      uplinkMeter.recordDelivery(byteCount, nowMicros);
+    }
+  }
+
   void recordRate(double bytesPerSecond) {
     measuredBytesPerSecond = bytesPerSecond;
   }
 
   /** Returns the rate that all transfers share until they have measured their paths. */
   double getUplinkBytesPerSecond() {
-    return Math.max(COMMON_UPLINK_BYTES_PER_SECOND, measuredBytesPerSecond);
+    return Math.max(
+        COMMON_UPLINK_BYTES_PER_SECOND,
+        Math.max(measuredBytesPerSecond, uplinkMeter.getPeakBytesPerSecond()));
   }
 
   /** Counts a transfer to {@code remoteHost} until the result is cancelled. */
