@@ -123,6 +123,27 @@ class DeletedValuesTest {
   }
 
   @Test
+  void invalidSubstituteSnapshotIsRebuiltPromptly() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine stale = group.addMember();
+    group.founder.writeRows("secret", 10, 10);
+    group.waitUntilQuiet();
+    stale.powerOff();
+    group.founder.writeRow(TestDisk.DELETE_PREFIX + "secret");
+    TestMachine joiner = group.addMember();
+    group.founder.powerOff();
+    stale.disk.buildsInvalidSnapshots = true;
+    stale.start();
+    stale.writeRow("row of the stale peer");
+    group.assertWithin(10_000, () -> stale.disk.builtSnapshotCount > 0);
+    group.scheduler.advanceTime(10);
+
+    stale.disk.buildsInvalidSnapshots = false;
+
+    group.assertWithin(1_000, () -> joiner.disk.getRows().equals(stale.disk.getRows()));
+  }
+
+  @Test
   void deletionIsRememberedAcrossACrash() {
     TestGroup group = new TestGroup(1, 50);
     writeAndDeleteSecrets(group, 10_000);

@@ -16,12 +16,14 @@ final class RebuildTimer {
 
   private static final long MIN_BUSY_INTERVAL_MILLIS = 10_000;
   private static final long RETRY_MILLIS = 60_000;
+  private static final long INITIAL_BACKOFF_MILLIS = 50;
 
   private final SyncContext context;
   private final ReplicaState state;
   private long commitBytes;
   private long lastCommitMillis;
   private long lastStartMillis;
+  private int failureCount;
 
   /** The current snapshot's weight at the last start; while unchanged, that attempt is pending. */
   private long startWeight = -1;
@@ -57,7 +59,7 @@ final class RebuildTimer {
       return false;
     }
     if (startWeight == state.getSnapshots().getCurrentWeight()
-        && !context.isDue(lastStartMillis + (urgent ? MIN_BUSY_INTERVAL_MILLIS : RETRY_MILLIS))) {
+        && !context.isDue(lastStartMillis + (urgent ? getUrgentRetryMillis() : RETRY_MILLIS))) {
       return false;
     }
     return urgent
@@ -68,12 +70,21 @@ final class RebuildTimer {
 
   void recordAttempt() {
     lastStartMillis = context.getNowMillis();
+    failureCount = startWeight == state.getSnapshots().getCurrentWeight() ? failureCount + 1 : 0;
     startWeight = state.getSnapshots().getCurrentWeight();
     // An attempt can fail without any event.
-    context.isDue(lastStartMillis + MIN_BUSY_INTERVAL_MILLIS);
+    context.isDue(lastStartMillis + getUrgentRetryMillis());
   }
 
   void cancelAttempt() {
     startWeight = -1;
+  }
+
+  /** A host awaits a writer's answer. A device's build has ended, so it backs off exponentially. */
+  private long getUrgentRetryMillis() {
+    return context.isHost()
+        ? MIN_BUSY_INTERVAL_MILLIS
+        : (long)
+            Math.min(MIN_BUSY_INTERVAL_MILLIS, INITIAL_BACKOFF_MILLIS * Math.pow(2, failureCount));
   }
 }
