@@ -10,6 +10,9 @@ import app.dunhollow.db.error.UnsupportedSchemaException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import org.jdbi.v3.core.Handle;
@@ -94,6 +97,30 @@ class ImportExportTest {
                 export,
                 "SELECT saves FROM notes JOIN search('äpfel') ON id = search.rowid ORDER BY id"))
         .hasToString("[{saves=2}, {saves=1}]");
+  }
+
+  @Test
+  void generatedColumnsSurviveImportAndExport() throws SQLException {
+    Path source =
+        createDatabase(
+            "CREATE TABLE notes (tag AS (body ->> 'tag') STORED, size AS (length(body)), body)",
+            "INSERT INTO notes VALUES (json_object('tag', 'red'))");
+    Group group = devices.openDevice("founder").importGroup("Home", source);
+    Path export = directory.resolve("export.db");
+    devices.joinGroup("joiner", group.createInvitation()).exportDatabase(export);
+
+    try (Connection connection = group.getDataSource().getConnection()) {
+      for (String sql :
+          List.of(
+              "SELECT tag || size FROM notes",
+              "SELECT group_concat(cid || name) FROM pragma_table_info('notes')",
+              "SELECT group_concat(cid || name || hidden) FROM pragma_table_xinfo('notes')")) {
+        assertThat(queryFile(export, sql)).hasSize(1).isEqualTo(queryFile(source, sql));
+        ResultSet result = connection.createStatement().executeQuery(sql);
+        assertThat(result.next()).isTrue();
+        assertThat(queryFile(source, sql).get(0)).containsValue(result.getString(1));
+      }
+    }
   }
 
   @Test

@@ -56,6 +56,11 @@ public final class Limits {
   /** SQLite compiles the triggers that fire each other recursively, on the thread's stack. */
   public static final int MAX_CHAINED_TRIGGERS = 64;
 
+  /** For a generated column, with the generated columns that it reads expanded. */
+  public static final int MAX_GENERATED_TOKENS = 400;
+
+  public static final int MAX_GENERATED_CHARACTERS = 8 * 1024;
+
   private Limits() {}
 
   /** Throws {@link LimitExceededException} if {@code value} is above {@code limit}. */

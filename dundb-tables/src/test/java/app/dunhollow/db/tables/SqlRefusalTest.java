@@ -24,7 +24,7 @@ class SqlRefusalTest extends TwoDeviceFixture {
           CREATE TABLE t (a, _rowid_)                               | reserved
           CREATE TABLE t (a REAL PRIMARY KEY)                       | TEXT, INTEGER or BLOB
           CREATE TABLE t (a TEXT PRIMARY KEY COLLATE NOCASE)        | lower()
-          CREATE TABLE t (a TEXT PRIMARY KEY, b AS (1))             | in a view
+          CREATE TABLE t (a TEXT PRIMARY KEY, b AS (json(a)) UNIQUE)             | in an ordinary column
           CREATE TABLE t AS SELECT 1                                | INSERT ... SELECT
           CREATE TEMP TABLE t (a TEXT PRIMARY KEY)                  | ordinary table
           CREATE UNIQUE INDEX i ON chores (missing)                 | no such column

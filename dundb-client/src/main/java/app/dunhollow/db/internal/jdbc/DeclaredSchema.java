@@ -9,6 +9,7 @@ import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.schema.Definition;
 import app.dunhollow.db.tables.schema.ForeignKey;
+import app.dunhollow.db.tables.schema.Generator;
 import app.dunhollow.db.tables.schema.UniqueKey;
 import app.dunhollow.db.tables.sql.IndexTerms;
 import app.dunhollow.db.tables.sql.Names;
@@ -31,7 +32,8 @@ final class DeclaredSchema {
       boolean notNull,
       @Nullable String defaultSql,
       int keyPosition,
-      boolean assigned) {}
+      boolean assigned,
+      @Nullable Generator generator) {}
 
   /** An index. {@code origin} is pk for a primary key, u for UNIQUE and c for CREATE INDEX. */
   record Index(
@@ -77,7 +79,8 @@ final class DeclaredSchema {
                 column.notNull(),
                 column.defaultSql().isEmpty() ? null : column.defaultSql(),
                 keyPosition,
-                keyPosition > 0 && table.hasAssignedKey()));
+                keyPosition > 0 && table.hasAssignedKey(),
+                column.generator()));
       }
     }
     for (Definition definition : catalog.getIndexesAndViews()) {
@@ -86,7 +89,7 @@ final class DeclaredSchema {
         for (String name : listViewColumns(connection, view)) {
           columns.add(
               new TableColumn(
-                  view.name(), index++, name, "", Affinity.BLOB, false, null, 0, false));
+                  view.name(), index++, name, "", Affinity.BLOB, false, null, 0, false, null));
         }
       }
     }

@@ -277,7 +277,7 @@ final class JdbcDatabaseMetaData extends JdbcObject<DatabaseMetaData> {
         null,
         null,
         column.assigned() ? "YES" : "NO",
-        "NO");
+        column.generator() != null ? "YES" : "NO");
   }
 
   private static void addIndex(MetadataRows rows, CatalogTable table, DeclaredSchema.Index index) {

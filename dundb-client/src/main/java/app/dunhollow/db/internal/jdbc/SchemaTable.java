@@ -20,6 +20,11 @@ import org.jspecify.annotations.Nullable;
  * @param takesArgument each row ends with an additional value: the name of its table or index
  */
 record SchemaTable(List<String> columns, List<List<?>> rows, boolean takesArgument) {
+  /** SQLite's values of {@code hidden} for a generated column. */
+  private static final int HIDDEN_VIRTUAL = 2;
+
+  private static final int HIDDEN_STORED = 3;
+
   /** Returns null unless the lower-case {@code name} is one of these tables. */
   static @Nullable SchemaTable findTable(String name, JdbcConnection connection) {
     return switch (name) {
@@ -31,12 +36,12 @@ record SchemaTable(List<String> columns, List<List<?>> rows, boolean takesArgume
       case "pragma_table_info" ->
           new SchemaTable(
               List.of("cid", "name", "type", "notnull", "dflt_value", "pk"),
-              listColumns(connection),
+              listColumns(connection, false),
               true);
       case "pragma_table_xinfo" ->
           new SchemaTable(
               List.of("cid", "name", "type", "notnull", "dflt_value", "pk", "hidden"),
-              listColumns(connection),
+              listColumns(connection, true),
               true);
       case "pragma_index_list" ->
           new SchemaTable(
@@ -128,18 +133,25 @@ record SchemaTable(List<String> columns, List<List<?>> rows, boolean takesArgume
     return rows;
   }
 
-  private static List<List<?>> listColumns(JdbcConnection connection) {
+  private static List<List<?>> listColumns(JdbcConnection connection, boolean listsGenerated) {
+    int columnIndex = 0;
     List<List<?>> rows = new ArrayList<>();
     for (DeclaredSchema.TableColumn entry : DeclaredSchema.listColumns(connection)) {
+      columnIndex = entry.index() == 0 ? 0 : columnIndex;
+      if (entry.generator() != null && !listsGenerated) {
+        continue;
+      }
       rows.add(
           Arrays.asList(
-              entry.index(),
+              columnIndex++,
               entry.name(),
               entry.type(),
               entry.notNull(),
               entry.defaultSql(),
               entry.keyPosition(),
-              0,
+              entry.generator() == null
+                  ? 0
+                  : entry.generator().stored() ? HIDDEN_STORED : HIDDEN_VIRTUAL,
               entry.table()));
     }
     return rows;

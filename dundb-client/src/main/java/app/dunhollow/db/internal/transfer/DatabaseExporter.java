@@ -129,17 +129,7 @@ public final class DatabaseExporter {
   private static Column relaxNotNull(SqlConnection source, String table, Column column) {
     String findNull =
         "SELECT 1 FROM " + Names.quote(table) + " WHERE " + Names.quote(column.name()) + " IS NULL";
-    boolean notNull = column.notNull() && source.queryValue(findNull) == null;
-    return new Column(
-        column.name(),
-        column.id(),
-        column.type(),
-        column.affinity(),
-        column.collation(),
-        column.defaultSql(),
-        column.constantDefault(),
-        notNull,
-        column.checks());
+    return column.withNotNull(column.notNull() && source.queryValue(findNull) == null);
   }
 
   private static void copyTable(SqlConnection source, CatalogTable table, Connection target)

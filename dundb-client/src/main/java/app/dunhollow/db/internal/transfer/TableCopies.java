@@ -12,7 +12,13 @@ final class TableCopies {
 
   static RowCursor openRows(SqlConnection source, CatalogTable table) {
     String hiddenKey = table.getDefinition().hasHiddenKey() ? ", _rowid_ AS _rowid_" : "";
-    return source.query("SELECT *" + hiddenKey + " FROM " + Names.quote(table.getName()));
+    String columnsSql =
+        Names.joinSql(
+            table.getDefinition().listOrdinaryColumns(),
+            ", ",
+            column -> Names.quote(column.name()));
+    return source.query(
+        "SELECT " + columnsSql + hiddenKey + " FROM " + Names.quote(table.getName()));
   }
 
   static String createInsertSql(String table, RowCursor rows) {

@@ -229,7 +229,9 @@ final class CaptureTriggers {
     String columnsSql = Names.joinSql(constrained, ", ", column -> Names.quote(column.id()));
     createTrigger(
         table,
-        firstSql.isEmpty() ? "BEFORE UPDATE OF " + columnsSql : "BEFORE UPDATE",
+        firstSql.isEmpty() && constrained.stream().noneMatch(Column::isGenerated)
+            ? "BEFORE UPDATE OF " + columnsSql
+            : "BEFORE UPDATE",
         MODE,
         constrained.isEmpty()
             ? firstSql

@@ -7,6 +7,8 @@ import app.dunhollow.db.tables.guard.SqlGuard;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
+import app.dunhollow.db.tables.schema.Definition;
+import app.dunhollow.db.tables.schema.GeneratedColumn;
 import app.dunhollow.db.tables.schema.TableConstraint;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
@@ -71,6 +73,14 @@ final class DeferredChecks {
     for (int index = 0; index < columns.size(); index++) {
       if (isInsert || event.hasChanged(index)) {
         columnIds.add(columns.get(index).id());
+      }
+    }
+    Definition.Table table = event.table().getDefinition();
+    for (Column column : table.columns()) {
+      if (column.isGenerated()
+          && !Collections.disjoint(
+              columnIds, GeneratedColumn.addInputs(table, List.of(column.id())))) {
+        columnIds.add(column.id());
       }
     }
     return columnIds;

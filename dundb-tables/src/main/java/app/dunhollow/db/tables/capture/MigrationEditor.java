@@ -96,6 +96,11 @@ final class MigrationEditor {
         return "a foreign key of " + relation.child().getName() + " references it";
       }
     }
+    for (Column other : table.getDefinition().columns()) {
+      if (other.generator() != null && other.generator().inputIds().contains(column.id())) {
+        return "generated column " + other.name() + " reads it";
+      }
+    }
     return table.getDefinition().constraints().stream()
             .anyMatch(constraint -> constraint.columnIds().contains(column.id()))
         ? "a UNIQUE or CHECK constraint uses it"

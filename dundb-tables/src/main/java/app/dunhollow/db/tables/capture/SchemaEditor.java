@@ -13,6 +13,7 @@ import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.schema.Definition;
 import app.dunhollow.db.tables.schema.ForeignKey;
+import app.dunhollow.db.tables.schema.GeneratedColumn;
 import app.dunhollow.db.tables.schema.Relation;
 import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.schema.SchemaOverride;
@@ -212,6 +213,10 @@ final class SchemaEditor {
             constraint
                 .columnIds()
                 .forEach(id -> allColumns.add(requireNonNull(expected.findColumn(id)))));
+    List<String> repeatedIds = new ArrayList<>();
+    allColumns.forEach(column -> repeatedIds.add(column.id()));
+    GeneratedColumn.addInputs(expected, repeatedIds)
+        .forEach(id -> allColumns.add(requireNonNull(expected.findColumn(id))));
     Definition.Table addition =
         new Definition.Table(
             present.name(), List.copyOf(allColumns), expected.keyIds(), foreignKeys, constraints);

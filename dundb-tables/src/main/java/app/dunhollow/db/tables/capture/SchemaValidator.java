@@ -77,7 +77,7 @@ final class SchemaValidator {
   /** Refuses a new column of an existing table, unless an INSERT can omit it. */
   void checkAddedColumn(String tableName, Column column) {
     checkExpressions(tableName, column);
-    if (!column.constantDefault() || !acceptsDefault(column)) {
+    if (!column.isGenerated() && (!column.constantDefault() || !acceptsDefault(column))) {
       throw new UnsupportedSchemaException(
           "Column "
               + column.name()
@@ -113,17 +113,17 @@ final class SchemaValidator {
     for (Column column : expected.columns()) {
       Column present = table.getDefinition().findColumn(column.id());
       // A definition that lost to a concurrent one must not fail each start of its app.
-      if (present != null
-          && present.affinity() != column.affinity()
-          && !wasDefined(table, column)) {
+      if (present != null && !present.storesLike(column) && !wasDefined(table, column)) {
         throw createRefusal(
             table.getName(),
             column,
-            "its type affinity cannot change from "
-                + present.affinity()
-                + " to "
-                + column.affinity()
-                + "; keep the type, and use CAST in queries");
+            present.isGenerated() != column.isGenerated()
+                ? "it cannot change between ordinary and generated; use another name"
+                : "its type affinity cannot change from "
+                    + present.affinity()
+                    + " to "
+                    + column.affinity()
+                    + "; keep the type, and use CAST in queries");
       }
     }
   }
@@ -133,15 +133,14 @@ final class SchemaValidator {
       if (change.definition() instanceof Definition.Table earlier
           && change.resolveTableId(store.getGroupId()).equals(table.getId())) {
         Column defined = earlier.findColumn(column.id());
-        if (defined != null && defined.affinity() == column.affinity()) {
+        if (defined != null && defined.storesLike(column)) {
           return true;
         }
       }
     }
     return table.getColumnHistory().formerColumns().stream()
         .map(ColumnHistory.FormerColumn::column)
-        .anyMatch(
-            former -> former.id().equals(column.id()) && former.affinity() == column.affinity());
+        .anyMatch(former -> former.id().equals(column.id()) && former.storesLike(column));
   }
 
   private boolean hasParentRow(ForeignKey foreignKey, Column column) {

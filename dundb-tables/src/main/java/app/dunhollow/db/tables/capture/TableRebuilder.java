@@ -97,6 +97,9 @@ final class TableRebuilder {
     if (keyIndex >= 0) {
       return source.getKeyColumns().get(keyIndex);
     }
+    if (column.isGenerated()) {
+      return null;
+    }
     String storedId = copy.sourceColumns().get(target.getStoredId(column));
     for (Column candidate : source.getValueColumns()) {
       if (storedId != null

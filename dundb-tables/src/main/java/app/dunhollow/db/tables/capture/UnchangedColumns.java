@@ -2,6 +2,7 @@ package app.dunhollow.db.tables.capture;
 
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
+import app.dunhollow.db.tables.schema.GeneratedColumn;
 import app.dunhollow.db.tables.sql.Names;
 import java.sql.SQLException;
 import java.util.HashSet;
@@ -26,13 +27,27 @@ final class UnchangedColumns extends Function {
     for (Column column : columns) {
       sql.append(
           String.format(
-              "SELECT %s(%s) WHERE %s AND NOT %s;",
+              "SELECT %s(%s) WHERE %s%s;",
               FUNCTION,
               Names.quoteText(column.id()),
-              !table.isChecked(column) ? "NEW." + Names.quote(column.id()) + " ISNULL" : "1",
-              toChangedSql(column)));
+              !table.isChecked(column) && !column.isGenerated()
+                  ? "NEW." + Names.quote(column.id()) + " ISNULL"
+                  : "1",
+              Names.joinSql(
+                  listInputs(table, column), "", input -> " AND NOT " + toChangedSql(input))));
     }
     return sql.toString();
+  }
+
+  /** Returns the ordinary columns that determine {@code column}. */
+  private static List<Column> listInputs(CatalogTable table, Column column) {
+    if (!column.isGenerated()) {
+      return List.of(column);
+    }
+    Set<String> inputIds = GeneratedColumn.addInputs(table.getDefinition(), List.of(column.id()));
+    List<Column> inputs = table.getDefinition().listOrdinaryColumns();
+    inputs.removeIf(input -> !inputIds.contains(input.id()));
+    return inputs;
   }
 
   /**

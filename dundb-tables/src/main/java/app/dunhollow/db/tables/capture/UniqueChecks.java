@@ -125,7 +125,11 @@ final class UniqueChecks {
   private String toRowSource(String row, UniqueKey key) {
     String body = Names.normalize(key.index().body());
     List<Column> columns = new ArrayList<>(table.getDefinition().columns());
-    columns.removeIf(column -> !body.contains(column.id().replace("`", "``")));
+    // In a BEFORE trigger, SQLite computes a generated column only from the inputs that it names.
+    columns.removeIf(
+        column ->
+            !body.contains(column.id().replace("`", "``"))
+                && (column.isGenerated() || table.getGeneratedColumns().isEmpty()));
     return "(SELECT NULL"
         + Names.joinSql(
             columns,

@@ -91,10 +91,21 @@ final class QueryEstimate {
         index = lastIndex;
         atSource = false;
       } else {
+        if (token.matchesAny("UPDATE", "INTO")) {
+          addWriteTarget(text.getToken(index + 1).matches("OR") ? index + 3 : index + 1);
+        }
         atSource = startsFromClause(index) || (inFromClause && token.matchesAny("JOIN", ","));
         inFromClause = atSource || (inFromClause && !token.matchesAny(CLAUSE_KEYWORDS));
         index = text.getLastIndex(index);
       }
+    }
+  }
+
+  private void addWriteTarget(int index) {
+    QueryEstimate generated =
+        guard.findGeneratedColumns(text.getToken(skipSchemaName(index)).value());
+    if (generated != null) {
+      inputs.addColumns(generated.outputs);
     }
   }
 

@@ -1,5 +1,6 @@
 package app.dunhollow.db.tables.guard;
 
+import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.error.LimitExceededException;
 import app.dunhollow.db.error.UnsupportedSchemaException;
@@ -8,13 +9,18 @@ import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.schema.Definition;
+import app.dunhollow.db.tables.schema.GeneratedColumn;
+import app.dunhollow.db.tables.schema.Generator;
 import app.dunhollow.db.tables.schema.TableConstraint;
+import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.sql.Token;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -62,7 +68,12 @@ public final class SqlGuard {
     if (!statement.isQuery()) {
       WriteReach reach = new WriteReach(catalog, statement);
       for (CatalogTable table : reach.getEvaluatedTables()) {
-        cost = cost.max(tableEstimator.apply(table.getDefinition()));
+        QueryEstimate generated = findGeneratedColumns(table.getName());
+        cost =
+            cost.max(
+                tableEstimator
+                    .apply(table.getDefinition())
+                    .add(generated == null ? Cost.ZERO : generated.getCost()));
       }
       for (Definition.Trigger trigger : reach.getTriggers()) {
         // An unsafe trigger never reaches SQLite.
@@ -89,6 +100,19 @@ public final class SqlGuard {
     }
   }
 
+  /**
+   * Throws {@link InvalidSqlException} for a {@code generator} that would fail every statement on
+   * its table. The result depends on no other definition, so all devices agree.
+   */
+  public static void checkGenerator(GroupId groupId, Generator generator) {
+    try {
+      new SqlGuard(new Catalog(groupId, List.of(), Set.of(), id -> false))
+          .checkExpression(generator.sql());
+    } catch (LimitExceededException e) {
+      throw new InvalidSqlException(e.getMessage(), e);
+    }
+  }
+
   /** Throws unless a write can evaluate the default and the constraints of {@code column}. */
   public void checkColumn(Column column) {
     estimateColumn(column);
@@ -105,12 +129,21 @@ public final class SqlGuard {
       estimateView(view);
     } else if (definition instanceof Definition.Trigger trigger) {
       estimateTrigger(trigger);
-    } else if (definition instanceof Definition.Index index
-        && checkExpression(index.body()) < Limits.MAX_ROW_BYTES) {
+    } else if (definition instanceof Definition.Index index) {
+      checkIndex(index);
+    }
+  }
+
+  private void checkIndex(Definition.Index index) {
+    if (checkExpression(index.body()) < Limits.MAX_ROW_BYTES) {
       throw new UnsupportedSchemaException(
           "Index "
               + index.name()
               + " can take too long for a merged value; store the result in a column and index that");
+    }
+    CatalogTable table = catalog.findTable(index.table());
+    if (table != null) {
+      table.checkIndexable(index.body());
     }
   }
 
@@ -123,13 +156,35 @@ public final class SqlGuard {
     }
   }
 
-  /** Returns null if the lower-case {@code name} is a table, a table-valued function or unknown. */
+  /**
+   * Returns null if the lower-case {@code name} is neither a view nor a table with generated
+   * columns.
+   */
   @Nullable QueryEstimate findView(String name, boolean hasArguments) {
     Definition definition = catalog.findDefinition(name);
     if (definition == null) {
       SqlFunctions.checkSource(name, hasArguments);
     }
-    return definition instanceof Definition.View view ? estimateView(view) : null;
+    return definition instanceof Definition.View view
+        ? estimateView(view)
+        : findGeneratedColumns(name);
+  }
+
+  /** SQLite substitutes the expressions of generated columns like those of a view. */
+  @Nullable QueryEstimate findGeneratedColumns(String tableName) {
+    CatalogTable table = catalog.findTable(tableName);
+    if (table == null || table.getGeneratedColumns().isEmpty()) {
+      return null;
+    }
+    return estimateOnce(
+        table,
+        () ->
+            estimateText(
+                new SqlText(
+                    "SELECT "
+                        + Names.joinSql(
+                            table.getGeneratedColumns(), ", ", GeneratedColumn::toResultSql),
+                    true)));
   }
 
   /**

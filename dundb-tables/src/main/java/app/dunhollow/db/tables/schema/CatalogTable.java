@@ -7,6 +7,7 @@ import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.sql.Names;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +30,10 @@ public final class CatalogTable {
   private final List<TableConstraint> checks;
   private final ColumnHistory columnHistory;
   private final List<Column> storedColumns;
+  private final Map<String, GeneratedColumn> generatedColumns;
+
+  /** The ids of the value columns that each CHECK over several of them reads. */
+  private final List<Set<String>> connectedColumnIds = new ArrayList<>();
 
   /** The definition in this device's {@link SchemaOverride}, if that has the table. */
   private final Definition.@Nullable Table declared;
@@ -59,12 +64,28 @@ public final class CatalogTable {
     keyColumns = definition.listKeyColumns();
     checks = definition.listConstraints(TableConstraint.Kind.CHECK);
     valueColumns = new ArrayList<>(definition.columns());
-    valueColumns.removeIf(column -> definition.keyIds().contains(column.id()));
+    valueColumns.removeIf(
+        column -> column.isGenerated() || definition.keyIds().contains(column.id()));
     this.columnHistory = columnHistory;
     storedColumns = new ArrayList<>();
     for (Column column : valueColumns) {
       storedColumns.add(column.withId(columnHistory.getStoredId(column.id())));
     }
+
+    generatedColumns = GeneratedColumn.expandColumns(definition);
+    checks.forEach(check -> connectColumns(check.columnIds()));
+    for (Column column : definition.columns()) {
+      if (column.isGenerated() && !column.checks().isEmpty()) {
+        connectColumns(List.of(column.id()));
+      }
+    }
+  }
+
+  private void connectColumns(List<String> columnIds) {
+    Set<String> connected = GeneratedColumn.addInputs(definition, columnIds);
+    connected.removeAll(generatedColumns.keySet());
+    definition.keyIds().forEach(connected::remove);
+    connectedColumnIds.add(connected);
   }
 
   /**
@@ -177,7 +198,27 @@ public final class CatalogTable {
   }
 
   public boolean canDropColumn(Column column) {
-    return !definition.keyIds().contains(column.id()) && definition.columns().size() > 1;
+    return !definition.keyIds().contains(column.id())
+        && (column.isGenerated() || definition.listOrdinaryColumns().size() > 1);
+  }
+
+  public Collection<GeneratedColumn> getGeneratedColumns() {
+    return generatedColumns.values();
+  }
+
+  /** Returns whether a merge can compute the column {@code columnId} for an index. */
+  public boolean isIndexable(String columnId) {
+    GeneratedColumn column = generatedColumns.get(columnId);
+    return column == null || column.isIndexable();
+  }
+
+  /** Throws unless all columns in the {@code body} of an index are {@link #isIndexable}. */
+  public void checkIndexable(String body) {
+    for (GeneratedColumn column : generatedColumns.values()) {
+      if (Generator.listNames(body).contains(column.getId())) {
+        column.checkIndexable();
+      }
+    }
   }
 
   /** Returns the error message for an invalid value in the key column {@code column}. */
@@ -221,12 +262,11 @@ public final class CatalogTable {
    * with.
    */
   public void addConnectedColumns(List<String> columnIds) {
-    for (int index = 0; !checks.isEmpty() && index < columnIds.size(); index++) {
-      for (TableConstraint check : checks) {
-        if (check.columnIds().contains(columnIds.get(index))) {
-          List<String> connected = new ArrayList<>(check.columnIds());
+    for (int index = 0; !connectedColumnIds.isEmpty() && index < columnIds.size(); index++) {
+      for (Set<String> checkedIds : connectedColumnIds) {
+        if (checkedIds.contains(columnIds.get(index))) {
+          List<String> connected = new ArrayList<>(checkedIds);
           connected.removeAll(columnIds);
-          connected.removeAll(definition.keyIds());
           columnIds.addAll(connected);
         }
       }
@@ -308,8 +348,7 @@ public final class CatalogTable {
     List<Column> columns = new ArrayList<>();
     for (Column column : definition.columns()) {
       Column replacement = override.findColumn(column.id());
-      // Another affinity would change the rows.
-      if (replacement != null && replacement.affinity() == column.affinity()) {
+      if (replacement != null && replacement.storesLike(column)) {
         replaced.put(column.id(), column);
         columns.add(replacement);
       } else {
@@ -373,7 +412,9 @@ public final class CatalogTable {
 
   /** Returns the SQLite definition of {@code column}. An app can omit one that it does not know. */
   public String toColumnSql(Column column) {
-    return column.toStorageSql(acceptsDefault(column));
+    GeneratedColumn generated = generatedColumns.get(column.id());
+    return (generated == null ? column : generated.toStorageColumn())
+        .toStorageSql(acceptsDefault(column));
   }
 
   /** Returns whether the default of {@code column} is exempt from its constraints. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param defaultSql empty if there is no default
  * @param constantDefault the default is a literal, so it can stand in for a missing value
  * @param checks parenthesized expressions over this column alone
+ * @param generator null for an ordinary column
  */
 public record Column(
     String name,
@@ -26,13 +27,15 @@ public record Column(
     String defaultSql,
     boolean constantDefault,
     boolean notNull,
-    List<String> checks) {
+    List<String> checks,
+    @Nullable Generator generator) {
   /** Starts the name of the CHECK constraint that implements NOT NULL in SQLite. */
   public static final String NOT_NULL_FAILURE = "NOT NULL constraint failed: ";
 
   /** The key of a table that declares none. It is SQLite's rowid, which SELECT * omits. */
   public static final Column HIDDEN_KEY =
-      new Column("_rowid_", "_rowid_", "INTEGER", Affinity.INTEGER, "", "", true, false, List.of());
+      new Column(
+          "_rowid_", "_rowid_", "INTEGER", Affinity.INTEGER, "", "", true, false, List.of(), null);
 
   private static final Set<String> COMMON_TYPES = Set.of("", "integer", "real", "text", "blob");
   private static final Set<String> COMMON_DEFAULTS = Set.of("", "0", "1", "''", "(uuid())");
@@ -67,6 +70,9 @@ public record Column(
 
   /** Returns the OR clause that exempts the default from the constraints, or an empty string. */
   public String toDefaultExemptionSql(boolean acceptsDefault) {
+    if (acceptsDefault && isGenerated()) {
+      return " OR 1";
+    }
     return acceptsDefault && constantDefault
         ? " OR " + Names.quote(name) + " IS (" + toDefaultSql() + ")"
         : "";
@@ -81,7 +87,8 @@ public record Column(
     return Names.quote(name)
         + (type.isEmpty() ? "" : " " + type)
         + (collation.isEmpty() ? "" : " COLLATE " + collation)
-        + (defaultSql.isEmpty() ? "" : " DEFAULT " + defaultSql);
+        + (defaultSql.isEmpty() ? "" : " DEFAULT " + defaultSql)
+        + (generator == null ? "" : generator.toSql());
   }
 
   public String toSql() {
@@ -93,6 +100,7 @@ public record Column(
   /** Returns whether this is a common definition that SQLite need not be asked to validate. */
   public boolean isKnownToCompile() {
     return checks.isEmpty()
+        && !isGenerated()
         && COMMON_TYPES.contains(Names.normalize(type))
         && COMMON_DEFAULTS.contains(defaultSql);
   }
@@ -113,7 +121,53 @@ public record Column(
     List<String> allChecks = new ArrayList<>(checks);
     allChecks.add(check);
     return new Column(
-        name, id, type, affinity, collation, defaultSql, constantDefault, notNull, allChecks);
+        name,
+        id,
+        type,
+        affinity,
+        collation,
+        defaultSql,
+        constantDefault,
+        notNull,
+        allChecks,
+        generator);
+  }
+
+  public Column withNotNull(boolean newNotNull) {
+    return new Column(
+        name,
+        id,
+        type,
+        affinity,
+        collation,
+        defaultSql,
+        constantDefault,
+        newNotNull,
+        checks,
+        generator);
+  }
+
+  Column withGenerator(Generator newGenerator) {
+    return new Column(
+        name,
+        id,
+        type,
+        affinity,
+        collation,
+        defaultSql,
+        constantDefault,
+        notNull,
+        checks,
+        newGenerator);
+  }
+
+  public boolean isGenerated() {
+    return generator != null;
+  }
+
+  /** Returns whether this definition can replace {@code other} without a change of the rows. */
+  public boolean storesLike(Column other) {
+    return affinity == other.affinity && isGenerated() == other.isGenerated();
   }
 
   /** Returns this column as {@code newName}, with {@code rewrite} applied to its expressions. */
@@ -129,33 +183,54 @@ public record Column(
         defaultSql,
         constantDefault,
         notNull,
-        newChecks);
+        newChecks,
+        generator == null ? null : generator.withExpression(rewrite));
   }
 
   Column withId(String newId) {
     return new Column(
-        name, newId, type, affinity, collation, defaultSql, constantDefault, notNull, checks);
+        name,
+        newId,
+        type,
+        affinity,
+        collation,
+        defaultSql,
+        constantDefault,
+        notNull,
+        checks,
+        generator);
   }
 
   public Column withConstantDefault(String literal) {
-    return new Column(name, id, type, affinity, collation, literal, true, notNull, checks);
+    return new Column(name, id, type, affinity, collation, literal, true, notNull, checks, null);
   }
 
   /** Expresses the rules of a STRICT table as a constraint. */
   Column toStrict() {
     if (Names.normalize(type).equals("any")) {
       return new Column(
-          name, id, "", Affinity.BLOB, collation, defaultSql, constantDefault, notNull, checks);
+          name,
+          id,
+          "",
+          Affinity.BLOB,
+          collation,
+          defaultSql,
+          constantDefault,
+          notNull,
+          checks,
+          generator);
     }
     if (!List.of("int", "integer", "real", "text", "blob").contains(Names.normalize(type))) {
       throw new InvalidSqlException(
           "Column " + name + " of a STRICT table needs the type INTEGER, REAL, TEXT, BLOB or ANY");
     }
-    return withCheck(
-        "(typeof("
-            + Names.quote(name)
-            + ") IN ('"
-            + Names.normalize(affinity.name())
-            + "', 'null'))");
+    return isGenerated()
+        ? this
+        : withCheck(
+            "(typeof("
+                + Names.quote(name)
+                + ") IN ('"
+                + Names.normalize(affinity.name())
+                + "', 'null'))");
   }
 }

@@ -56,12 +56,12 @@ final class DeclaredNames {
   /** A column that has reused the name with another affinity is not the declared one. */
   private void restoreColumn(CatalogTable table, Definition.Table declared, Column column) {
     Column owner = table.getDefinition().findColumn(column.id());
-    if (owner != null && owner.affinity() == column.affinity()) {
+    if (owner != null && owner.storesLike(column)) {
       return;
     }
     for (ColumnHistory.FormerColumn former : table.getColumnHistory().formerColumns()) {
       if (!former.column().id().equals(column.id())
-          || (owner != null && former.column().affinity() != column.affinity())) {
+          || (owner != null && !former.column().storesLike(column))) {
         continue;
       }
       Column present = table.findStoredColumn(former.storedId());

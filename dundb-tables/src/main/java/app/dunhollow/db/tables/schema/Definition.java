@@ -94,7 +94,7 @@ public sealed interface Definition {
     public Table toMinimalTable() {
       return new Table(
           name,
-          hasHiddenKey() ? columns.subList(0, 1) : listKeyColumns(),
+          hasHiddenKey() ? listOrdinaryColumns().subList(0, 1) : listKeyColumns(),
           keyIds,
           List.of(),
           List.of());
@@ -187,6 +187,7 @@ public sealed interface Definition {
       List<TableConstraint> partConstraints = new ArrayList<>(constraints);
       partConstraints.removeIf(constraint -> !ids.contains(constraint.columnIds().get(0)));
       partConstraints.forEach(constraint -> ids.addAll(constraint.columnIds()));
+      ids.addAll(GeneratedColumn.addInputs(this, ids));
       List<Column> partColumns = new ArrayList<>(columns);
       partColumns.removeIf(column -> !ids.contains(column.id()));
       Table part = new Table(name, partColumns, keyIds, partKeys, partConstraints);
@@ -198,6 +199,13 @@ public sealed interface Definition {
         addParts(selected.subList(0, selected.size() / 2), parts);
         addParts(selected.subList(selected.size() / 2, selected.size()), parts);
       }
+    }
+
+    /** Returns the columns that are not generated. */
+    public List<Column> listOrdinaryColumns() {
+      List<Column> ordinaryColumns = new ArrayList<>(columns);
+      ordinaryColumns.removeIf(Column::isGenerated);
+      return ordinaryColumns;
     }
 
     public List<Column> listKeyColumns() {

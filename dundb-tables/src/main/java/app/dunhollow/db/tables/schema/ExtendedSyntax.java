@@ -12,6 +12,7 @@ final class ExtendedSyntax {
     if (definition instanceof Definition.Table table
         && (table.hasHiddenKey()
             || !table.constraints().isEmpty()
+            || table.columns().stream().anyMatch(Column::isGenerated)
             || !table.listKeyColumns().stream().allMatch(Column::hasExactKeyType))) {
       return true;
     }

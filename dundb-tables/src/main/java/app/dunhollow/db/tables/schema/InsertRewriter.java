@@ -39,7 +39,7 @@ public final class InsertRewriter {
   static List<String> listTargetColumns(ParsedStatement statement, CatalogTable table) {
     List<String> columnIds = new ArrayList<>(statement.insertedColumns());
     if (columnIds.isEmpty()) {
-      table.getDefinition().columns().forEach(column -> columnIds.add(column.id()));
+      table.getDefinition().listOrdinaryColumns().forEach(column -> columnIds.add(column.id()));
     } else {
       columnIds.replaceAll(name -> table.resolveColumn(name).id());
     }
@@ -170,14 +170,15 @@ public final class InsertRewriter {
     }
     table
         .getDefinition()
-        .columns()
+        .listOrdinaryColumns()
         .forEach(column -> valuesById.putIfAbsent(column.id(), column.toDefaultSql()));
-    return "(SELECT "
-        + Names.joinSql(
+    return String.format(
+        "(SELECT *%s FROM (SELECT %s))",
+        Names.joinSql(table.getGeneratedColumns(), "", column -> ", " + column.toResultSql()),
+        Names.joinSql(
             valuesById.entrySet(),
             ", ",
-            value -> value.getValue() + " AS " + Names.quote(value.getKey()))
-        + ")";
+            value -> value.getValue() + " AS " + Names.quote(value.getKey())));
   }
 
   /** The key of {@code excluded} would be that of the matching row. */

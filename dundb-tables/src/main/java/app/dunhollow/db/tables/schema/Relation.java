@@ -115,6 +115,8 @@ public record Relation(
   }
 
   private static boolean hasColumns(CatalogTable table, List<String> ids) {
-    return ids.stream().allMatch(id -> table.getDefinition().findColumn(id) != null);
+    return ids.stream()
+        .map(table.getDefinition()::findColumn)
+        .allMatch(column -> column != null && !column.isGenerated());
   }
 }

@@ -141,10 +141,7 @@ final class SchemaParser {
         Limits.checkLimit("Term count of the index", ++termCount, Limits.MAX_INDEX_TERMS);
       }
       hasReadTerms |= depth == 0;
-      boolean call = token.isIdentifier() && tokens.peek().matches("(");
-      if ((call && !token.matchesAny(TOTAL_FUNCTIONS))
-          || token.matchesAny("LIKE", "GLOB", "REGEXP", "MATCH", "|")
-          || sql.startsWith("->", token.start())) {
+      if (canFail(sql, token, tokens.peek())) {
         throw new UnsupportedSchemaException(
             "Index "
                 + name
@@ -167,6 +164,15 @@ final class SchemaParser {
       IndexTerms.parse(index.body());
     }
     return index;
+  }
+
+  /**
+   * Returns whether {@code token} of {@code text} starts an operation that fails for some values.
+   */
+  static boolean canFail(String text, Token token, Token nextToken) {
+    return (token.isIdentifier() && nextToken.matches("(") && !token.matchesAny(TOTAL_FUNCTIONS))
+        || token.matchesAny("LIKE", "GLOB", "REGEXP", "MATCH", "|")
+        || text.startsWith("->", token.start());
   }
 
   static void checkName(String name) {

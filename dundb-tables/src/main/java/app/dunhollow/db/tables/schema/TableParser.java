@@ -94,6 +94,7 @@ final class TableParser {
     String defaultSql = "";
     boolean constantDefault = true;
     boolean notNull = false;
+    Generator generator = null;
     while (!tokens.isAtEnd() && !tokens.peek().matchesAny(",", ")")) {
       if (tokens.accept("NOT", "NULL")) {
         notNull = true;
@@ -103,6 +104,9 @@ final class TableParser {
         int startIndex = tokens.getIndex();
         defaultSql = parseDefault();
         constantDefault = isLiteral(tokens.getTokensFrom(startIndex));
+      } else if (tokens.accept("GENERATED", "ALWAYS", "AS") || tokens.accept("AS")) {
+        generator = parseGenerator();
+        constantDefault = false;
       } else if (!tokens.accept("NULL")) {
         parseConstraint(id);
       }
@@ -118,7 +122,8 @@ final class TableParser {
                 defaultSql,
                 constantDefault,
                 notNull,
-                List.of()))
+                List.of(),
+                generator))
         != null) {
       throw new InvalidSqlException("Duplicate column name: " + name);
     }
@@ -176,8 +181,7 @@ final class TableParser {
         ? tokens.accept("FOREIGN", "KEY")
         : tokens.peek().matches("REFERENCES")) {
       parseReference(columnId == null ? tokens.readNameList() : List.of(columnId));
-    } else if (tokens.peek().matchesAny("GENERATED", "AS")) {
-      throw createRefusal("generated columns are not supported; compute the value in a view");
+
     } else if (tokens.startsWith("ON", "CONFLICT")) {
       if (!parseConflictPolicy().equals("abort")) {
         throw createRefusal(
@@ -187,6 +191,17 @@ final class TableParser {
     } else {
       throw tokens.createSyntaxError("a constraint");
     }
+  }
+
+  private Generator parseGenerator() {
+    if (!tokens.peek().matches("(")) {
+      throw tokens.createSyntaxError("an expression in parentheses");
+    }
+    int startIndex = tokens.getIndex();
+    tokens.skipTerm();
+    refuseSubqueries(tokens.getTokensFrom(startIndex), "generated columns");
+    String sql = tokens.getTextFrom(startIndex);
+    return new Generator(sql, !tokens.accept("VIRTUAL") && tokens.accept("STORED"), List.of());
   }
 
   private String parseDefault() {
@@ -322,6 +337,11 @@ final class TableParser {
         throw createCollationRefusal();
       }
     }
+    columns.replaceAll(
+        (id, column) ->
+            column.generator() == null
+                ? column
+                : column.withGenerator(column.generator().withInputs(columns.keySet())));
     foreignKeys.forEach(this::checkForeignKey);
     checks.forEach(this::attachCheck);
     if (keyIds.isEmpty()) {
@@ -333,12 +353,15 @@ final class TableParser {
       Limits.checkLimit(
           "Column count of a constraint", constraint.columnIds().size(), Limits.MAX_INDEX_TERMS);
     }
-    return new Definition.Table(
-        tableName,
-        List.copyOf(columns.values()),
-        List.copyOf(keyIds),
-        List.copyOf(foreignKeys),
-        List.copyOf(constraints));
+    Definition.Table table =
+        new Definition.Table(
+            tableName,
+            List.copyOf(columns.values()),
+            List.copyOf(keyIds),
+            List.copyOf(foreignKeys),
+            List.copyOf(constraints));
+    GeneratedColumn.expandColumns(table).values().forEach(GeneratedColumn::checkDeclaration);
+    return table;
   }
 
   private boolean isImpliedByKey(TableConstraint constraint) {
@@ -357,18 +380,19 @@ final class TableParser {
     }
   }
 
-  private void attachCheck(String check, List<Token> expression) {
-    Set<String> ids = new LinkedHashSet<>();
+  private static void refuseSubqueries(List<Token> expression, String context) {
     for (int index = 0; index + 1 < expression.size(); index++) {
       Token token = expression.get(index);
       if (token.matchesAny("SELECT", "VALUES", "RAISE")
           || (token.matches("IN") && !expression.get(index + 1).matches("("))) {
-        throw new InvalidSqlException("Subqueries and RAISE are prohibited in CHECK constraints");
-      }
-      if (token.isIdentifier() && !expression.get(index + 1).matchesAny("(", ".")) {
-        ids.add(Names.normalize(token.value()));
+        throw new InvalidSqlException("Subqueries and RAISE are prohibited in " + context);
       }
     }
+  }
+
+  private void attachCheck(String check, List<Token> expression) {
+    refuseSubqueries(expression, "CHECK constraints");
+    Set<String> ids = listNames(expression);
     if (ids.stream().anyMatch(id -> Names.ROWID_NAMES.contains(id) && !columns.containsKey(id))) {
       throw createRefusal("a CHECK cannot read the rowid; use the primary key");
     }
@@ -382,6 +406,21 @@ final class TableParser {
     keyIds.stream().filter(columns::containsKey).forEach(ids::add);
     ids.add(columns.keySet().iterator().next());
     columns.compute(ids.iterator().next(), (id, column) -> requireNonNull(column).withCheck(check));
+  }
+
+  /**
+   * Returns the lower-case identifiers of a parenthesized {@code expression} that can name a
+   * column.
+   */
+  static Set<String> listNames(List<Token> expression) {
+    Set<String> names = new LinkedHashSet<>();
+    for (int index = 0; index + 1 < expression.size(); index++) {
+      Token token = expression.get(index);
+      if (token.isIdentifier() && !expression.get(index + 1).matchesAny("(", ".")) {
+        names.add(Names.normalize(token.value()));
+      }
+    }
+    return names;
   }
 
   private Column getColumn(String id) {

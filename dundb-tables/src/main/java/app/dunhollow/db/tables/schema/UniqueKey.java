@@ -36,6 +36,10 @@ public record UniqueKey(
     List<UniqueKey> keys = new ArrayList<>();
     for (TableConstraint constraint :
         table.getDefinition().listConstraints(TableConstraint.Kind.UNIQUE)) {
+      if (!constraint.columnIds().stream().allMatch(table::isIndexable)) {
+        // The column's definition has lost to a concurrent one.
+        continue;
+      }
       String name =
           Names.INTERNAL_PREFIX + "unique_" + Catalog.formatId(table.getId()) + "_" + keys.size();
       Definition.Index index =

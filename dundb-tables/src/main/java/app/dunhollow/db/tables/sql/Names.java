@@ -17,6 +17,9 @@ public final class Names {
    */
   public static final String MODE_FUNCTION = INTERNAL_PREFIX + "mode";
 
+  /** The SQL function that returns whether the running statement is the application's. */
+  public static final String IN_APP_STATEMENT_FUNCTION = INTERNAL_PREFIX + "in_app_statement";
+
   /** The SQL function that returns a new assigned key. */
   public static final String NEXT_KEY_FUNCTION = INTERNAL_PREFIX + "next_key";
 

@@ -28,6 +28,14 @@ public final class SearchIndexes {
       if (table.getDefinition().findColumn(id) == null) {
         throw new InvalidSqlException("no such column: " + table.getName() + "." + id);
       }
+      if (!table.isIndexable(id)) {
+        throw new InvalidSqlException(
+            "Generated column "
+                + table.getName()
+                + "."
+                + id
+                + " can fail for a merged value; index the columns that it reads");
+      }
     }
     if (!Names.ROWID_NAMES.contains(index.rowidColumn())
         && (table.hasLocalRowid()

@@ -507,6 +507,16 @@ public final class SqlConnection implements AutoCloseable {
             }
           });
     }
+    org.sqlite.Function.create(
+        connection,
+        Names.IN_APP_STATEMENT_FUNCTION,
+        new org.sqlite.Function() {
+          @Override
+          protected void xFunc() throws SQLException {
+            result(timedExecution == null ? 0 : 1);
+          }
+        },
+        org.sqlite.Function.FLAG_DETERMINISTIC);
     createFunction("uuid", uuidFunction);
     createFunction(Names.NEXT_KEY_FUNCTION, nextKeyFunction);
     createFunction("last_insert_rowid", lastInsert);

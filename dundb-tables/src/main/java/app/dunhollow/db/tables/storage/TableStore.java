@@ -169,8 +169,16 @@ public final class TableStore {
       for (Column column : table.columns()) {
         if (!column.isKnownToCompile()) {
           SqlGuard.checkNesting(column.name(), column.toSql());
+          String inputsSql = "";
+          if (column.generator() != null) {
+            SqlGuard.checkGenerator(groupId, column.generator());
+            inputsSql =
+                ", _dundb_ordinary"
+                    + Names.joinSql(
+                        column.generator().inputIds(), "", id -> ", " + Names.quote(id));
+          }
           connection.checkCompiles(
-              "CREATE TABLE _dundb_probe (" + column.toStorageSql(false) + ")");
+              "CREATE TABLE _dundb_probe (" + column.toStorageSql(false) + inputsSql + ")");
           if (column.constantDefault() && !column.defaultSql().isEmpty()) {
             connection.checkCompiles("SELECT " + column.defaultSql());
           }

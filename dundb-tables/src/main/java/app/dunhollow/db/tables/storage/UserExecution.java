@@ -215,7 +215,10 @@ public final class UserExecution {
     long largestBytes = 0;
     for (CatalogTable table : schema.getVisibleTables()) {
       List<String> columns = new ArrayList<>();
-      table.getDefinition().columns().forEach(column -> columns.add(Names.quote(column.id())));
+      table
+          .getDefinition()
+          .listOrdinaryColumns()
+          .forEach(column -> columns.add(Names.quote(column.id())));
       String sizeSql =
           "SELECT max(" + Names.toSizeSql(columns) + ") FROM " + Names.quote(table.getName());
       if (connection.queryValue(sizeSql) instanceof Long valueBytes) {
