@@ -4,7 +4,10 @@ package app.dunhollow.db.core.net;
 public enum DialPriority {
   /** Like {@link #HIGH}, for a large transfer: the TCP fallback starts without any delay. */
   BULK,
-  /** Like {@link #NORMAL}, with a padded first flight that allows an answer of 48 KB. */
+  /**
+   * Like {@link #NORMAL}, with two datagrams a second, and a padded first flight that allows an
+   * answer of 48 KB.
+   */
   HIGH,
   /** About one attempt a second. */
   NORMAL,

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.transport.packet.Protocol;
+import app.dunhollow.db.transport.virtual.VirtualLink;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.stream.Stream;
@@ -77,6 +79,21 @@ class RelayFaultTest extends VirtualRelay {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {600, 3_000})
+  void registrationThatLostItsFirstDatagramsReturnsToUdp(long lossMillis) {
+    target.selectProtocol(Protocol.STREAM);
+    target.registerAtRelay(ADDRESS);
+    scheduler.advanceTime(lossMillis);
+    assertThat(transport.getSocketCount()).isOne();
+    assertThat(readGauge("registrations")).isOne();
+
+    target.selectProtocol(Protocol.DATAGRAM);
+
+    waitUntil(() -> transport.getSocketCount() == 0, lossMillis + 1_000);
+    assertThat(readGauge("registrations")).isOne();
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void newAddressOfEitherEndCostsTwoRoundTrips(boolean ofTarget) throws Exception {
     network.setDefaultDelayMillis(100);
@@ -125,6 +142,39 @@ class RelayFaultTest extends VirtualRelay {
 
     assertThat(network.getLink(target.sockets, transport).getPacketCount())
         .isBetween(expectedCount - 3, expectedCount + 3);
+  }
+
+  @Test
+  void silentPeersDoNotSlowTheDialsOfAMachineWhoseRelaysAnswer() {
+    dialer.registerAtRelay(ADDRESS);
+    dialer.registerAtRelay(Address.parse("relay+tcp://relay:2"));
+    List<Machine> peers =
+        Stream.generate(() -> new Machine(Identity.generate(random))).limit(30).toList();
+    peers.forEach(peer -> peer.registerAtRelay(ADDRESS));
+    scheduler.advanceTime(1_000);
+    peers.forEach(peer -> network.isolateMachine(peer.sockets));
+    peers.forEach(dialer::dial);
+    scheduler.advanceTime(8_000);
+    long initialPacketCount = network.getLink(dialer.sockets, transport).getPacketCount();
+
+    scheduler.advanceTime(5_000);
+
+    assertThat(network.getLink(dialer.sockets, transport).getPacketCount() - initialPacketCount)
+        .isGreaterThanOrEqualTo(5L * peers.size());
+  }
+
+  @Test
+  void backgroundKeepalivesLeaveTogether() {
+    target.sessions.setForeground(false);
+    target.registerAtRelay(ADDRESS);
+    scheduler.advanceTime(7_000);
+    target.registerAtRelay(Address.parse("relay+tcp://relay:2"));
+    scheduler.advanceTime(60_000);
+    VirtualLink uplink = network.getLink(target.sockets, transport);
+    long initialPacketCount = uplink.getPacketCount();
+
+    waitUntil(() -> uplink.getPacketCount() > initialPacketCount, 25_000);
+    waitUntil(() -> uplink.getPacketCount() == initialPacketCount + 2, 1);
   }
 
   @Test

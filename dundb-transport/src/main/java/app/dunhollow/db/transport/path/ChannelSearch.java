@@ -80,6 +80,7 @@ public final class ChannelSearch implements PacketListener {
   private final DialPolicy policy;
   private final ChannelDialer dialer;
   private final DeadlineTimer roundTimer;
+  private final DeadlineTimer repeatTimer;
   private final DeadlineTimer streamTimer;
   private final DeadlineTimer parallelTimer;
   private final Map<PacketChannel, Attempt> attempts = new LinkedHashMap<>(4);
@@ -97,6 +98,9 @@ public final class ChannelSearch implements PacketListener {
     this.dialer = dialer;
     this.owner = owner;
     roundTimer = new DeadlineTimer(policy.getEnvironment(), lock, this::runRound);
+    repeatTimer =
+        new DeadlineTimer(
+            policy.getEnvironment(), lock, () -> addresses.forEach(this::repeatDatagram));
     streamTimer = new DeadlineTimer(policy.getEnvironment(), lock, this::raceStreams);
     parallelTimer = new DeadlineTimer(policy.getEnvironment(), lock, this::anticipateTransfer);
   }
@@ -129,6 +133,7 @@ public final class ChannelSearch implements PacketListener {
       priority = null;
       policy.removeSearch(this);
       roundTimer.cancel();
+      repeatTimer.cancel();
       streamTimer.cancel();
       parallelTimer.cancel();
     }
@@ -234,6 +239,26 @@ public final class ChannelSearch implements PacketListener {
     return owner.isRegistration();
   }
 
+  /** Needs no lock. */
+  List<Address> getAddresses() {
+    return addresses;
+  }
+
+  /** Takes the place of the rounds after {@link DialPolicy#suspendRounds}. */
+  void probeWhileCutOff(Address address) {
+    synchronized (lock) {
+      if (priority == null) {
+        return;
+      }
+      long previousTickMicros = getNowMicros() - DialPolicy.TICK_MICROS * 3 / 2;
+      if (findLatest(address, attempt -> attempt.probedMicros > previousTickMicros) == null) {
+        probeAddresses(List.of(address));
+      } else {
+        repeatDatagram(address);
+      }
+    }
+  }
+
   /** Runs a first round again, if the rounds are running. */
   void restart() {
     synchronized (lock) {
@@ -312,17 +337,37 @@ public final class ChannelSearch implements PacketListener {
   }
 
   private void runRound() {
+    boolean urgent = roundCount == 0 && priority != DialPriority.LOW;
+    if (!urgent && policy.suspendRounds(getNowMicros())) {
+      return;
+    }
+    probeAddresses(addresses);
+    if (priority == null) {
+      return; // The owner has ended during a probe.
+    }
+    if (urgent) {
+      streamTimer.runAt(policy.getStreamRaceMicros(roundMicros));
+    }
+    long nextRoundMicros = policy.computeNextRoundMicros(this, roundCount, roundMicros);
+    roundTimer.runAt(nextRoundMicros);
+    if (priority == DialPriority.HIGH && policy.isForeground()) {
+      repeatTimer.runAt(nextRoundMicros - DialPolicy.TICK_MICROS);
+    }
+  }
+
+  private void probeAddresses(List<Address> targets) {
     roundMicros = getNowMicros();
     closeChannels(channel -> isExpired(requireNonNull(attempts.get(channel))));
     boolean full = roundCount % ROUNDS_PER_FULL_ROUND == FIRST_FULL_ROUND;
-    addresses.forEach(address -> probeAddress(address, full));
-    if (roundCount == 0 && priority != DialPriority.LOW) {
-      streamTimer.runAt(policy.getStreamRaceMicros(roundMicros));
-    }
+    targets.forEach(address -> probeAddress(address, full));
     roundCount++;
-    if (priority != null) {
-      roundTimer.runAt(
-          roundMicros + policy.computeIntervalMicros(this, roundCount, addresses.size()));
+  }
+
+  /** Between two rounds, only a datagram is cheap enough to repeat. */
+  private void repeatDatagram(Address address) {
+    Attempt datagram = findLatest(address, attempt -> attempt.protocol == Protocol.DATAGRAM);
+    if (datagram != null && datagram.open) {
+      owner.sendProbe(datagram.channel);
     }
   }
 

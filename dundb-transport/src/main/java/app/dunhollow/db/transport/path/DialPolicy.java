@@ -15,6 +15,12 @@ import java.util.Set;
 public final class DialPolicy {
   static final long ROUND_MICROS = 1_000_000;
 
+  /** While no packet arrives, the probes of all searches leave together, this far apart. */
+  static final long TICK_MICROS = ROUND_MICROS / 2;
+
+  /** Below the 30 s after which many NATs forget a UDP mapping. */
+  public static final long BACKGROUND_KEEPALIVE_MICROS = 25_000_000;
+
   /** Most servers answer a datagram within this time, and then never see a TCP connection. */
   private static final long STREAM_DELAY_MICROS = 250_000;
 
@@ -24,11 +30,8 @@ public final class DialPolicy {
   /** A machine that has searched for this long without any packet counts as cut off. */
   private static final long CUT_OFF_MICROS = 5_000_000;
 
-  /** While cut off, this many searches keep their rate. The oldest lead to the best upstreams. */
-  private static final int UNRESTRICTED_SEARCH_COUNT = 2;
-
-  /** While cut off, all other searches together make one attempt in this time. */
-  private static final long CUT_OFF_ATTEMPT_MICROS = 550_000;
+  /** Leaves the relays a round trip to show that the machine is not cut off. */
+  private static final long RELAY_CHECK_MICROS = CUT_OFF_MICROS / 2;
 
   private static final long LOW_PRIORITY_MICROS_PER_SEARCH = 70_000;
 
@@ -44,6 +47,11 @@ public final class DialPolicy {
   private final Map<ChannelSearch, DialPriority> searches = new LinkedHashMap<>();
   private final Map<Address, Protocol> workingProtocols = new HashMap<>();
   private final Set<Address> doubtedAddresses = new HashSet<>();
+  private final DeadlineTimer cutOffTimer;
+  private volatile Runnable relayCheck = () -> {};
+  private long checkedSilenceMicros = Long.MAX_VALUE;
+  private long cutOffTickIndex;
+  private long nextCutOffTickMicros = Long.MIN_VALUE;
   private Protocol latestProtocol = Protocol.DATAGRAM;
   private long lowPriorityStartMicros = Long.MIN_VALUE;
   private volatile boolean foreground = true;
@@ -53,6 +61,7 @@ public final class DialPolicy {
 
   public DialPolicy(Environment environment) {
     this.environment = environment;
+    cutOffTimer = new DeadlineTimer(environment, this, this::runCutOffTick);
   }
 
   public Environment getEnvironment() {
@@ -68,27 +77,39 @@ public final class DialPolicy {
     boolean resumed = newForeground && !foreground;
     foreground = newForeground;
     if (resumed) {
-      restartSearches();
+      resumeSearches();
     }
+  }
+
+  /** Returns the first time after {@code micros} at which background keepalives leave together. */
+  public static long getBackgroundKeepaliveMicros(long micros) {
+    return (Math.floorDiv(micros, BACKGROUND_KEEPALIVE_MICROS) + 1) * BACKGROUND_KEEPALIVE_MICROS;
+  }
+
+  /** {@code check} asks each relay for an answer. It runs before the machine counts as cut off. */
+  public void setRelayCheck(Runnable check) {
+    relayCheck = check;
   }
 
   /** Forgets what has worked, and repeats every search at once. */
   public synchronized void notifyNetworkChanged() {
     workingProtocols.clear();
     latestProtocol = Protocol.DATAGRAM;
-    silentSinceMicros = Long.MAX_VALUE;
-    restartSearches();
+    resumeSearches();
   }
 
   /** Records a sign that the network works. If this machine was cut off, all searches resume. */
   public void recordPacket(long nowMicros) {
     if (silentSinceMicros != Long.MAX_VALUE) {
-      boolean wasCutOff = isCutOff(nowMicros);
-      silentSinceMicros = Long.MAX_VALUE;
-      if (wasCutOff && foreground) {
-        restartSearches();
-      }
+      endSilence(nowMicros);
     }
+  }
+
+  private synchronized void endSilence(long nowMicros) {
+    if (isSilenceLong(nowMicros)) {
+      resumeSearches();
+    }
+    silentSinceMicros = Long.MAX_VALUE;
   }
 
   synchronized void addSearch(ChannelSearch search, DialPriority priority) {
@@ -146,60 +167,72 @@ public final class DialPolicy {
     return lowPriorityStartMicros;
   }
 
-  /** Returns the time between the latest of {@code roundCount} rounds and the next. */
-  synchronized long computeIntervalMicros(ChannelSearch search, int roundCount, int addressCount) {
+  /** Returns when {@code search} runs the round after the {@code roundCount} that it has run. */
+  synchronized long computeNextRoundMicros(ChannelSearch search, int roundCount, long nowMicros) {
     if (!foreground) {
       long micros =
           Math.min(
               ROUND_MICROS << Math.min(roundCount, MAX_BACKOFF_EXPONENT), MAX_BACKGROUND_MICROS);
-      return micros - environment.random().nextInt((int) micros / 2);
+      return nowMicros + micros - environment.random().nextInt((int) micros / 2);
     }
-    long nowMicros = environment.clock().getMonotonicMicros();
-    silentSinceMicros = Math.min(silentSinceMicros, nowMicros);
-    long micros = ROUND_MICROS;
-    if (searches.get(search) == DialPriority.LOW) {
-      int count = Collections.frequency(searches.values(), DialPriority.LOW);
-      micros =
-          Math.max(
-              micros, Math.min(count * LOW_PRIORITY_MICROS_PER_SEARCH, MAX_LOW_PRIORITY_MICROS));
+    long silenceMicros = Math.min(silentSinceMicros, nowMicros);
+    silentSinceMicros = silenceMicros;
+    boolean mayBeCutOff = nowMicros - silenceMicros >= RELAY_CHECK_MICROS;
+    if (mayBeCutOff && checkedSilenceMicros != silenceMicros) {
+      checkedSilenceMicros = silenceMicros;
+      environment.scheduler().execute(relayCheck);
     }
-    // Silent peers may merely be offline, but a silent relay shows that this machine is.
-    if (isCutOff(nowMicros)
-        && searches.keySet().stream().anyMatch(ChannelSearch::usesRelay)
-        && !isUnrestricted(search)) {
-      micros = Math.max(micros, CUT_OFF_ATTEMPT_MICROS * addressCount * getRateDivisor(search));
+    if (searches.get(search) != DialPriority.LOW) {
+      return (mayBeCutOff ? getTickStartMicros(nowMicros) : nowMicros) + ROUND_MICROS;
     }
-    return micros;
+    long sweepMicros =
+        Collections.frequency(searches.values(), DialPriority.LOW) * LOW_PRIORITY_MICROS_PER_SEARCH;
+    return nowMicros + Math.max(ROUND_MICROS, Math.min(sweepMicros, MAX_LOW_PRIORITY_MICROS));
   }
 
   /**
-   * A relay's answer resumes every search, so registrations get half of the restricted rate, and
-   * the peers beside them a quarter.
+   * Returns whether this machine is cut off. The caller then runs no round until its {@link
+   * ChannelSearch#restart}, and {@link CutOffSchedule} chooses what it probes.
    */
-  private long getRateDivisor(ChannelSearch search) {
-    long registrationCount =
-        searches.keySet().stream().filter(ChannelSearch::isRegistration).count();
-    if (search.isRegistration()) {
-      return 2 * registrationCount;
+  synchronized boolean suspendRounds(long nowMicros) {
+    boolean cutOff = isCutOff(nowMicros);
+    if (cutOff) {
+      cutOffTimer.runAt(Math.max(nowMicros, nextCutOffTickMicros));
     }
-    long peerCount = searches.size() - registrationCount - UNRESTRICTED_SEARCH_COUNT;
-    return registrationCount == 0 ? peerCount : 4 * peerCount;
+    return cutOff;
   }
 
+  private void runCutOffTick() {
+    long nowMicros = environment.clock().getMonotonicMicros();
+    if (!isCutOff(nowMicros)) {
+      resumeSearches();
+      return;
+    }
+    for (CutOffSchedule.Target target : CutOffSchedule.selectTargets(searches, cutOffTickIndex++)) {
+      environment.scheduler().execute(() -> target.search().probeWhileCutOff(target.address()));
+    }
+    nextCutOffTickMicros = getTickStartMicros(nowMicros) + TICK_MICROS;
+    cutOffTimer.runAt(nextCutOffTickMicros);
+  }
+
+  private long getTickStartMicros(long nowMicros) {
+    return nowMicros - (nowMicros - Math.min(silentSinceMicros, nowMicros)) % TICK_MICROS;
+  }
+
+  private boolean isSilenceLong(long nowMicros) {
+    return foreground && silentSinceMicros <= nowMicros - CUT_OFF_MICROS;
+  }
+
+  /** Silent peers may merely be offline, but a silent relay shows that this machine is. */
   private boolean isCutOff(long nowMicros) {
-    return silentSinceMicros < nowMicros - CUT_OFF_MICROS;
+    return isSilenceLong(nowMicros)
+        && searches.keySet().stream().anyMatch(ChannelSearch::usesRelay);
   }
 
-  private boolean isUnrestricted(ChannelSearch search) {
-    return searches.entrySet().stream()
-        .filter(entry -> entry.getValue() != DialPriority.LOW && !entry.getKey().isRegistration())
-        .sorted(Map.Entry.comparingByValue())
-        .limit(UNRESTRICTED_SEARCH_COUNT)
-        .anyMatch(entry -> entry.getKey().equals(search));
-  }
-
-  /** Each search has a lock of its own, and the caller may hold another. */
-  private synchronized void restartSearches() {
+  private synchronized void resumeSearches() {
+    silentSinceMicros = Long.MAX_VALUE;
+    cutOffTimer.cancel();
+    // Each search has a lock of its own, and the caller may hold another.
     for (ChannelSearch search : searches.keySet()) {
       environment.scheduler().execute(search::restart);
     }

@@ -150,7 +150,10 @@ public final class PathFinder implements ChannelSearch.Owner {
       fallbackChannels.add(channel);
       fallbackTimer.runAfter(FALLBACK_DELAY_MICROS);
     } else if (searching || isParallel(channel)) {
-      offerChannel(channel);
+      // The session itself pings an active datagram path.
+      if (channel.isReliable() || !paths.getPath(channel).isActive()) {
+        offerChannel(channel);
+      }
     } else if (channel.getCost() < paths.getActiveCost()) {
       // Without the round, so that the responder stays until this path has worked both ways.
       session.sendPing(paths.getPath(channel));
@@ -226,6 +229,10 @@ public final class PathFinder implements ChannelSearch.Owner {
 
   private void scheduleCleanUp() {
     paths.getActivePaths().forEach(path -> search.recordSuccess(path.getChannel()));
+    // A cheaper channel may have lost the race through one lost datagram.
+    search.listOpenChannels().stream()
+        .filter(channel -> channel.getCost() < paths.getActiveCost())
+        .forEach(this::sendProbe);
     standbyTimer.runAfter(STANDBY_MICROS);
   }
 

@@ -40,13 +40,11 @@ final class RelayRegistration implements ChannelSearch.Owner {
   /** Peers dial all relays of a machine, so they do not wait for one that has restarted. */
   private static final long REDUNDANT_KEEPALIVE_MICROS = 20_000_000;
 
-  private static final long BACKGROUND_KEEPALIVE_MICROS = 25_000_000;
-
   /** Forwarded packets do not show that the relay hears this machine. */
   private static final long MAX_UNCONFIRMED_MICROS = 2_000_000;
 
   private static final long ANSWER_MARGIN_MICROS = 300_000;
-  private static final long UPGRADE_INTERVAL_MICROS = 120_000_000;
+  private static final long MAX_UPGRADE_INTERVAL_MICROS = 120_000_000;
 
   /** What the registrations of one machine share. */
   record Context(
@@ -99,7 +97,8 @@ final class RelayRegistration implements ChannelSearch.Owner {
   private long confirmedMicros;
   private long lastForwardedMicros = Long.MIN_VALUE;
   private long keepaliveMicros = Long.MAX_VALUE;
-  private long upgradeMicros;
+  private long registeredMicros;
+  private long upgradeMicros = Long.MAX_VALUE;
   private long rttMicros = RttEstimator.MAX_INITIAL_MICROS;
   private boolean searching;
   private boolean failureLogged;
@@ -121,6 +120,14 @@ final class RelayRegistration implements ChannelSearch.Owner {
   /** Applies a change of the machine's mode. */
   synchronized void refresh() {
     timer.runAfter(0);
+  }
+
+  /** Sends a keepalive, unless an answer is awaited already. */
+  synchronized void requestAnswer() {
+    if (!searching) {
+      sendKeepalive(getNowMicros());
+      checkChannel();
+    }
   }
 
   synchronized void close() {
@@ -153,7 +160,7 @@ final class RelayRegistration implements ChannelSearch.Owner {
       if (source.equals(channel)) {
         lastHeardMicros = Math.min(nowMicros, confirmedMicros + MAX_UNCONFIRMED_MICROS);
         lastForwardedMicros = nowMicros;
-        timer.runAt(lastHeardMicros + getKeepaliveIntervalMicros(nowMicros));
+        timer.runAt(getNextKeepaliveMicros(nowMicros));
         context
             .listener()
             .onPacket(
@@ -180,7 +187,7 @@ final class RelayRegistration implements ChannelSearch.Owner {
   public void onClose(PacketChannel source, String reason) {
     if (source.equals(channel) && !searching) {
       // Not at once if the registration is new, so a relay that drops each one causes no busy loop.
-      keepaliveMicros = upgradeMicros - UPGRADE_INTERVAL_MICROS - rttMicros;
+      keepaliveMicros = registeredMicros - rttMicros;
       timer.runAfter(0);
     }
   }
@@ -189,8 +196,7 @@ final class RelayRegistration implements ChannelSearch.Owner {
   public void onRefusal(Address address, String reason) {
     if (!searching) {
       // The relay has restarted, or a NAT has given this socket another address.
-      sendKeepalive(getNowMicros());
-      checkChannel();
+      requestAnswer();
     } else if (!failureLogged) {
       failureLogged = true;
       LOG.info("Not registered at relay {}, retrying: {}", relay, reason);
@@ -218,10 +224,19 @@ final class RelayRegistration implements ChannelSearch.Owner {
     rttMicros = Math.min(rttMicros, RttEstimator.MAX_INITIAL_MICROS);
     if (searching || !source.equals(channel)) {
       LOG.debug("Registered at relay {}", relay);
+      // A firewall that passes only the start of each UDP flow would end the next upgrade too.
+      boolean hasFailedEarly =
+          channel != null
+              && !channel.isReliable()
+              && nowMicros - registeredMicros < MAX_UPGRADE_INTERVAL_MICROS;
+      upgradeMicros =
+          search.listUpgrades(source).isEmpty()
+              ? Long.MAX_VALUE
+              : nowMicros + (hasFailedEarly ? MAX_UPGRADE_INTERVAL_MICROS : 0);
+      registeredMicros = nowMicros;
       channel = source;
       searching = false;
       failureLogged = false;
-      upgradeMicros = nowMicros + UPGRADE_INTERVAL_MICROS;
       search.stop();
       search.recordSuccess(source);
       search.closeChannels(other -> !other.equals(source));
@@ -239,23 +254,29 @@ final class RelayRegistration implements ChannelSearch.Owner {
       return;
     }
     long nowMicros = getNowMicros();
-    long dueMicros = lastHeardMicros + getKeepaliveIntervalMicros(nowMicros);
+    long dueMicros = getNextKeepaliveMicros(nowMicros);
     if (keepaliveMicros == Long.MAX_VALUE && nowMicros >= dueMicros) {
       sendKeepalive(nowMicros);
-      if (nowMicros >= upgradeMicros) {
-        upgradeMicros = nowMicros + UPGRADE_INTERVAL_MICROS;
-        search.closeChannels(other -> !other.equals(channel));
-        search.listUpgrades(requireNonNull(channel)).forEach(Runnable::run);
-      }
+    }
+    if (nowMicros >= upgradeMicros) {
+      tryUpgrade(nowMicros);
     }
     if (keepaliveMicros != Long.MAX_VALUE) {
       dueMicros = keepaliveMicros + rttMicros + ANSWER_MARGIN_MICROS;
     }
     if (nowMicros < dueMicros) {
-      timer.runAt(dueMicros);
+      timer.runAt(Math.min(dueMicros, upgradeMicros));
     } else {
       startSearch();
     }
+  }
+
+  /** An attempt takes two round trips. The interval doubles from there. */
+  private void tryUpgrade(long nowMicros) {
+    long intervalMicros = nowMicros - registeredMicros + 2 * (rttMicros + ANSWER_MARGIN_MICROS);
+    upgradeMicros = nowMicros + Math.min(intervalMicros, MAX_UPGRADE_INTERVAL_MICROS);
+    search.closeChannels(other -> !other.equals(channel));
+    search.listUpgrades(requireNonNull(channel)).forEach(Runnable::run);
   }
 
   private void sendKeepalive(long nowMicros) {
@@ -265,10 +286,13 @@ final class RelayRegistration implements ChannelSearch.Owner {
     }
   }
 
+  private long getNextKeepaliveMicros(long nowMicros) {
+    return context.policy().isForeground()
+        ? lastHeardMicros + getKeepaliveIntervalMicros(nowMicros)
+        : DialPolicy.getBackgroundKeepaliveMicros(lastHeardMicros);
+  }
+
   private long getKeepaliveIntervalMicros(long nowMicros) {
-    if (!context.policy().isForeground()) {
-      return BACKGROUND_KEEPALIVE_MICROS;
-    }
     if (lastForwardedMicros > nowMicros - BUSY_MICROS) {
       return BUSY_KEEPALIVE_MICROS;
     }

@@ -26,6 +26,7 @@ public final class RelayRegistrations {
     context =
         new RelayRegistration.Context(
             identity, instance, dialer, policy, listener, registrations::size);
+    policy.setRelayCheck(() -> registrations.values().forEach(RelayRegistration::requestAnswer));
   }
 
   /** Stays registered at {@code relay} until every request for it is cancelled. */

@@ -1,5 +1,6 @@
 package app.dunhollow.db.transport.session;
 
+import app.dunhollow.db.transport.path.DialPolicy;
 import app.dunhollow.db.transport.path.NetworkPath;
 import app.dunhollow.db.transport.path.PathSet;
 import app.dunhollow.db.transport.recovery.RttEstimator;
@@ -26,9 +27,6 @@ final class Liveness {
 
   private static final long PING_INTERVAL_MICROS = 2_000_000;
 
-  /** Below the 30 s after which many NATs forget a UDP mapping. */
-  private static final long BACKGROUND_PING_INTERVAL_MICROS = 25_000_000;
-
   /**
    * A suspicion takes two timeouts after the first unanswered ping. On a slow path that is most of
    * the 10-second budget, so a session that has recently carried data pings more often there.
@@ -39,8 +37,10 @@ final class Liveness {
 
   private static final long PING_TOLERANCE_MICROS = 500_000;
 
-  /** Longer than a burst of loss. */
-  private static final long RETRY_INTERVAL_MICROS = 150_000;
+  /**
+   * Longer than a burst of loss. At 900 ms, the third retry is answered just before a suspicion.
+   */
+  private static final long RETRY_INTERVAL_MICROS = 105_000;
 
   private static final int RETRY_COUNT = 3;
   private static final long PROBE_INTERVAL_MICROS = 1_000_000;
@@ -178,10 +178,15 @@ final class Liveness {
       if (retryCount < RETRY_COUNT) {
         return overdueSinceMicros + retryCount * RETRY_INTERVAL_MICROS;
       }
-      // The initiator's search sends its own probes, but over TCP only on new connections.
-      return initiator && lastPacketMicros <= lastRequestMicros
-          ? Long.MAX_VALUE
-          : lastRequestMicros + Math.max(PROBE_INTERVAL_MICROS, getIntervalMicros() / 2);
+      // Over TCP, the initiator's search probes on new connections instead.
+      if (initiator
+          && lastPacketMicros <= lastRequestMicros
+          && activePaths.stream().allMatch(NetworkPath::isReliable)) {
+        return Long.MAX_VALUE;
+      }
+      return Math.max(
+          overdueSinceMicros + rtt.getTimeoutMicros(),
+          lastRequestMicros + Math.max(PROBE_INTERVAL_MICROS, getIntervalMicros() / 2));
     }
     if (!initiator) {
       return Long.MAX_VALUE;
@@ -192,7 +197,9 @@ final class Liveness {
             && !expectsData
             && rtt.getSmoothedMicros() > ACTIVE_PING_INTERVAL_MICROS;
     long pingMicros =
-        lastRequestMicros + (pingsOften ? ACTIVE_PING_INTERVAL_MICROS : getIntervalMicros());
+        isBackgroundAgreed()
+            ? DialPolicy.getBackgroundKeepaliveMicros(lastRequestMicros)
+            : lastRequestMicros + (pingsOften ? ACTIVE_PING_INTERVAL_MICROS : PING_INTERVAL_MICROS);
     // Only the initiator can replace a path that fails in the middle of the peer's transfer.
     return expectsData && lastRequestMicros <= lastHeardMicros
         ? Math.min(pingMicros, lastHeardMicros + rtt.getTimeoutMicros())
@@ -224,9 +231,11 @@ final class Liveness {
   }
 
   private long getIntervalMicros() {
-    return announcedBackground && peerInBackground
-        ? BACKGROUND_PING_INTERVAL_MICROS
-        : PING_INTERVAL_MICROS;
+    return isBackgroundAgreed() ? DialPolicy.BACKGROUND_KEEPALIVE_MICROS : PING_INTERVAL_MICROS;
+  }
+
+  private boolean isBackgroundAgreed() {
+    return announcedBackground && peerInBackground;
   }
 
   private boolean isInBackground() {

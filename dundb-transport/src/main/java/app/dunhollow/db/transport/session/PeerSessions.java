@@ -103,6 +103,7 @@ final class PeerSessions {
       discoveredAddresses.removeLast();
     }
     if (!known) {
+      context.policy().recordPacket(context.getNowMicros());
       updateAddresses(true);
     }
   }

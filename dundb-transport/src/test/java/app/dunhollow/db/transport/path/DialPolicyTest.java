@@ -7,6 +7,7 @@ import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.DialPriority;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
+import app.dunhollow.db.transport.packet.ChannelDialer;
 import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.relay.RelayRegistrations;
 import app.dunhollow.db.transport.virtual.VirtualLink;
@@ -14,6 +15,8 @@ import app.dunhollow.db.transport.virtual.VirtualNetwork;
 import app.dunhollow.db.transport.virtual.VirtualTransport;
 import java.util.List;
 import java.util.Random;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,10 +37,7 @@ class DialPolicyTest {
     VirtualTransport relay = network.attach(Identity.generate(random).getId(), List.of(RELAY));
     network.isolateMachine(device);
     for (int index = 0; index < peerCount; index++) {
-      ChannelSearch search =
-          new ChannelSearch(this, policy, device.getDialer(relay.getId()), probes);
-      search.setAddresses(List.of(RELAY));
-      search.start(DialPriority.NORMAL);
+      startSearch(device.getDialer(relay.getId()), probes, DialPriority.NORMAL, RELAY);
     }
     new RelayRegistrations(identity, device.getDialer(relay.getId()), policy, probes)
         .addRequest(RELAY);
@@ -50,6 +50,53 @@ class DialPolicyTest {
 
     assertThat((link.getPacketCount() - initialPacketCount) / 10).isBetween(50L, 60L);
     assertThat(probes.probeCount / 10).isBetween(120, 185);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 300})
+  void cutOffMachineMakesAtMost300AttemptsAMinuteWhileItsSearchesChange(int peerCount) {
+    Address host = Address.parse("host:1");
+    Address secondRelay = Address.parse("relay+tcp://relay:2");
+    VirtualTransport server =
+        network.attach(Identity.generate(random).getId(), List.of(host, RELAY, secondRelay));
+    ChannelDialer dialer = device.getDialer(server.getId());
+    network.isolateMachine(device);
+    RelayRegistrations registrations = new RelayRegistrations(identity, dialer, policy, probes);
+    List.of(RELAY, secondRelay).forEach(registrations::addRequest);
+    ProbeCounter hostProbes = new ProbeCounter();
+    startSearch(dialer, hostProbes, DialPriority.HIGH, host);
+    startSearch(dialer, probes, DialPriority.NORMAL, host);
+    scheduler.advanceTime(10_000);
+    VirtualLink link = network.getLink(device, server);
+    // A datagram on a new socket counts twice here.
+    LongSupplier countAttempts =
+        () ->
+            link.getPacketCount()
+                + probes.probeCount
+                + hostProbes.probeCount
+                + device.getDialCount();
+    hostProbes.probeCount = 0;
+    long initialCount = countAttempts.getAsLong();
+
+    for (int sampleIndex = 0; sampleIndex < 6; sampleIndex++) {
+      List<ChannelSearch> sample =
+          Stream.generate(() -> startSearch(dialer, probes, DialPriority.LOW, RELAY, secondRelay))
+              .limit(peerCount)
+              .toList();
+      scheduler.advanceTime(10_000);
+      sample.forEach(ChannelSearch::close);
+    }
+
+    assertThat(countAttempts.getAsLong() - initialCount).isLessThanOrEqualTo(300);
+    assertThat(hostProbes.probeCount).isEqualTo(120);
+  }
+
+  private ChannelSearch startSearch(
+      ChannelDialer dialer, ProbeCounter owner, DialPriority priority, Address... addresses) {
+    ChannelSearch search = new ChannelSearch(this, policy, dialer, owner);
+    search.setAddresses(List.of(addresses));
+    search.start(priority);
+    return search;
   }
 
   /** Sends nothing, so that only the registration's packets cross the link. */

@@ -179,6 +179,21 @@ class DialingTest extends SlowLinkFixture {
   }
 
   @Test
+  void sessionThatLostItsFirstDatagramMovesToUdpAtOnce() {
+    virtualNetwork.setDefaultDelayMillis(50);
+    getLink(client, server).blockDatagramsAfter(0);
+    RecordedStream opened = client.open(server);
+    scheduler.advanceTime(100);
+    getLink(client, server).blockDatagramsAfter(Long.MAX_VALUE);
+    waitUntil(opened::isAnswered, 400);
+    assertThat(server.transport.getSocketCount()).isOne();
+
+    // The connection stays on standby for 5 s.
+    waitUntil(() -> server.transport.getSocketCount() == 0, 5_100);
+    assertThat(opened.isClosed()).isFalse();
+  }
+
+  @Test
   void relayedSessionMovesToADirectPath() {
     TestPeer peer = addServer(RELAY, "peer:1");
     peer.transport.setDirectlyReachable(false);

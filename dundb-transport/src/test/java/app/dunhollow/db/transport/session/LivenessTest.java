@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.transport.packet.Protocol;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -141,6 +143,25 @@ class LivenessTest extends SlowLinkFixture {
           .allMatch(end -> end.suspicionCount == 0 && !end.isClosed());
       assertThat(fixture.client.threads.taskCount).isLessThan(2_000);
     }
+  }
+
+  /** The keepalives to two relays take 720 of a device's 6,000 packets an hour. */
+  @Test
+  void idleSessionOnALossyLinkNeedsAtMost5280PacketsAnHour() {
+    SessionFixture fixture = TestLink.WORST.createFixture(1);
+    fixture.request(fixture.client);
+    fixture.scheduler.advanceTime(60_000);
+    LongSupplier countPackets =
+        () ->
+            fixture.getLink(fixture.client, fixture.server).getPacketCount()
+                + fixture.getLink(fixture.server, fixture.client).getPacketCount();
+    List<Long> hourlyCounts = new ArrayList<>();
+    while (hourlyCounts.size() < 20) {
+      long initialCount = countPackets.getAsLong();
+      fixture.scheduler.advanceTime(600_000);
+      hourlyCounts.add(6 * (countPackets.getAsLong() - initialCount));
+    }
+    assertThat(hourlyCounts).allMatch(count -> count >= 3_600 && count <= 5_280);
   }
 
   @Test
