@@ -3,6 +3,11 @@ package app.dunhollow.db.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.invitation.InvitationOptions;
+import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.state.TableRebuild;
+import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.replication.store.RecordType;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,6 +127,132 @@ class DeletedValuesTest {
     assertThat(joiner.getStatus().caughtUp()).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"10, false", "10, true", "10000, true"})
+  void readerThatMissedTheDeletionDoesNotSendTheValues(int valueBytes, boolean holdsLaterRow) {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine writer = group.addMember();
+    group.founder.writeRows("secret", 10, valueBytes);
+    group.waitUntilQuiet();
+    TestMachine reader = group.addMember(group.founder, Role.READER);
+    group.partition(List.of(group.founder), List.of(reader, writer));
+    writer.writeRows("concurrent row", holdsLaterRow ? 1 : 0, 10);
+    group.waitUntilQuiet();
+    List.of(reader, writer).forEach(TestMachine::powerOff);
+    group.founder.writeRow(TestDisk.DELETE_PREFIX + "secret");
+    TestMachine joiner = group.addMember();
+    group.founder.writeRow("row after the snapshot");
+    group.waitUntilQuiet();
+    group.founder.powerOff();
+
+    reader.start();
+
+    group.assertWithin(10_000, () -> joiner.disk.getRows().equals(reader.disk.getRows()));
+    group.waitUntilQuiet();
+    assertThat(joiner.getStatus().caughtUp()).isTrue();
+    assertThat(joiner.disk.receivedRows).noneMatch(row -> row.startsWith("secret"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"row of the clone", "secret of the clone"})
+  void readerForwardsTheBranchOfAClone(String firstRow) {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine founder = group.founder;
+    TestMachine reader = group.addMember(founder, Role.READER);
+    TestMachine clone = group.startClone(founder);
+    group.partition(List.of(founder), List.of(reader, clone));
+    clone.writeRow(firstRow);
+    group.waitUntilQuiet();
+    List.of(reader, clone).forEach(TestMachine::powerOff);
+    writeAndDeleteSecrets(group, 10);
+    TestMachine joiner = group.addMember();
+    group.partition(List.of(joiner), List.of(founder, clone));
+    reader.start();
+    group.waitUntilQuiet();
+    assertThat(joiner.disk.getRows()).isEqualTo(reader.disk.getRows());
+    clone.start();
+    clone.writeRow("second row of the clone");
+    group.waitUntilQuiet();
+    List.of(reader, clone).forEach(TestMachine::powerOff);
+
+    group.healAfterQuietPeriod();
+
+    assertThat(founder.disk.getRows())
+        .contains("second row of the clone")
+        .containsAll(reader.disk.getRows());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void joinerGetsAnotherSnapshotAfterAnInvalidOne(int hostCount) {
+    TestGroup group = new TestGroup(hostCount, 50);
+    writeAndDeleteSecrets(group, 10);
+    group.founder.disk.buildsInvalidSnapshots = true;
+    TestMachine joiner = group.startJoin(group.founder.createInvitation());
+    group.waitUntilQuiet();
+
+    group.founder.disk.buildsInvalidSnapshots = false;
+    group.partition(List.of(joiner), hostCount == 0 ? List.of() : List.of(group.founder));
+
+    assertJoinWithoutSecrets(group, joiner, 15_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void readerThatHasLostItsSnapshotGetsAnother(int hostCount) {
+    TestGroup group = new TestGroup(hostCount, 50);
+    writeAndDeleteSecrets(group, 10);
+    TestMachine reader = group.addMember(group.founder, Role.READER);
+    reader.powerOff();
+    RecordStore store = new RecordStore(reader.disk);
+    store.deleteRecords(RecordType.CHUNK);
+    reader.disk.clear();
+    store.commit();
+    new TableRebuild(reader.replica.getMachine(), group.groupId, reader.disk, reader.disk)
+        .rebuildTables(/* logIntact= */ false);
+
+    reader.start();
+
+    assertSyncWithoutSecrets(group, reader);
+  }
+
+  @Test
+  void linkedDeviceHasTheRequirementOfItsMember() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine stale = group.addMember();
+    group.founder.writeRows("secret", 10, 10);
+    group.waitUntilQuiet();
+    stale.powerOff();
+    group.founder.writeRow(TestDisk.DELETE_PREFIX + "secret");
+    TestMachine member = group.addMember();
+    TestMachine linked =
+        group.startJoin(
+            member.createInvitation(new InvitationOptions(Role.WRITER, 600_000, 1, true)));
+    group.waitUntilQuiet();
+    List.of(group.founder, member).forEach(TestMachine::powerOff);
+
+    stale.start();
+
+    assertJoinWithoutSecrets(group, linked, 0);
+    assertThat(stale.disk.getRows()).isEqualTo(linked.disk.getRows());
+  }
+
+  @Test
+  void hostThatGotTheDeletionInsideASnapshotOmitsItsOlderCommits() {
+    TestGroup group = new TestGroup(1, 50);
+    group.founder.writeRows("secret", 10, 10);
+    group.waitUntilQuiet();
+    group.partition(List.of(group.founder), group.hosts);
+    group.founder.writeRow("row");
+    group.founder.writeRow(TestDisk.DELETE_PREFIX + "secret");
+    Invitation invitation = group.founder.createInvitation();
+    TestMachine forwarder = group.startJoin(invitation);
+    group.healAfterQuietPeriod();
+    List.of(group.founder, forwarder).forEach(TestMachine::powerOff);
+
+    assertJoinWithoutSecrets(group, group.startJoin(invitation), 2_000);
+  }
+
   @Test
   void invalidSubstituteSnapshotIsRebuiltPromptly() {
     TestGroup group = new TestGroup(0, 50);
@@ -230,6 +361,10 @@ class DeletedValuesTest {
   private static void assertJoinWithoutSecrets(
       TestGroup group, TestMachine joiner, long timeoutMillis) {
     group.assertWithin(timeoutMillis, joiner::isWritable);
+    assertSyncWithoutSecrets(group, joiner);
+  }
+
+  private static void assertSyncWithoutSecrets(TestGroup group, TestMachine joiner) {
     group.waitUntilQuiet();
     assertThat(joiner.disk.receivedRows.stream().filter(row -> row.startsWith("secret")).count())
         .isZero();

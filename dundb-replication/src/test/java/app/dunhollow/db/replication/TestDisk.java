@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
@@ -200,6 +201,17 @@ public final class TestDisk implements GroupStore, ReplicatedState {
       @Override
       public Map<String, Long> computeTableDigests() {
         return Map.of("rows", (long) pinnedRows.hashCode());
+      }
+
+      @Override
+      public boolean isDerivableFrom(
+          Iterator<ByteString> chunks,
+          BigInteger commitCount,
+          Consumer<BiConsumer<MachineId, ByteString>> commits) {
+        Set<String> knownRows = new TreeSet<>();
+        chunks.forEachRemaining(chunk -> knownRows.add(chunk.toStringUtf8()));
+        commits.accept((author, payload) -> knownRows.add(payload.toStringUtf8()));
+        return knownRows.containsAll(pinnedRows);
       }
 
       @Override

@@ -1,7 +1,11 @@
 package app.dunhollow.db.core.state;
 
+import app.dunhollow.db.core.id.MachineId;
 import com.google.protobuf.ByteString;
+import java.math.BigInteger;
+import java.util.Iterator;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** A consistent view of all tables. It is read on a background thread and blocks no writer. */
@@ -17,6 +21,19 @@ public interface SnapshotSource extends AutoCloseable {
    * same commits have equal digests. After {@link #writeChunks} it reads no row again.
    */
   Map<String, Long> computeTableDigests();
+
+  /**
+   * Returns whether every change that this state holds is also in the snapshot with {@code chunks},
+   * header first, or in a commit whose author and payload {@code commits} passes to its argument.
+   *
+   * @param commitCount the number of commits up to the snapshot's frontier
+   */
+  default boolean isDerivableFrom(
+      Iterator<ByteString> chunks,
+      BigInteger commitCount,
+      Consumer<BiConsumer<MachineId, ByteString>> commits) {
+    return false;
+  }
 
   @Override
   void close();

@@ -1,5 +1,7 @@
 package app.dunhollow.db.replication.log;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.replication.proto.BranchPoint;
 import app.dunhollow.db.replication.proto.BranchRecord;
@@ -210,7 +212,7 @@ public final class Ancestry {
 
   /** Returns whether {@code id} is known, or can be inside a snapshot. */
   public boolean mayContainEntry(EntryId id) {
-    return containsEntry(id) || canBeInSnapshot(id);
+    return containsEntry(id) || !listPossibleDescendants(id).isEmpty();
   }
 
   int getBranchCount() {
@@ -280,6 +282,29 @@ public final class Ancestry {
     startBranch(BranchRecord.newBuilder().setFromSnapshot(true), tip, position);
   }
 
+  /**
+   * Returns the snapshot tips that may descend from {@code tip}. A snapshot omits the ancestors of
+   * its tips, so {@code tip} can also belong to another branch.
+   */
+  public List<EntryId> listPossibleDescendants(EntryId tip) {
+    List<EntryId> ids = new ArrayList<>(0);
+    for (int branch : getBranches(tip.chain())) {
+      long sequence = branches.get(branch).getFirstSequence();
+      if (branches.get(branch).getFromSnapshot() && sequence > tip.sequence()) {
+        ids.add(new EntryId(tip.chain(), sequence, readIndex(branch, sequence).getHash()));
+      }
+    }
+    return ids;
+  }
+
+  /** Makes {@code tip} a parent of {@code descendant}, one of {@link #listPossibleDescendants}. */
+  void linkHiddenAncestor(EntryId tip, EntryId descendant) {
+    BranchPoint parent = requireNonNull(findEntry(tip));
+    int child = requireNonNull(findEntry(descendant)).getBranch();
+    replaceBranch(child, branches.get(child).toBuilder().addParents(parent));
+    replaceBranch(parent.getBranch(), branches.get(parent.getBranch()).toBuilder().setTip(false));
+  }
+
   /** Removes the ids from log {@code position} on. */
   void truncate(long position) {
     for (int branch = branches.size() - 1; branch >= 0; branch--) {
@@ -301,8 +326,12 @@ public final class Ancestry {
         store.deleteRecord(RecordType.BRANCH.createKey(branch));
       }
     }
-    for (BranchRecord child : List.copyOf(branches)) {
-      for (BranchPoint parent : child.getParentsList()) {
+    for (int child = 0; child < branches.size(); child++) {
+      // The proof of a hidden ancestor can rest on the removed items.
+      if (branches.get(child).getFromSnapshot()) {
+        replaceBranch(child, branches.get(child).toBuilder().clearParents());
+      }
+      for (BranchPoint parent : branches.get(child).getParentsList()) {
         BranchRecord record = branches.get(parent.getBranch());
         if (parent.getSequence() == record.getLast().getSequence()) {
           replaceBranch(parent.getBranch(), record.toBuilder().setTip(false));
@@ -346,12 +375,6 @@ public final class Ancestry {
       }
     }
     return low;
-  }
-
-  private boolean canBeInSnapshot(EntryId id) {
-    return getBranches(id.chain()).stream()
-        .map(branches::get)
-        .anyMatch(record -> record.getFromSnapshot() && record.getFirstSequence() > id.sequence());
   }
 
   private int startBranch(BranchRecord.Builder record, EntryId id, long position) {

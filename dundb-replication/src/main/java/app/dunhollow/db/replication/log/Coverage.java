@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjLongConsumer;
 
 /** The part of this machine's log that a peer or a snapshot holds. It includes all ancestors. */
 public final class Coverage {
@@ -27,18 +28,38 @@ public final class Coverage {
     if (point == null) {
       return false;
     }
+    addPoint(point);
+    return true;
+  }
+
+  /** Adds the ancestors that {@link Ancestry#linkHiddenAncestor} has recorded meanwhile. */
+  public void addNewAncestors() {
+    for (int branch = 0; branch < ancestry.getBranchCount(); branch++) {
+      if (getSequence(branch) > 0) {
+        ancestry.getBranch(branch).getParentsList().forEach(this::addPoint);
+      }
+    }
+  }
+
+  /** Passes the chain of each branch, and its greatest covered sequence. */
+  public void visitSequences(ObjLongConsumer<ChainId> visitor) {
+    for (int branch = 0; branch < ancestry.getBranchCount(); branch++) {
+      visitor.accept(ancestry.getLastId(branch).chain(), getSequence(branch));
+    }
+  }
+
+  private void addPoint(BranchPoint start) {
     if (sequences.length < ancestry.getBranchCount()) {
       sequences = Arrays.copyOf(sequences, ancestry.getBranchCount() * 3 / 2);
     }
     Deque<BranchPoint> pending = new ArrayDeque<>(1);
-    for (; point != null; point = pending.poll()) {
+    for (BranchPoint point = start; point != null; point = pending.poll()) {
       int branch = point.getBranch();
       if (sequences[branch] == 0) {
         pending.addAll(ancestry.getBranch(branch).getParentsList());
       }
       sequences[branch] = Math.max(sequences[branch], point.getSequence());
     }
-    return true;
   }
 
   public boolean containsEntry(EntryId id) {

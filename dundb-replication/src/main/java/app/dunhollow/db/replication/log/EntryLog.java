@@ -189,6 +189,12 @@ public final class EntryLog {
         false);
   }
 
+  /** See {@link Ancestry#linkHiddenAncestor}. */
+  public void linkHiddenAncestor(EntryId tip, EntryId descendant) {
+    ancestry.linkHiddenAncestor(tip, descendant);
+    ancestry.saveBranches(lastItem);
+  }
+
   /** Returns the serialized entry {@code id}, or null if it is unknown or inside a snapshot. */
   public @Nullable ByteString findEntryBytes(EntryId id) {
     ByteString bytes = getItem(ancestry.findPosition(id)).getEntry();

@@ -309,10 +309,11 @@ public final class Membership {
     return requireNonNull(graph.invitationsById.get(invitationId)).terms;
   }
 
-  /** Returns the invitation by which {@code device} is a member, if there is one. */
+  /** Returns the invitation with which the member of {@code device} joined, if there is one. */
   public @Nullable InvitationRecord findInvitationOf(MachineId device) {
     Authority authority = getResolution().findAuthority(device);
-    InvitationGrant invitation = authority == null ? null : authority.device().invitation;
+    InvitationGrant invitation =
+        authority == null ? null : authority.device().member.devices.get(0).invitation;
     return invitation == null ? null : invitation.terms;
   }
 

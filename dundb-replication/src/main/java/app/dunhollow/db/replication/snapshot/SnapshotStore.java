@@ -11,6 +11,7 @@ import app.dunhollow.db.replication.store.CorruptRecordException;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -48,6 +49,16 @@ public final class SnapshotStore {
   /** Returns the complete snapshot with the greatest weight. */
   public @Nullable StoredSnapshot getCurrent() {
     return current;
+  }
+
+  /** Like {@link #getCurrent}, among the snapshots that match {@code condition}. */
+  public @Nullable StoredSnapshot findHeaviest(Predicate<StoredSnapshot> condition) {
+    return current != null && condition.test(current)
+        ? current
+        : snapshots.values().stream()
+            .filter(snapshot -> snapshot.getState().getComplete() && condition.test(snapshot))
+            .max(Comparator.comparingLong(snapshot -> snapshot.getManifest().getWeight()))
+            .orElse(null);
   }
 
   public long getCurrentWeight() {

@@ -8,14 +8,14 @@ import java.util.List;
 import java.util.Map;
 
 /** What a frontier says about the history behind it. */
-final class Frontiers {
+public final class Frontiers {
   private Frontiers() {}
 
   /**
    * Returns the sum of each author's highest commit sequence. It never falls as a log grows, and
    * each commit raises it on its author's device.
    */
-  static BigInteger countCommits(List<EntryId> frontier) {
+  public static BigInteger countCommits(List<EntryId> frontier) {
     Map<ChainId, Long> sequences = new HashMap<>();
     for (EntryId tip : frontier) {
       if (!tip.chain().control()) {

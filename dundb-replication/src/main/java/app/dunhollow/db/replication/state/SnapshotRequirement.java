@@ -5,9 +5,12 @@ import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,15 +27,37 @@ public final class SnapshotRequirement {
   }
 
   public static boolean isMetByFrontier(InvitationRecord invitation, List<EntryId> frontier) {
+    return isMetBySequences(
+        invitation,
+        visitor -> frontier.forEach(tip -> visitor.accept(tip.chain(), tip.sequence())));
+  }
+
+  /** {@code sequences} passes chains, each with a sequence that is held, to its argument. */
+  public static boolean isMetBySequences(
+      InvitationRecord invitation, Consumer<ObjLongConsumer<ChainId>> sequences) {
     if (!invitation.getRequiresSnapshot()) {
       return true;
     }
     Map<Long, Long> held = new TreeMap<>();
-    frontier.forEach(tip -> addSequence(held, tip.chain(), tip.sequence()));
+    sequences.accept((chain, sequence) -> addSequence(held, chain, sequence));
     Map<Long, Long> required = new TreeMap<>(invitation.getCommitSequencesMap());
     required.putAll(invitation.getSnapshotSequencesMap());
     return required.entrySet().stream()
         .allMatch(author -> held.getOrDefault(author.getKey(), 0L) >= author.getValue());
+  }
+
+  /**
+   * Returns the heaviest stored snapshot that meets the requirement and is not in {@code
+   * invalidIds}.
+   */
+  public static @Nullable StoredSnapshot findSnapshot(
+      InvitationRecord invitation, List<ByteString> invalidIds, ReplicaState state) {
+    return state
+        .getSnapshots()
+        .findHeaviest(
+            snapshot ->
+                !invalidIds.contains(snapshot.getManifest().getId())
+                    && isMetBySnapshot(invitation, snapshot));
   }
 
   /** Returns whether {@code item} can contain values that {@code invitation} must not reveal. */
@@ -54,7 +79,7 @@ public final class SnapshotRequirement {
 
   /**
    * Makes {@code invitation}, which has its commit sequences, require a snapshot of the device's
-   * log up to its latest overwrite. A linked device belongs to a member that had those values.
+   * log up to its latest overwrite. A linked device has the requirement of its member.
    */
   static void addToInvitation(InvitationRecord.Builder invitation, ReplicaState state) {
     OverwriteTracker overwrites = state.getOverwrites();

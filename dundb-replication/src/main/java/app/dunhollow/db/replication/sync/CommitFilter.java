@@ -6,6 +6,7 @@ import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.proto.CommitsRefused;
 import app.dunhollow.db.replication.proto.DeletionState;
 import app.dunhollow.db.replication.proto.GateRecord;
@@ -55,11 +56,17 @@ final class CommitFilter {
 
   /** Skips a snapshot that failed its verification. A joiner ends the stream instead. */
   void refuseInvalidSnapshot(Manifest manifest) {
+    boolean firstRefusal = context.holdings.addInvalidSnapshot(manifest.getId());
     if (state.getGate().getPhase() == GateRecord.Phase.JOINING) {
       ReplicaError error = ReplicaError.forInvalidSnapshot(manifest.getAuthor());
       throw new RefusedInputException(error.code(), error.message());
     }
     invalidSnapshot = manifest;
+    InvitationRecord invitation = state.getMembership().findInvitationOf(context.self);
+    if (firstRefusal && invitation != null && invitation.getRequiresSnapshot()) {
+      // It may be a substitute for commits. The next session's holdings ask for another.
+      channel.close();
+    }
   }
 
   /** Returns null unless the peer holds commits only inside an invalid snapshot. */

@@ -1,31 +1,43 @@
 package app.dunhollow.db.replication.sync;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Coverage;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
+import app.dunhollow.db.replication.proto.Holdings;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
-import app.dunhollow.db.replication.state.LogApplier;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.state.SnapshotRequirement;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies the peer's {@link SnapshotRequirement} after its join. The peer cannot prove that an old
- * commit is inside its snapshot, so it asks for that commit. A writer sends a snapshot instead.
+ * Applies the {@link SnapshotRequirement} of one session's peer: the items that it excludes reach
+ * the peer only inside a snapshot. See journal/deleted-values.md.
  */
 final class DeletedValueFilter {
   private final SyncContext context;
   private final ReplicaState state;
   private final MachineId peer;
+  private final Consumer<ObjLongConsumer<ChainId>> peerSequences;
+  private @Nullable InvitationRecord joinInvitation;
   private @Nullable InvitationRecord provedInvitation;
-  private boolean disabled;
+  private List<ByteString> invalidSnapshotIds = List.of();
 
-  DeletedValueFilter(SyncContext context, MachineId peer) {
+  /** {@code peerSequences} visits what the peer is known to hold. */
+  DeletedValueFilter(
+      SyncContext context, MachineId peer, Consumer<ObjLongConsumer<ChainId>> peerSequences) {
     this.context = context;
     this.state = context.state;
     this.peer = peer;
+    this.peerSequences = peerSequences;
   }
 
   /** Takes the invitation of a peer whose admission is not yet in the log from its proof. */
@@ -33,52 +45,60 @@ final class DeletedValueFilter {
     provedInvitation = proof.findInvitationOf(peer);
   }
 
-  /** For the stream of a join, to which the {@link Donor} has applied the requirement. */
-  void disable() {
-    disabled = true;
+  void recordJoin(InvitationRecord invitation) {
+    joinInvitation = invitation;
   }
 
-  /** Returns whether {@code item} may reach the peer only inside a later snapshot. */
-  boolean needsSubstitute(LogItem item) {
-    LogApplier applier = state.getApplier();
-    if (disabled
-        || applier == null
-        || !applier.hasAppliedLog()
-        || !state.getMembership().isWriter(context.self)) {
-      return false;
-    }
-    InvitationRecord invitation = state.getMembership().findInvitationOf(peer);
-    if (invitation == null) {
-      return provedInvitation != null
-          && SnapshotRequirement.excludesItem(provedInvitation, item, state);
-    }
-    return SnapshotRequirement.excludesItem(invitation, item, state)
-        && hasRequiredCommits(invitation);
+  void recordHoldings(Holdings holdings) {
+    invalidSnapshotIds = holdings.getInvalidSnapshotIdsList();
   }
 
-  /** Returns the snapshot to send instead of {@code item}, or requests one and returns null. */
+  /** Returns whether {@code item} can contain values that the peer must not receive. */
+  boolean excludesItem(LogItem item) {
+    InvitationRecord invitation = findInvitation();
+    return invitation != null && SnapshotRequirement.excludesItem(invitation, item, state);
+  }
+
+  /** Returns a stored snapshot to send instead of the excluded {@code item}, or ahead of it. */
   @Nullable StoredSnapshot findSubstitute(LogItem item) {
-    InvitationRecord invitation = state.getMembership().findInvitationOf(peer);
-    if (invitation == null) {
-      invitation = provedInvitation;
-    }
-    if (invitation == null || !hasRequiredCommits(invitation)) {
-      // The peer has yet to send the deletions that precede its admission.
+    InvitationRecord invitation = requireNonNull(findInvitation());
+    StoredSnapshot snapshot =
+        SnapshotRequirement.findSnapshot(invitation, invalidSnapshotIds, state);
+    if (snapshot == null) {
       return null;
     }
-    StoredSnapshot snapshot = state.getSnapshots().getCurrent();
-    if (snapshot != null && SnapshotRequirement.isMetBySnapshot(invitation, snapshot)) {
-      Coverage coverage = new Coverage(state.getAncestry());
-      snapshot.getManifest().getFrontier().forEach(coverage::addEntry);
-      if (coverage.containsItem(item) && state.verifySubstitute(snapshot)) {
-        return snapshot;
-      }
-    }
-    context.snapshotDemand.requestSubstitute();
-    return null;
+    Coverage coverage = new Coverage(state.getAncestry());
+    snapshot.getManifest().getFrontier().forEach(coverage::addEntry);
+    return (coverage.containsItem(item) || !isMetByPeer(invitation))
+            && state.verifySubstitute(snapshot)
+        ? snapshot
+        : null;
   }
 
-  private boolean hasRequiredCommits(InvitationRecord invitation) {
-    return SnapshotRequirement.isMetByFrontier(invitation, state.getAncestry().getTipsAfter(0));
+  /**
+   * Asks for a snapshot that replaces an excluded item. Returns false if the item must be sent: the
+   * peer's own snapshot may lack it, and this machine can neither tell nor build another.
+   */
+  boolean awaitSubstitute() {
+    InvitationRecord invitation = requireNonNull(findInvitation());
+    if (!SnapshotRequirement.isMetByFrontier(invitation, state.getAncestry().getTipsAfter(0))) {
+      // A peer that is known only by its proof has yet to send the deletions.
+      return !isMetByPeer(invitation) || (!context.isHost() && !context.isTrusted(peer));
+    }
+    if (isMetByPeer(invitation) && !context.canBuildSnapshot()) {
+      return false;
+    }
+    context.snapshotDemand.requestSubstitute();
+    return true;
+  }
+
+  private boolean isMetByPeer(InvitationRecord invitation) {
+    return SnapshotRequirement.isMetBySequences(invitation, peerSequences);
+  }
+
+  private @Nullable InvitationRecord findInvitation() {
+    InvitationRecord invitation =
+        joinInvitation != null ? joinInvitation : state.getMembership().findInvitationOf(peer);
+    return invitation != null ? invitation : provedInvitation;
   }
 }

@@ -6,6 +6,7 @@ import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.AdmissionDecision;
 import app.dunhollow.db.replication.membership.AdmissionRequest;
+import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.membership.wire.JoinProof;
 import app.dunhollow.db.replication.proto.ExpiryReport;
@@ -111,13 +112,14 @@ final class Donor {
       return createParking(
           "it lacks commits that the inviter held; the group may be over its quota", List.of());
     }
-    InvitationRecord invitation = state.getMembership().getInvitationRecord(invitationId);
-    if (needsSnapshot(request, invitation)
-        && !SnapshotRequirement.isMetBySnapshot(invitation, state.getSnapshots().getCurrent())) {
-      context.snapshotDemand.addPresentedInvitation(invitation);
+    InvitationRecord requirement = getMemberInvitation(invitationId);
+    StoredSnapshot snapshot = selectSnapshot(request, requirement);
+    if (snapshot == null && needsSnapshot(request, requirement)) {
+      context.snapshotDemand.addParkedJoin(channel, requirement);
       return createParking(
           "it needs a snapshot without deleted values, which a writer must build", List.of());
     }
+    context.snapshotDemand.removeParkedJoin(channel);
     deferral = deferRequest(channel);
     if (deferral != null) {
       return deferral;
@@ -125,7 +127,7 @@ final class Donor {
     if (decision instanceof AdmissionDecision.Admit admit) {
       state.appendControl(admit.controlRecord());
     }
-    startStream(channel, request, invitation);
+    startStream(channel, request, invitationId, snapshot);
     return null;
   }
 
@@ -151,14 +153,30 @@ final class Donor {
         : "it must first catch up with another host or a member";
   }
 
-  private void startStream(Channel channel, JoinRequest request, InvitationRecord invitation) {
+  /** Returns the invitation whose {@link SnapshotRequirement} applies to the joiner. */
+  private InvitationRecord getMemberInvitation(ByteString invitationId) {
+    Membership membership = state.getMembership();
+    InvitationRecord invitation = membership.getInvitationRecord(invitationId);
+    InvitationRecord linked =
+        invitation.getLinkDevice()
+            ? membership.findInvitationOf(membership.getInviter(invitationId))
+            : null;
+    return linked == null ? invitation : linked;
+  }
+
+  private void startStream(
+      Channel channel,
+      JoinRequest request,
+      ByteString invitationId,
+      @Nullable StoredSnapshot snapshot) {
+    InvitationRecord invitation = state.getMembership().getInvitationRecord(invitationId);
     Session session =
         new Session(context, channel, Route.getDefaultInstance(), Session.ACTIVE_ROUTE);
     session.markJoinTarget();
+    session.getSender().getDeletedValues().recordJoin(getMemberInvitation(invitationId));
     pacer.recordJoin(channel.getPeer());
     context.lastJoinMillis = context.getNowMillis();
     session.getExchange().applyHoldings(request.getHoldings());
-    StoredSnapshot snapshot = selectSnapshot(request, invitation);
     Set<EntryId> target = new LinkedHashSet<>(state.getAncestry().getTipsAfter(0));
     JoinAccepted.Builder accepted =
         JoinAccepted.newBuilder().setFounding(state.getMembership().getFounding().toByteString());
@@ -219,10 +237,11 @@ final class Donor {
   /** Returns the snapshot with which the joiner has the fewest bytes left to receive. */
   private @Nullable StoredSnapshot selectSnapshot(
       JoinRequest request, InvitationRecord invitation) {
-    StoredSnapshot current = state.getSnapshots().getCurrent();
-    if (current == null
-        || (request.getHoldings().getTipsCount() > 0 && !needsSnapshot(request, invitation))
-        || request.getWithoutSnapshot()) {
+    StoredSnapshot current =
+        SnapshotRequirement.findSnapshot(
+            invitation, request.getHoldings().getInvalidSnapshotIdsList(), state);
+    boolean prefersLog = request.getHoldings().getTipsCount() > 0 || request.getWithoutSnapshot();
+    if (current == null || (prefersLog && !needsSnapshot(request, invitation))) {
       return null;
     }
     StoredSnapshot partial = state.getSnapshots().findById(request.getPartialSnapshotId());
@@ -239,9 +258,8 @@ final class Donor {
   }
 
   private static boolean needsSnapshot(JoinRequest request, InvitationRecord invitation) {
-    return !request.getWithoutSnapshot()
-        && !SnapshotRequirement.isMetByFrontier(
-            invitation, EntryId.fromMessages(request.getHoldings().getTipsList()));
+    return !SnapshotRequirement.isMetByFrontier(
+        invitation, EntryId.fromMessages(request.getHoldings().getTipsList()));
   }
 
   private static JoinParked createParking(String reason, List<Endpoint> donors) {

@@ -12,6 +12,7 @@ import app.dunhollow.db.replication.proto.Holdings;
 import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 
@@ -34,6 +35,9 @@ final class HoldingsDescriber {
   /** The first answer arrives within this time at 900 ms of delay. */
   private static final long STARTUP_MILLIS = 4_000;
 
+  private static final int MAX_INVALID_SNAPSHOT_COUNT = 16;
+
+  private final List<ByteString> invalidSnapshotIds = new ArrayList<>(0);
   private final ReplicaState state;
   private final Progress progress;
   private final Clock clock;
@@ -63,6 +67,17 @@ final class HoldingsDescriber {
   /** Returns whether the log has not grown since well before {@code monotonicMillis}. */
   boolean wasIdleAt(long monotonicMillis) {
     return monotonicMillis >= idleMillis && progress.getUnreplicatedEnd() == 0;
+  }
+
+  /** Names {@code snapshotId} as invalid in all later holdings, and returns whether it is new. */
+  boolean addInvalidSnapshot(ByteString snapshotId) {
+    if (invalidSnapshotIds.contains(snapshotId)) {
+      return false;
+    }
+    if (invalidSnapshotIds.size() == MAX_INVALID_SNAPSHOT_COUNT) {
+      invalidSnapshotIds.remove(0);
+    }
+    return invalidSnapshotIds.add(snapshotId);
   }
 
   Holdings.Builder describeFrontier(MachineId peer) {
@@ -169,6 +184,7 @@ final class HoldingsDescriber {
     Holdings.Builder holdings =
         Holdings.newBuilder()
             .setComplete(complete)
+            .addAllInvalidSnapshotIds(invalidSnapshotIds)
             .setLogEnd(complete ? logEnd : logEnd.toBuilder().clearRunningHash().build())
             .setSnapshotWeight(state.getSnapshots().getCurrentWeight())
             .addAllTips(listTipsAfter(complete ? 0 : cursor.getConfirmedPosition()));

@@ -70,8 +70,7 @@ final class LogReceiver {
   /** Notes the tips in {@code holdings} that the peer must not assume to be here. */
   void inspectHoldings(Holdings holdings) {
     for (EntryId tip : EntryId.fromMessages(holdings.getTipsList())) {
-      if (state.getAncestry().getTips(tip.chain()).stream()
-          .anyMatch(own -> own.sequence() > tip.sequence())) {
+      if (hasLaterTip(tip)) {
         proveHeld(tip);
       }
     }
@@ -153,8 +152,22 @@ final class LogReceiver {
       // The parents may be inside a refused snapshot.
       return false;
     }
-    checkInput(holdsParents, "Entry follows a gap in its chain");
+    checkInput(holdsParents || continuesShorterBranch(entry), "Entry follows a gap in its chain");
     return true;
+  }
+
+  /**
+   * A sender may have skipped the overwritten start of that branch; see {@link HiddenAncestors}.
+   */
+  private boolean continuesShorterBranch(Entry entry) {
+    return !entry.isControl()
+        && entry.getParents().stream()
+            .allMatch(parent -> state.getAncestry().containsEntry(parent) || hasLaterTip(parent));
+  }
+
+  private boolean hasLaterTip(EntryId id) {
+    return state.getAncestry().getTips(id.chain()).stream()
+        .anyMatch(own -> own.sequence() > id.sequence());
   }
 
   /** Without the founder's first tables, a later commit would become visible only in part. */

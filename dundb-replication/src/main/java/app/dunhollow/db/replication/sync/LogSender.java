@@ -19,6 +19,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the items that one peer lacks, in log order. It reads from the log at its own position, so
@@ -78,7 +80,8 @@ final class LogSender {
     this.confirmations = confirmations;
     this.snapshots = snapshots;
     this.allowance = new QuotaAllowance(context.state.getGroupId());
-    this.deletedValues = new DeletedValueFilter(context, channel.getPeer());
+    this.deletedValues =
+        new DeletedValueFilter(context, channel.getPeer(), this::visitPeerSequences);
     this.peerCoverage = new Coverage(log.getAncestry());
   }
 
@@ -94,6 +97,7 @@ final class LogSender {
     } else if (!holdings.getComplete()) {
       return false;
     }
+    deletedValues.recordHoldings(holdings);
     unknownPeerTips = EntryId.fromMessages(holdings.getTipsList());
     unknownPeerTips.removeIf(peerCoverage::addEntry);
     unprovedChains.clear();
@@ -362,9 +366,13 @@ final class LogSender {
         break;
       }
       boolean heldByPeer = peerCoverage.containsItem(item);
-      if (!heldByPeer && deletedValues.needsSubstitute(item)) {
-        sendUnlessEmpty(batch, awaitedPosition);
-        return sendSubstitute(item);
+      if (!heldByPeer && deletedValues.excludesItem(item)) {
+        heldByPeer = isInsidePeerSnapshot(item);
+        StoredSnapshot substitute = heldByPeer ? null : deletedValues.findSubstitute(item);
+        if (substitute != null || (!heldByPeer && deletedValues.awaitSubstitute())) {
+          sendUnlessEmpty(batch, awaitedPosition);
+          return sendSubstitute(substitute);
+        }
       }
       if (item.getSnapshotSlot() != 0 && (staging || !heldByPeer)) {
         sendBatch(batch, awaitedPosition);
@@ -389,8 +397,19 @@ final class LogSender {
     return true;
   }
 
-  private boolean sendSubstitute(LogItem item) {
-    StoredSnapshot substitute = deletedValues.findSubstitute(item);
+  private void visitPeerSequences(ObjLongConsumer<ChainId> visitor) {
+    log.getAncestry().visitSequencesAt(position, visitor);
+    peerCoverage.visitSequences(visitor);
+    unknownPeerTips.forEach(tip -> visitor.accept(tip.chain(), tip.sequence()));
+  }
+
+  private boolean isInsidePeerSnapshot(LogItem item) {
+    context.hiddenAncestors.inferFromTables();
+    peerCoverage.addNewAncestors();
+    return peerCoverage.containsItem(item);
+  }
+
+  private boolean sendSubstitute(@Nullable StoredSnapshot substitute) {
     if (substitute != null) {
       // A peer that has asked for a restart discards everything before the next batch.
       sendBatch(Batch.newBuilder(), 0);

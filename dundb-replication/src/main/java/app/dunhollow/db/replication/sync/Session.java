@@ -193,7 +193,6 @@ final class Session implements ChannelHandler {
   }
 
   void markJoinTarget() {
-    sender.getDeletedValues().disable();
     joinTargetPosition = context.state.getLog().getEnd();
   }
 
@@ -270,6 +269,7 @@ final class Session implements ChannelHandler {
       }
       case CHUNK_REQUEST -> snapshotSender.handleRequest(message.getChunkRequest());
       case CHUNK -> snapshotReceiver.handleChunk(message.getChunk());
+      case ANCESTOR_QUERY -> context.hiddenAncestors.handleQuery(this, message.getAncestorQuery());
       case DIGESTS -> context.digests.handleAnnouncement(this, message.getDigests());
       case BUILD_REQUEST -> buildRequest = peerIsHost ? message.getBuildRequest() : null;
       case USE_LIMIT -> context.limitedAdmissions.handleMessage(channel, message.getUseLimit());

@@ -8,7 +8,10 @@ import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.state.SnapshotRequirement;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +21,8 @@ final class SnapshotDemand {
   private final SyncContext context;
   private final List<InvitationRecord> openInvitations = new ArrayList<>(0);
 
-  /** Those that a joiner has presented here. They can be closed, if another donor admitted it. */
-  private final List<InvitationRecord> presentedInvitations = new ArrayList<>(0);
+  /** Their invitations can be closed, if another donor has admitted the joiner. */
+  private final Map<Channel, InvitationRecord> parkedJoins = new LinkedHashMap<>(0);
 
   private boolean substituteRequested;
   private long membershipVersion;
@@ -32,24 +35,29 @@ final class SnapshotDemand {
     this.context = context;
   }
 
-  void addPresentedInvitation(InvitationRecord invitation) {
-    if (!presentedInvitations.contains(invitation)) {
-      presentedInvitations.add(invitation);
-      context.markTopologyChanged();
-    }
+  void addParkedJoin(Channel channel, InvitationRecord invitation) {
+    context.markTopologyChangedIf(parkedJoins.put(channel, invitation) == null);
   }
 
-  /** Asks for a snapshot of the whole log. A sender repeats this in each pass while it waits. */
+  void removeParkedJoin(Channel channel) {
+    parkedJoins.remove(channel);
+  }
+
+  /** Asks for a snapshot of the whole log, until {@link #endPass}. */
   void requestSubstitute() {
-    updateInvitations();
-    context.markTopologyChangedIf(!substituteRequested);
     substituteRequested = true;
+  }
+
+  /** A sender that still waits repeats its request in the next pass. */
+  void endPass() {
+    updateInvitations();
+    parkedJoins.keySet().removeIf(Channel::isClosed);
+    substituteRequested = false;
   }
 
   /** Returns whether a peer waits here for a snapshot that this log can yield. */
   boolean hasWaitingPeer() {
-    updateInvitations();
-    return substituteRequested || canMeetAny(presentedInvitations);
+    return substituteRequested || canMeetAny(parkedJoins.values());
   }
 
   /** Returns whether an open invitation needs a snapshot that this log can yield. */
@@ -87,8 +95,7 @@ final class SnapshotDemand {
     return anyWaiting && invitationPosition > 0;
   }
 
-  /** Follows the membership and the current snapshot. Call it in each pass. */
-  void updateInvitations() {
+  private void updateInvitations() {
     ReplicaState state = context.state;
     if (membershipVersion == state.getMembershipVersion()
         && snapshot == state.getSnapshots().getCurrent()) {
@@ -96,9 +103,8 @@ final class SnapshotDemand {
     }
     membershipVersion = state.getMembershipVersion();
     snapshot = state.getSnapshots().getCurrent();
-    substituteRequested = false;
     // The next pass retries the parked joins.
-    context.markTopologyChangedIf(presentedInvitations.removeIf(this::isServed));
+    context.markTopologyChangedIf(!parkedJoins.isEmpty());
     openInvitations.clear();
     for (InvitationView view : state.getMembership().getInvitations()) {
       if (isOpen(view)) {
@@ -121,7 +127,7 @@ final class SnapshotDemand {
     return SnapshotRequirement.isMetBySnapshot(invitation, snapshot);
   }
 
-  private boolean canMeetAny(List<InvitationRecord> invitations) {
+  private boolean canMeetAny(Collection<InvitationRecord> invitations) {
     return !invitations.isEmpty()
         && invitations.stream()
             .anyMatch(

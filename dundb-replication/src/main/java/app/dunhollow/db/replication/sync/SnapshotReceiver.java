@@ -121,8 +121,12 @@ final class SnapshotReceiver {
   /** An offer is not repeated, so a download on another session is no reason to decline it. */
   private void handleOptionalOffer(Manifest manifest) {
     endOptionalDownload();
+    // A writer offers only on request, which an invalid snapshot of the same commits can cause.
+    long minWeight =
+        state.getSnapshots().getCurrentWeight()
+            + (state.getMembership().isHost(channel.getPeer()) ? 1 : 0);
     if (!context.isHost()
-        || manifest.getWeight() <= state.getSnapshots().getCurrentWeight()
+        || manifest.getWeight() < minWeight
         || !state.getAncestry().containsAll(manifest.getFrontier())
         || !acceptsOptional(manifest)) {
       requestChunks(manifest, manifest.getChunkCount(), manifest.getChunkCount());
@@ -166,6 +170,9 @@ final class SnapshotReceiver {
     if (snapshot.hasAllChunks()) {
       state.getSnapshots().markComplete(snapshot, state.getLog());
       endOptionalDownload();
+      // Ends the offer, if another session has delivered the last chunks.
+      requestChunks(
+          snapshot.getManifest(), snapshot.getStoredChunkCount(), snapshot.getStoredChunkCount());
       return;
     }
     int startIndex = snapshot.getStoredChunkCount();

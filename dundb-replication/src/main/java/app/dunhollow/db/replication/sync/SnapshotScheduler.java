@@ -48,12 +48,13 @@ final class SnapshotScheduler {
   /** Runs directly after a commit, when the tables hold exactly the log. */
   void update() {
     timer.detectCommits();
-    context.snapshotDemand.updateInvitations();
     if (hostSnapshots != null) {
       hostSnapshots.update();
+      context.hiddenAncestors.sendQueries();
     } else if (!builder.isBuilding()) {
       updateDevice();
     }
+    context.snapshotDemand.endPass();
     state.getSnapshots().deleteUnused();
     context.digests.update();
   }

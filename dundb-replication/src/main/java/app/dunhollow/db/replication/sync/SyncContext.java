@@ -62,6 +62,7 @@ final class SyncContext {
   final DigestComparison digests = new DigestComparison(this);
   final HistoryTransfer history;
   final SnapshotDemand snapshotDemand = new SnapshotDemand(this);
+  final HiddenAncestors hiddenAncestors = new HiddenAncestors(this);
   final BacklogSources sources = new BacklogSources(this);
   final LimitedAdmissions limitedAdmissions = new LimitedAdmissions(this);
   final MemberRedemption redemption = new MemberRedemption(this);

@@ -1,14 +1,18 @@
 package app.dunhollow.db.rig.simulator;
 
 import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.tables.row.Compression;
 import app.dunhollow.db.tables.snapshot.format.HeaderBody;
 import app.dunhollow.db.tables.snapshot.format.HeaderChunk;
 import com.google.protobuf.ByteString;
+import java.math.BigInteger;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Encodes {@code source} without its rows, or with a wrong digest for one table. */
@@ -28,6 +32,14 @@ record InvalidSnapshotSource(SnapshotSource source, Random random, SimulatedDevi
   @Override
   public Map<String, Long> computeTableDigests() {
     return source.computeTableDigests();
+  }
+
+  @Override
+  public boolean isDerivableFrom(
+      Iterator<ByteString> chunks,
+      BigInteger commitCount,
+      Consumer<BiConsumer<MachineId, ByteString>> commits) {
+    return source.isDerivableFrom(chunks, commitCount, commits);
   }
 
   @Override

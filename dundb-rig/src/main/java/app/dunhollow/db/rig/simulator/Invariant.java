@@ -32,6 +32,8 @@ public enum Invariant {
   DAMAGE_STAYS_LOCAL,
   /** A join with a valid invitation and a reachable donor finishes. */
   JOIN_COMPLETES,
+  /** A member that was invited after a deletion receives the commits before it as a snapshot. */
+  NO_DELETED_VALUES,
   /** An invitation admits no more devices than its limit. */
   USE_LIMIT,
 

@@ -6,9 +6,13 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.keys.KeyRing;
+import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.membership.InvitationView;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.membership.wire.InvitationRecord;
+import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -77,6 +81,24 @@ final class MembershipChecker {
     Invariant.EQUAL_MEMBERSHIP.check(
         first.getMembership().getMembers().stream().anyMatch(member -> member.role() == Role.ADMIN),
         () -> "No admin remains: " + expected);
+  }
+
+  /** Without a snapshot first, the tables of {@code device} have shown deleted values. */
+  static void checkFirstItem(DeviceReplica device) {
+    InvitationRecord invitation =
+        device.isMember() ? device.getMembership().findInvitationOf(device.getId()) : null;
+    if (invitation == null
+        || !invitation.getRequiresSnapshot()
+        || device.getInvitations().size() > 1
+        || device.group.repeatedJoiners.contains(device.getId())) {
+      return;
+    }
+    Invariant.NO_DELETED_VALUES.check(
+        device.readRecords(RecordType.LOG, LogItem.parser()).stream()
+            .takeWhile(item -> item.getSnapshotSlot() == 0)
+            .map(item -> Entry.parse(device.group.getId(), item.getEntry()))
+            .allMatch(entry -> entry.isControl() || entry.getAuthor().equals(device.getId())),
+        () -> device + " has received commits before any snapshot");
   }
 
   /** Requires that no invitation has more present devices than uses, whatever disks were lost. */

@@ -73,6 +73,7 @@ final class QuiescenceCheck {
                 donor.hasFounding()
                     && mayAdmit(donor, issued)
                     && !awaitsConfirmation(joiner, donor)
+                    && !awaitsSnapshotWithoutWriter(joiner, donor)
                     && issued.invitation().getDonors().stream()
                         .anyMatch(endpoint -> connectivity.isReachableAt(donor.machine, endpoint)));
   }
@@ -80,6 +81,19 @@ final class QuiescenceCheck {
   private static boolean awaitsConfirmation(DeviceReplica joiner, SimulatedReplica donor) {
     return donor.getMembership().isUnconfirmed(joiner.getId())
         && ReplicaError.AWAITING_CONFIRMATION.equals(joiner.getStatus().lastError());
+  }
+
+  /** The donor's log holds deleted values, and no device is left that could build a snapshot. */
+  private static boolean awaitsSnapshotWithoutWriter(DeviceReplica joiner, SimulatedReplica donor) {
+    ReplicaError error = joiner.getStatus().lastError();
+    return error != null
+        && error.message().contains("which a writer must build")
+        && joiner.group.getDevices().stream()
+            .noneMatch(
+                device ->
+                    device.getState() == JoinState.WRITABLE
+                        && !donor.getMembership().isRemoved(device.getId())
+                        && !device.getDatabase().hasUnappliedItems());
   }
 
   /** A fallback writer admits only with an unlimited invitation for a writer or a reader. */
@@ -123,7 +137,10 @@ final class QuiescenceCheck {
   /** Joiners without a donor keep dialing, and so do members whose peer no longer has the group. */
   private static boolean isAcceptedBy(SimulatedDevice device, SimulatedMachine peer) {
     return !peer.equals(device)
-        && device.getReplicas().stream()
+        // Messages are counted by key, which clones share.
+        && device.world.devices.stream()
+            .filter(clone -> clone.getId().equals(device.getId()))
+            .flatMap(clone -> clone.getReplicas().stream())
             .allMatch(
                 replica ->
                     (replica.isMember() || replica.reportsDeletion())

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.tables.merge.LostWrites;
 import app.dunhollow.db.tables.query.ReaderPool;
@@ -16,7 +17,9 @@ import app.dunhollow.db.tables.snapshot.format.TableManifest;
 import app.dunhollow.db.tables.storage.TableStore;
 import app.dunhollow.db.tables.storage.VerifiedScan;
 import com.google.protobuf.ByteString;
+import java.math.BigInteger;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -97,6 +100,15 @@ public final class SnapshotEncoder implements SnapshotSource {
       digests.put(table.getName(), requireNonNull(manifests.get(table.getId())).getDigest());
     }
     return digests;
+  }
+
+  @Override
+  public boolean isDerivableFrom(
+      Iterator<ByteString> chunks,
+      BigInteger commitCount,
+      Consumer<BiConsumer<MachineId, ByteString>> commits) {
+    return KnownChanges.containsAll(
+        new TableStore(groupId, reader.connection()), chunks, commitCount, commits);
   }
 
   @Override
