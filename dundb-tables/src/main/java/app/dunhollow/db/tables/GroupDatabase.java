@@ -42,6 +42,7 @@ import app.dunhollow.db.tables.storage.DataEraser;
 import app.dunhollow.db.tables.storage.DatabaseFormat;
 import app.dunhollow.db.tables.storage.KeyValueTable;
 import app.dunhollow.db.tables.storage.RowCursor;
+import app.dunhollow.db.tables.storage.SearchIndexes;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
@@ -253,6 +254,12 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     if (!results.isEmpty()) {
       store.writeProperty(RESULTS_PREFIX + idempotencyKey, results);
     }
+  }
+
+  /** Builds the search index {@code name} for the next commit, unless it exists. */
+  public void buildSearchIndex(String name) {
+    merger.applyDrops();
+    uncommitted |= SearchIndexes.buildIndex(connection, store.getCatalog(), name);
   }
 
   public DropRetention getDropRetention() {

@@ -5,6 +5,7 @@ import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.capture.LocalTransaction;
 import app.dunhollow.db.tables.merge.CommitPayload;
 import app.dunhollow.db.tables.merge.PayloadDecoder;
@@ -12,6 +13,7 @@ import app.dunhollow.db.tables.query.StatementResult;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.sql.Names;
+import app.dunhollow.db.tables.storage.SearchIndexes;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -73,8 +75,14 @@ public final class TestDevice implements AutoCloseable {
 
   /** Returns the rows of {@code sql} as text. */
   public String query(String sql) {
-    return Arrays.deepToString(
-        StatementResult.readFrom(database.openCursor(sql, List.of()), false).rows().toArray());
+    try {
+      return Arrays.deepToString(
+          StatementResult.readFrom(database.openCursor(sql, List.of()), false).rows().toArray());
+    } catch (InvalidSqlException e) {
+      database.buildSearchIndex(SearchIndexes.getMissingIndex(database.getCatalog(), e).name());
+      database.commit(new TreeMap<>(Bytes.ORDER));
+      return query(sql);
+    }
   }
 
   /** Returns the schema, and every value of every table with its type. */

@@ -46,6 +46,7 @@ public final class GroupReader {
   private final GroupLock lock;
   private final MembershipOperations membership;
   private final TableRepair repair;
+  private final SearchIndexBuilder indexBuilder;
   private final Set<OpenCursor> openCursors = ConcurrentHashMap.newKeySet();
 
   GroupReader(
@@ -59,6 +60,7 @@ public final class GroupReader {
     this.replica = replica;
     this.lock = lock;
     this.membership = membership;
+    indexBuilder = new SearchIndexBuilder(database, replica, lock);
   }
 
   /** Returns whether {@code failure} names a table or a column that a later commit may add. */
@@ -92,7 +94,7 @@ public final class GroupReader {
   }
 
   public ReadTransaction beginReadTransaction() {
-    return new ReadTransaction(getOpenDatabase(), lock, replica.getStatus().state());
+    return new ReadTransaction(getOpenDatabase(), lock, indexBuilder, replica.getStatus().state());
   }
 
   public boolean isQuery(String sql) {
@@ -157,7 +159,11 @@ public final class GroupReader {
   private RowCursor startQuery(SqlStatement query) {
     // Read first: the table may arrive, and the gate open, directly after the query has failed.
     JoinState state = replica.getStatus().state();
-    return callQuery(state, () -> getOpenDatabase().openCursor(query.sql(), query.parameters()));
+    return callQuery(
+        state,
+        () ->
+            indexBuilder.callWithIndexes(
+                () -> getOpenDatabase().openCursor(query.sql(), query.parameters()), () -> {}));
   }
 
   /**

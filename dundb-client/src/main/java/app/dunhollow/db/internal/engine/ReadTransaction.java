@@ -10,6 +10,7 @@ import app.dunhollow.db.tables.query.ReadSnapshot;
 import app.dunhollow.db.tables.schema.Catalog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * A transaction that has not written yet. It reads one committed state, without the write lock. See
@@ -24,12 +25,18 @@ public final class ReadTransaction implements AutoCloseable {
   private final GroupDatabase database;
   private final GroupLock lock;
   private final JoinState initialState;
-  private final ReadSnapshot snapshot;
+  private final SearchIndexBuilder indexBuilder;
   private final List<Read> reads = new ArrayList<>();
+  private ReadSnapshot snapshot;
   private long readBytes;
   private boolean hasReadCatalog;
 
-  ReadTransaction(GroupDatabase database, GroupLock lock, JoinState initialState) {
+  ReadTransaction(
+      GroupDatabase database,
+      GroupLock lock,
+      SearchIndexBuilder indexBuilder,
+      JoinState initialState) {
+    this.indexBuilder = indexBuilder;
     this.initialState = initialState;
     this.database = database;
     this.lock = lock;
@@ -39,13 +46,11 @@ public final class ReadTransaction implements AutoCloseable {
   public QueryResult runQuery(SqlStatement query) {
     lock.checkOpen();
     QueryResult result =
-        GroupReader.toQueryResult(
-            GroupReader.callQuery(
-                initialState,
-                () ->
-                    snapshot.runQuery(
-                        database.parseStatement(query.sql(), query.parameters()),
-                        query.parameters())));
+        GroupReader.callQuery(
+            initialState,
+            () ->
+                indexBuilder.callWithIndexes(
+                    () -> querySnapshot(snapshot, query), this::advanceSnapshot));
     readBytes += estimateBytes(List.of(query.sql())) + estimateBytes(query.parameters());
     result.rows().forEach(row -> readBytes += estimateBytes(row.getValues()));
     if (readBytes <= MAX_RETAINED_BYTES) {
@@ -71,20 +76,42 @@ public final class ReadTransaction implements AutoCloseable {
 
   /** Throws unless each query so far has the same result in {@code transaction}. */
   void validateReads(EngineTransaction transaction) {
+    validateReads(
+        transaction.getCatalog(),
+        query -> transaction.execute(query.sql(), query.parameters().toArray()));
+  }
+
+  private void validateReads(Catalog catalog, Function<SqlStatement, QueryResult> runQuery) {
     if (readBytes > MAX_RETAINED_BYTES
-        || (hasReadCatalog && !snapshot.catalog().toSql().equals(transaction.getCatalog().toSql()))
-        || !reads.stream().allMatch(read -> hasSameResult(read, transaction))) {
+        || (hasReadCatalog && !snapshot.catalog().toSql().equals(catalog.toSql()))
+        || !reads.stream().allMatch(read -> hasSameResult(read, runQuery))) {
       throw new BusyException(
           "Another commit conflicts with what this transaction has read; roll back and run it again");
     }
   }
 
-  private static boolean hasSameResult(Read read, EngineTransaction transaction) {
+  /** Continues on the latest committed state, or throws if the results so far are outdated. */
+  private void advanceSnapshot() {
+    ReadSnapshot latest = database.openReadSnapshot();
     try {
-      return transaction
-          .execute(read.query().sql(), read.query().parameters().toArray())
-          .rows()
-          .equals(read.result().rows());
+      validateReads(latest.catalog(), query -> querySnapshot(latest, query));
+    } catch (RuntimeException e) {
+      latest.close();
+      throw e;
+    }
+    snapshot.close();
+    snapshot = latest;
+  }
+
+  private QueryResult querySnapshot(ReadSnapshot source, SqlStatement query) {
+    return GroupReader.toQueryResult(
+        source.runQuery(
+            database.parseStatement(query.sql(), query.parameters()), query.parameters()));
+  }
+
+  private static boolean hasSameResult(Read read, Function<SqlStatement, QueryResult> runQuery) {
+    try {
+      return runQuery.apply(read.query()).rows().equals(read.result().rows());
     } catch (InvalidSqlException e) {
       // The other commit has dropped a definition.
       return false;

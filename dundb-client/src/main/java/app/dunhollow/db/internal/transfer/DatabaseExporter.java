@@ -11,6 +11,7 @@ import app.dunhollow.db.tables.schema.TableConstraint;
 import app.dunhollow.db.tables.schema.UniqueKey;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.storage.RowCursor;
+import app.dunhollow.db.tables.storage.SearchIndexes;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import app.dunhollow.db.tables.storage.SqlErrors;
 import app.dunhollow.db.tables.storage.TableStore;
@@ -80,8 +81,7 @@ public final class DatabaseExporter {
       if (definition instanceof Definition.Trigger
           && new SqlGuard(source.getCatalog()).isSafe(definition)) {
         executeStatement(target, definition.toSql());
-      } else if (definition instanceof Definition.SearchIndex
-          && source.getConnection().hasObject(definition)) {
+      } else if (definition instanceof Definition.SearchIndex && isUsable(source, definition)) {
         executeStatement(
             target,
             String.format(
@@ -117,12 +117,18 @@ public final class DatabaseExporter {
     }
     // The catalog also has the indexes that a merge skipped, because their table lacks a column.
     for (Definition definition : source.getCatalog().getIndexesAndViews()) {
-      if (source.getConnection().hasObject(definition)) {
+      if (isUsable(source, definition)) {
         definitions.add(
             violatedIndexes.contains(definition) ? definition.toStorageSql() : definition.toSql());
       }
     }
     return definitions;
+  }
+
+  private static boolean isUsable(TableStore source, Definition definition) {
+    return definition instanceof Definition.SearchIndex index
+        ? SearchIndexes.isUsable(source.getCatalog(), index)
+        : source.getConnection().hasObject(definition);
   }
 
   /** SQLite cannot suspend NOT NULL, so a column in which a merge left a NULL loses it. */

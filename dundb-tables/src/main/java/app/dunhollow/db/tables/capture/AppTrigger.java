@@ -14,6 +14,7 @@ import app.dunhollow.db.tables.schema.InsertRewriter;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.sql.TokenStream;
+import app.dunhollow.db.tables.storage.SearchIndexes;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,7 +86,13 @@ final class AppTrigger {
         connection.execute(sql);
       }
       String call = "INSERT INTO " + view + " SELECT " + String.join(", ", arguments);
-      connection.checkCompiles("INSERT INTO " + view + " DEFAULT VALUES");
+      SearchIndexes.callWithIndexes(
+          connection,
+          catalog,
+          () -> {
+            connection.checkCompiles("INSERT INTO " + view + " DEFAULT VALUES");
+            return true;
+          });
       return call
           + condition
           + "SELECT RAISE(IGNORE) WHERE "

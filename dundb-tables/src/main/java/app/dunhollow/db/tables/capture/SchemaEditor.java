@@ -313,6 +313,8 @@ final class SchemaEditor {
     for (SchemaChange change : changes) {
       if (!change.dropped()) {
         checkCompiled(change.definition());
+        SearchIndexes.buildIndex(
+            store.getConnection(), store.getCatalog(), change.definition().name());
       }
     }
   }

@@ -7,6 +7,7 @@ import app.dunhollow.db.tables.query.StatementResult;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.storage.MemoryBudget;
+import app.dunhollow.db.tables.storage.SearchIndexes;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import app.dunhollow.db.tables.storage.SqlErrors;
 import app.dunhollow.db.tables.storage.TableStore;
@@ -104,8 +105,17 @@ final class StatementRunner {
         };
     try {
       return StatementResult.readFrom(
-          UserExecution.startCheckedStatement(
-              connection, statement, checked, parameters, store.getCatalog(), prepareRestart),
+          SearchIndexes.callWithIndexes(
+              connection,
+              store.getCatalog(),
+              () ->
+                  UserExecution.startCheckedStatement(
+                      connection,
+                      statement,
+                      checked,
+                      parameters,
+                      store.getCatalog(),
+                      prepareRestart)),
           !statement.isQuery(),
           memory);
     } finally {

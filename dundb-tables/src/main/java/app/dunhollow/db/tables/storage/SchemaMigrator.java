@@ -75,7 +75,6 @@ final class SchemaMigrator {
     }
     connection.queryRows(objectsSql).forEach(object -> missingSql.remove((String) object.get(0)));
     missingSql.forEach(this::createIfValid);
-    SearchIndexes.createMissingIndexes(connection, newCatalog);
   }
 
   /** Appends columns without writing a row; returns false if the table differs in another way. */

@@ -8,11 +8,14 @@ import app.dunhollow.db.tables.sql.Names;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Creates and drops the FTS5 tables of a catalog, which stored triggers keep equal to their content
- * tables.
+ * Builds and drops the FTS5 tables of a catalog, which stored triggers keep equal to their content
+ * tables. A merge builds none. An index does not exist in SQLite until it is complete, so a
+ * statement that needs it fails to compile, and runs again after the build. See
+ * journal/search-indexes.md.
  */
 public final class SearchIndexes {
   /** The rows whose entries each event replaces. */
@@ -69,17 +72,64 @@ public final class SearchIndexes {
           || !describeTable(oldCatalog, index).equals(describeTable(newCatalog, index))) {
         ROWS_BY_EVENT
             .keySet()
-            .forEach(event -> connection.execute("DROP TRIGGER " + toTriggerName(index, event)));
-        connection.execute("DROP TABLE " + Names.quote(index.name()));
+            .forEach(
+                event ->
+                    connection.execute("DROP TRIGGER IF EXISTS " + toTriggerName(index, event)));
+        connection.execute("DROP TABLE IF EXISTS " + Names.quote(index.name()));
       }
     }
   }
 
-  static void createMissingIndexes(SqlConnection connection, Catalog catalog) {
+  /**
+   * Returns the index of {@code catalog} whose absence has caused {@code failure}, or throws that.
+   */
+  public static Definition.SearchIndex getMissingIndex(
+      Catalog catalog, InvalidSqlException failure) {
+    String message = Names.normalize(failure.getMessage());
     for (Definition.SearchIndex index : listUsableIndexes(catalog)) {
-      if (!connection.hasObject(index)) {
-        createIndex(connection, index, catalog.getTable(index.table()));
+      String name = Names.normalize(index.name());
+      if (message.equals("no such table: " + name)
+          || message.equals("no such table: main." + name)) {
+        return index;
       }
+    }
+    throw failure;
+  }
+
+  /**
+   * Calls {@code statement} on the writing {@code connection}, and builds the indexes that it
+   * needs.
+   */
+  public static <T> T callWithIndexes(
+      SqlConnection connection, Catalog catalog, Supplier<T> statement) {
+    while (true) {
+      try {
+        return statement.get();
+      } catch (InvalidSqlException e) {
+        if (!buildIndex(connection, catalog, getMissingIndex(catalog, e).name())) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns false if {@code name} is not a usable index of {@code catalog}, or is already built.
+   */
+  public static boolean buildIndex(SqlConnection connection, Catalog catalog, String name) {
+    connection.setLengthLimit(Integer.MAX_VALUE);
+    if (!(catalog.findDefinition(name) instanceof Definition.SearchIndex index)
+        || !isUsable(catalog, index)
+        || connection.hasObject(index)) {
+      return false;
+    }
+    try {
+      createIndex(connection, index, catalog.getTable(index.table()));
+      return true;
+    } catch (RuntimeException | Error e) {
+      // No commit may contain an incomplete index.
+      connection.markAborted();
+      throw e;
     }
   }
 
@@ -124,7 +174,7 @@ public final class SearchIndexes {
     return indexes;
   }
 
-  private static boolean isUsable(Catalog catalog, Definition.SearchIndex index) {
+  public static boolean isUsable(Catalog catalog, Definition.SearchIndex index) {
     try {
       checkIndex(catalog, index);
       return true;
