@@ -1,12 +1,68 @@
 package app.dunhollow.db.replication;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How soon members converge on other links after a silent cut of their upstream. */
 class FailoverTest {
+  @Test
+  void nextHostSendsTheMissedEntriesInItsFirstAnswer() {
+    TestGroup group = new TestGroup(3, 900);
+    TestMachine member = group.addMember();
+    group.partition(List.of(member), List.of(group.hosts.get(0), group.founder));
+    group.founder.writeRow("row");
+
+    group.assertWithin(5_000, () -> member.getStatus().connectedPeerCount() == 0);
+
+    group.assertConvergence(2_000, List.of(group.founder, member));
+  }
+
+  @Test
+  void peersBehindOneWayLinksDoNotDelayABacklogInTurn() {
+    TestGroup group = new TestGroup(1, 50);
+    List<TestMachine> members = group.addMembers(4);
+    TestMachine host = group.hosts.get(0);
+    TestMachine receiver = members.get(0);
+    List<TestMachine> holders = members.subList(1, 4);
+    group.founder.powerOff();
+    group.partition(List.of(host, receiver), holders);
+    group.waitUntilQuiet();
+    holders.get(0).writeRows("row", 30, 10_000);
+    group.waitUntilQuiet();
+
+    holders.subList(1, 3).forEach(holder -> group.getLink(holder, host).heal());
+    group.scheduler.advanceTime(2_100);
+    group.getLink(holders.get(0), host).heal();
+    group.getLink(host, holders.get(0)).heal();
+
+    group.assertConvergence(3_000, List.of(receiver, holders.get(0)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void membersThatDialedEachOtherSendALargeCommitOnce(boolean fromFounder) {
+    TestGroup group = new TestGroup(0, 900);
+    TestMachine member = group.addMember();
+    TestMachine sender = fromFounder ? group.founder : member;
+    TestMachine receiver = fromFounder ? member : group.founder;
+    group.partition(List.of(sender), List.of(receiver));
+    group.waitUntilQuiet();
+    group.network.healAllLinks();
+    group.scheduler.advanceTime(5_000);
+    long initialBytes = receiver.getReceivedBytes(sender);
+
+    sender.writeRows("row", 1, 20_000);
+
+    group.waitUntilQuiet();
+    assertThat(receiver.getReceivedBytes(sender) - initialBytes).isBetween(20_000L, 25_000L);
+  }
+
   @Test
   void idleDeviceThatFindsNoUpstreamSearchesAllMembers() {
     TestGroup group = new TestGroup(1, 50);

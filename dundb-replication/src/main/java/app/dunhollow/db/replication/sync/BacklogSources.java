@@ -185,6 +185,8 @@ final class BacklogSources {
       Backlog backlog = entry.getValue();
       if (!backlog.selected
           && canBeSource(entry.getKey())
+          && (entry.getKey().getChannel().isBidirectional()
+              || entry.getKey().isAwaitingConfirmation())
           && isWorthReceiving(entry.getKey(), backlog, expectedSequences)) {
         backlog.selected = true;
         soleAuthorCount +=

@@ -30,11 +30,9 @@ final class DeviceTopology extends Topology {
   private static final long OTHER_HOSTS_DELAY_MILLIS = 500;
   private static final long MEMBERS_DELAY_MILLIS = 2_000;
   private static final long SLOWEST_CONNECT_MILLIS = 4_000;
-  private static final long STABLE_UPSTREAM_MILLIS = 10_000;
-  private static final long SWITCH_DELAY_MILLIS = 1_000;
 
   /** Dials of one round are answered within about this time of each other. */
-  static final long SHORT_SWITCH_DELAY_MILLIS = 200;
+  static final long SWITCH_DELAY_MILLIS = 200;
 
   /** After a heal, both ends find their common upstream and announce it within this time. */
   private static final long BRIDGE_DELAY_MILLIS = 2_200;
@@ -54,7 +52,6 @@ final class DeviceTopology extends Topology {
   private boolean hadUpstream;
   private boolean settled;
   private boolean relievingFounder;
-  private long upstreamSinceMillis;
   private long settledMillis;
 
   private long switchMillis = Long.MAX_VALUE;
@@ -67,7 +64,6 @@ final class DeviceTopology extends Topology {
     history = new UpstreamHistory(context);
     memberSelector = new MemberSelector(context, rankOrder, tree, history);
     startMillis = context.getNowMillis();
-    upstreamSinceMillis = startMillis;
     settledMillis = startMillis;
   }
 
@@ -178,9 +174,6 @@ final class DeviceTopology extends Topology {
       switchMillis = Long.MAX_VALUE;
     }
     upstream = donor != null ? donor : sessionsByPeer.get(best);
-    if (upstream != previous) {
-      upstreamSinceMillis = context.getNowMillis();
-    }
     Route.Builder route = Route.newBuilder().setInstance(getSelf().instance());
     if (upstream != null) {
       route.setUpstream(getHub().id().bytes()).setUpstreamInstance(getHub().instance());
@@ -190,20 +183,14 @@ final class DeviceTopology extends Topology {
   }
 
   /**
-   * When a long partition heals, the dials succeed in random order within one dial interval. A
-   * switch to each better peer in turn would transfer the backlog each time.
+   * When a long partition heals, the dials succeed in random order. A switch to each better peer in
+   * turn would transfer the backlog each time.
    */
   private boolean isWaitingForBetterPeer(MachineId best) {
-    boolean stable =
-        (upstream == null || !upstream.getChannel().isClosed())
-            && context.getNowMillis() - upstreamSinceMillis > STABLE_UPSTREAM_MILLIS;
     if (context.dials.keySet().stream().noneMatch(peer -> outranks(peer, best))) {
       return false;
     }
-    switchMillis =
-        Math.min(
-            switchMillis,
-            context.getNowMillis() + (stable ? SWITCH_DELAY_MILLIS : SHORT_SWITCH_DELAY_MILLIS));
+    switchMillis = Math.min(switchMillis, context.getNowMillis() + SWITCH_DELAY_MILLIS);
     return !context.isDue(switchMillis);
   }
 

@@ -127,7 +127,7 @@ final class HoldingsDescriber {
    * Returns whether the group has just been opened. Those reconnects are frequent, so they save
    * bytes. Later ones follow a fault, so they save round trips.
    */
-  private boolean isStarting() {
+  boolean isStarting() {
     return clock.getMonotonicMillis() < startupEndMillis;
   }
 

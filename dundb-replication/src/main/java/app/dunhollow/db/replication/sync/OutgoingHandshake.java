@@ -20,6 +20,9 @@ final class OutgoingHandshake implements ChannelHandler {
   /** Stale holdings are safe, but hide new entries from the peer and make it resend others. */
   private static final long REFRESH_INTERVAL_MILLIS = 500;
 
+  /** Covers the first attempt over UDP and over TCP at 900 ms. */
+  private static final long FAILOVER_MILLIS = 2_500;
+
   private static final long INITIAL_BACKOFF_MILLIS = 250;
   private static final int MAX_BACKOFF_EXPONENT = 8;
 
@@ -75,7 +78,7 @@ final class OutgoingHandshake implements ChannelHandler {
 
   void refreshOpeningMessage() {
     if ((state.getLog().getEnd() != describedLogEnd && context.isDue(refreshMillis))
-        || (!openingMessage.getState().getHoldings().hasFrontierHash() && isFallbackHost())) {
+        || (!openingMessage.getState().getHoldings().hasFrontierHash() && sendsOnlyHash())) {
       openingMessage = createOpeningMessage();
     }
   }
@@ -122,16 +125,24 @@ final class OutgoingHandshake implements ChannelHandler {
                 last.toBuilder().setHoldings(context.holdings.describeForOlderPeer(peer.id()))));
   }
 
-  /**
-   * A fallback host gets only a hash, so that it does not repeat what the expected upstream sends.
-   */
   private Holdings.Builder describeHoldings() {
     if (route.getActive()) {
       return context.holdings.describeChanges(peer.id());
     }
-    return isFallbackHost() || isFallbackMember()
+    return sendsOnlyHash()
         ? context.holdings.describeByHash()
         : context.holdings.describeBriefly(peer.id());
+  }
+
+  /**
+   * A fallback gets only a hash, so that it does not repeat the backlog that the expected upstream
+   * sends after an outage. Directly after a fault there is little backlog, and no time to spare.
+   */
+  private boolean sendsOnlyHash() {
+    return (isFallbackHost() || isFallbackMember())
+        && (context.holdings.isStarting()
+            || !context.holdings.isFrontierSmall()
+            || context.isDue(startMillis + FAILOVER_MILLIS));
   }
 
   /** The upstream in {@link #route} may have been lost since the dial began. */

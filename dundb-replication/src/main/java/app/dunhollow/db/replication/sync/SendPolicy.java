@@ -98,8 +98,16 @@ final class SendPolicy {
             .anyMatch(
                 other ->
                     other.getPeerInstance().equals(session.getPeerInstance())
-                        && other.getSender().getPosition() > sender.getPosition()
-                        && other.getSendPolicy().targetPosition >= endPosition)
+                        && other != session
+                        && (isSendingAll(other)
+                            || (other.getSender().getPosition() > sender.getPosition()
+                                && other.getSendPolicy().targetPosition >= endPosition)))
         && sender.estimateBacklogBytes(endPosition) > MAX_UNLIMITED_BYTES;
+  }
+
+  private static boolean isSendingAll(Session session) {
+    return session.isUsable()
+        && session.getSendPolicy().sending
+        && session.getSendPolicy().limit == NO_LIMIT;
   }
 }

@@ -21,6 +21,9 @@ final class Session implements ChannelHandler {
   /** The route of a joiner, which announces none until it has synced. */
   static final Route ACTIVE_ROUTE = Route.newBuilder().setNeeded(true).setActive(true).build();
 
+  /** One round trip at 900 ms. */
+  private static final long CONFIRMATION_MILLIS = 2_000;
+
   private final SyncContext context;
   private final Channel channel;
   private final MachineId peer;
@@ -138,6 +141,11 @@ final class Session implements ChannelHandler {
   /** Returns whether the topology may rely on this session. */
   boolean isUsable() {
     return trusted && channel.isBidirectional();
+  }
+
+  /** Returns whether this session is too new to have shown that both directions work. */
+  boolean isAwaitingConfirmation() {
+    return !context.isDue(startMillis + CONFIRMATION_MILLIS);
   }
 
   boolean isPeerHost() {

@@ -186,7 +186,7 @@ final class StateExchange {
                 other ->
                     other.getRoute().getActive() && !other.isCaughtUp() && isInSyncWithPeer(other))
         || (context.dials.values().stream().anyMatch(OutgoingHandshake::isActive)
-            && !context.isDue(session.getStartMillis() + DeviceTopology.SHORT_SWITCH_DELAY_MILLIS));
+            && !context.isDue(session.getStartMillis() + DeviceTopology.SWITCH_DELAY_MILLIS));
   }
 
   /** Returns whether {@code other} will bring what this session's peer holds. */

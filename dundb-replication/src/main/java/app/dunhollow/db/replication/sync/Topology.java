@@ -14,9 +14,6 @@ abstract class Topology {
   /** Limits the rate of streams to a peer that closes them at once. */
   private static final long MIN_DIAL_INTERVAL_MILLIS = 1_000;
 
-  /** One round trip at 900 ms. */
-  private static final long CONFIRMATION_MILLIS = 2_000;
-
   final SyncContext context;
 
   Topology(SyncContext context) {
@@ -78,9 +75,6 @@ abstract class Topology {
   /** A donor would otherwise dial each joiner, whose session is about to become usable. */
   private boolean isAwaitingConfirmation(MachineId peer) {
     return context.sessions.stream()
-        .anyMatch(
-            session ->
-                session.getPeer().equals(peer)
-                    && !context.isDue(session.getStartMillis() + CONFIRMATION_MILLIS));
+        .anyMatch(session -> session.getPeer().equals(peer) && session.isAwaitingConfirmation());
   }
 }
