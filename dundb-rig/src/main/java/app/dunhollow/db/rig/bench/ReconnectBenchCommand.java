@@ -4,6 +4,7 @@ import static app.dunhollow.db.rig.cluster.OptionChecks.requireAtLeast;
 
 import app.dunhollow.db.core.files.Directories;
 import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.rig.cluster.ChildProcess;
 import app.dunhollow.db.rig.cluster.EmulatedDevice;
 import app.dunhollow.db.rig.cluster.LinkOptions;
 import app.dunhollow.db.rig.cluster.Tasks;
@@ -61,6 +62,7 @@ final class ReconnectBenchCommand implements Callable<Integer> {
       Distribution emptyReconnectBytes,
       Distribution propagationExcessMillis,
       Distribution addressChangeExcessMillis,
+      Distribution hostCpuMillis,
       List<String> failures)
       implements Report {
     @Override
@@ -73,7 +75,8 @@ final class ReconnectBenchCommand implements Callable<Integer> {
           catchUpBytes.formatLine("catch-up bytes", 0),
           emptyReconnectBytes.formatLine("bytes with nothing missed", 0),
           propagationExcessMillis.formatLine("propagation - delay (ms)", 1),
-          addressChangeExcessMillis.formatLine("new address - 1 RTT (ms)", 1));
+          addressChangeExcessMillis.formatLine("new address - 1 RTT (ms)", 1),
+          hostCpuMillis.formatLine("host CPU / reconnect (ms)", 1));
     }
   }
 
@@ -115,8 +118,12 @@ final class ReconnectBenchCommand implements Callable<Integer> {
   private final List<Sample> propagations = new ArrayList<>();
   private final List<Sample> addressChanges = new ArrayList<>();
 
+  /** For each heal, the CPU time of all hosts per member. */
+  private final List<Double> hostCpuMillis = new ArrayList<>();
+
   private record Setup(
       EmulatedNetwork network,
+      List<ChildProcess> hosts,
       NotesGroup group,
       EmulatedDevice writer,
       List<EmulatedDevice> members) {
@@ -176,12 +183,18 @@ final class ReconnectBenchCommand implements Callable<Integer> {
         testbed.startDeviceProcesses("member", memberCount, DEVICES_PER_PROCESS, List.of());
     group.addMembers(members, random);
     group.watchDevices(members);
-    return new Setup(testbed.getNetwork(), group, writer, members);
+    return new Setup(
+        testbed.getNetwork(),
+        testbed.getHosts().stream().map(Testbed.Server::process).toList(),
+        group,
+        writer,
+        members);
   }
 
   /** Replaces the samples by those of {@code count} new rounds. */
   private void runRounds(Setup setup, int count) {
-    List.of(catchUps, emptyReconnects, propagations, addressChanges).forEach(List::clear);
+    List.of(catchUps, emptyReconnects, propagations, addressChanges, hostCpuMillis)
+        .forEach(List::clear);
     for (int round = 0; round < count; round++) {
       catchUps.addAll(measureReconnects(setup, missedCommitCount));
       emptyReconnects.addAll(measureReconnects(setup, 0));
@@ -207,12 +220,20 @@ final class ReconnectBenchCommand implements Callable<Integer> {
     }
     setup.members().forEach(member -> pollCaughtUp(member, groupId, false));
     Tasks.sleepUntil(healNanos);
+    CpuMeter hostCpu = new CpuMeter(setup.hosts());
+    hostCpu.start();
     machines.forEach(EmulatedMachine::resetCounters);
     long startNanos = System.nanoTime();
     partition.cancel();
-    return Tasks.mapInParallel(
-        memberCount,
-        index -> measureCatchUp(setup.group(), setup.members().get(index), startNanos));
+    List<Sample> samples =
+        Tasks.mapInParallel(
+            memberCount,
+            index -> measureCatchUp(setup.group(), setup.members().get(index), startNanos));
+    // The hosts have yet to receive the members' confirmations.
+    Tasks.sleep(Duration.ofMillis(linkOptions.getProfile().delay().maxMillis() + 100L));
+    hostCpu.stop();
+    hostCpuMillis.add(hostCpu.getMillisPer(memberCount));
+    return samples;
   }
 
   /** Polls the plain status, because a request that waits for it causes traffic of its own. */
@@ -293,6 +314,7 @@ final class ReconnectBenchCommand implements Callable<Integer> {
         Distribution.of(emptyReconnects, sample -> (double) sample.byteCount()),
         Distribution.of(propagations, Sample::getExcessMillis),
         Distribution.of(addressChanges, Sample::getExcessMillis),
+        Distribution.of(hostCpuMillis, Double::doubleValue),
         failures);
   }
 }
