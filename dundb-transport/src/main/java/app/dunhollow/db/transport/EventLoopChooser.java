@@ -7,25 +7,24 @@ import java.util.List;
 
 /**
  * Assigns sockets to event loops. Sockets that open at a low rate share a loop, so that a fan-out
- * to all of them wakes one thread once. At a high rate the loops take turns. See
- * journal/classroom-cpu.md.
+ * to all of them wakes one thread once, as do the keepalives of a device. At a high rate the loops
+ * take turns. See journal/classroom-cpu.md.
  */
 final class EventLoopChooser implements EventExecutorChooser {
   /** One packet to each of this many sockets occupies a loop for about 5 ms. */
   static final int MAX_CONSECUTIVE_SOCKETS = 256;
 
-  /** A socket that opens sooner after the previous one could wait for its setup. */
-  static final long MIN_INTERVAL_MILLIS = 2;
+  /** More sockets than this in one {@link #BURST_MILLIS} could wait for each other's setup. */
+  static final int MAX_BURST_SOCKETS = 32;
 
-  /** A host's first sockets lead to the other hosts and are its busiest, so they take turns. */
-  static final int INITIAL_SOCKET_COUNT = 64;
+  private static final long BURST_MILLIS = 250;
 
   private final List<EventExecutor> loops;
   private final Clock clock;
   private int loopIndex;
   private int socketCount;
-  private long totalSocketCount;
-  private long busyUntilMillis = Long.MIN_VALUE;
+  private int burstSocketCount;
+  private long burstEndMillis = Long.MIN_VALUE;
 
   EventLoopChooser(List<EventExecutor> loops, Clock clock) {
     this.loops = loops;
@@ -34,14 +33,18 @@ final class EventLoopChooser implements EventExecutorChooser {
 
   @Override
   public synchronized EventExecutor next() {
-    boolean initial = ++totalSocketCount <= INITIAL_SOCKET_COUNT;
     long nowMillis = clock.getMonotonicMillis();
-    if (initial || nowMillis < busyUntilMillis || socketCount == MAX_CONSECUTIVE_SOCKETS) {
+    if (nowMillis >= burstEndMillis) {
+      burstEndMillis = nowMillis + BURST_MILLIS;
+      burstSocketCount = 0;
+    }
+    if (burstSocketCount == MAX_BURST_SOCKETS || socketCount == MAX_CONSECUTIVE_SOCKETS) {
       loopIndex = (loopIndex + 1) % loops.size();
       socketCount = 0;
+      burstSocketCount = 0;
     }
     socketCount++;
-    busyUntilMillis = nowMillis + MIN_INTERVAL_MILLIS;
+    burstSocketCount++;
     return loops.get(loopIndex);
   }
 }

@@ -4,6 +4,7 @@ import app.dunhollow.db.Device;
 import app.dunhollow.db.cli.ApiUrlFile;
 import app.dunhollow.db.cli.DataDirectoryOption;
 import app.dunhollow.db.server.command.HttpOption;
+import app.dunhollow.db.server.command.HttpThreads;
 import app.dunhollow.db.server.command.NetworkOptions;
 import app.dunhollow.db.server.command.ServerCommand;
 import app.dunhollow.db.server.node.ApiServer;
@@ -28,7 +29,12 @@ public final class NodeCommand extends ServerCommand {
     Path directory = dataDirectory.getPath();
     Device device = closeOnStop(network.createBuilder(directory, 0).open());
     ApiServer server =
-        closeOnStop(new ApiServer(address, ApiToken.loadOrCreate(directory), Map.of("", device)));
+        closeOnStop(
+            new ApiServer(
+                address,
+                HttpThreads.createEventLoops(),
+                ApiToken.loadOrCreate(directory),
+                Map.of("", device)));
     server.startWarmUp();
     closeOnStop(new ApiUrlFile(directory, server.getLocalUrl()));
     return "http=%s device=%s addresses=%s"

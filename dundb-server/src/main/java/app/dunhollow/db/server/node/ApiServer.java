@@ -3,6 +3,7 @@ package app.dunhollow.db.server.node;
 import app.dunhollow.db.Device;
 import app.dunhollow.db.Group;
 import app.dunhollow.db.server.node.http.HttpServer;
+import io.netty.channel.EventLoopGroup;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -17,13 +18,18 @@ public final class ApiServer implements AutoCloseable {
   /**
    * Starts to serve at {@code address}, whose port may be 0.
    *
+   * @param threads NIO event loops, which {@link #close} shuts down
    * @param devicesByPrefix the devices by the path that precedes {@code /v1}, such as "" or
    *     "/devices/0"; the caller closes them after this server
    * @throws app.dunhollow.db.error.InvalidRequestException if the address cannot be bound
    */
-  public ApiServer(InetSocketAddress address, ApiToken token, Map<String, Device> devicesByPrefix) {
+  public ApiServer(
+      InetSocketAddress address,
+      EventLoopGroup threads,
+      ApiToken token,
+      Map<String, Device> devicesByPrefix) {
     this.token = token;
-    server = new HttpServer(address, new ApiDispatcher(devicesByPrefix, token, pools));
+    server = new HttpServer(address, threads, new ApiDispatcher(devicesByPrefix, token, pools));
   }
 
   /** Returns the bound {@code host:port}. */

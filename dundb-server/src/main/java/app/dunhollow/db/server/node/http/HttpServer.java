@@ -7,13 +7,10 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.handler.timeout.WriteTimeoutHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 
@@ -29,7 +26,6 @@ public final class HttpServer implements AutoCloseable {
   private static final int HEAP_BYTES_PER_BODY_BYTE = 12;
 
   private static final int STALL_TIMEOUT_SECONDS = 30;
-  private static final int NETWORK_THREAD_COUNT = 2;
 
   private final EventLoopGroup threads;
   private final Channel listener;
@@ -37,17 +33,14 @@ public final class HttpServer implements AutoCloseable {
   /**
    * Starts to serve {@code handler} at {@code address}, whose port may be 0.
    *
+   * @param threads NIO event loops, which {@link #close} shuts down
    * @throws InvalidRequestException if the address cannot be bound
    */
-  public HttpServer(InetSocketAddress address, RequestHandler handler) {
+  public HttpServer(InetSocketAddress address, EventLoopGroup threads, RequestHandler handler) {
     BodyBudget budget =
         new BodyBudget(
             Math.max(MAX_BODY_BYTES, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BODY_BYTE));
-    threads =
-        new MultiThreadIoEventLoopGroup(
-            NETWORK_THREAD_COUNT,
-            new DefaultThreadFactory("dundb-http", true),
-            NioIoHandler.newFactory());
+    this.threads = threads;
     ChannelFuture binding =
         new ServerBootstrap()
             .group(threads)
