@@ -383,6 +383,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   }
 
   private void clearTables(Predicate<String> deletesProperty) {
+    versions.endSession();
     uncommitted = true;
     snapshotMerger = null;
     installedTableNames = Set.of();
@@ -440,6 +441,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
 
   @Override
   public void rollback() {
+    versions.endSession();
     snapshotMerger = null;
     connection.rollback();
     try {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.tables.capture.LocalTransaction;
 import app.dunhollow.db.tables.sql.ParsedStatement;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -76,6 +77,13 @@ class MigrationTest extends TwoDeviceFixture {
 
     assertThat(first.query("SELECT score, points FROM tasks ORDER BY id"))
         .isEqualTo("[[1, few], [2, few]]");
+  }
+
+  @Test
+  void onlyMigrationsNeedTheLaterFormats() throws IOException {
+    assertThat(getFormats(first)).containsExactly(4, 2);
+    first.execute("ALTER TABLE tasks DROP points");
+    assertThat(getFormats(first)).containsExactly(5, 3);
   }
 
   @Test

@@ -17,13 +17,15 @@ final class SpecificationFold {
     UPDATE,
     DELETE,
     INSERT_IF_ABSENT,
-    SEED
+    SEED,
+    INCREMENT
   }
 
   /**
    * One change of the row with {@code key}.
    *
-   * @param position its own version, or for a conditional insert the delete that its author saw
+   * @param position its own version, or for a conditional insert the delete that its author saw, or
+   *     for an increment that of the insert of its row
    * @param seenUpdate for a conditional insert, the latest update that its author held
    */
   record Operation(
@@ -49,6 +51,15 @@ final class SpecificationFold {
               version,
               findLatest(history, key, Kind.DELETE),
               findLatest(history, key, Kind.UPDATE));
+      case INCREMENT ->
+          new Operation(
+              kind,
+              key,
+              values,
+              version,
+              Version.max(
+                  findLatest(history, key, Kind.INSERT), findLatest(history, key, Kind.DELETE)),
+              Version.ZERO);
       default -> new Operation(kind, key, values, version, version, Version.ZERO);
     };
   }
@@ -58,6 +69,11 @@ final class SpecificationFold {
         .filter(operation -> operation.key() == key && operation.kind() == kind)
         .map(Operation::version)
         .reduce(Version.ZERO, Version::max);
+  }
+
+  /** Returns the value of a counter in a {@code row} of the fold. */
+  static long getCounter(Map<String, Long> row, String column, long defaultValue) {
+    return row.getOrDefault(column, defaultValue) + row.getOrDefault("sum of " + column, 0L);
   }
 
   static SortedMap<Long, Map<String, Long>> foldOperations(List<Operation> history) {
@@ -72,6 +88,11 @@ final class SpecificationFold {
       long key = operation.key();
       if (operation.kind() == Kind.DELETE) {
         rows.remove(key);
+      } else if (operation.kind() == Kind.INCREMENT) {
+        operation
+            .values()
+            .forEach(
+                (column, amount) -> rows.get(key).merge("sum of " + column, amount, Long::sum));
       } else if (operation.kind() == Kind.UPDATE) {
         if (rows.containsKey(key) && operation.version().isAfter(seenUpdates.get(key))) {
           rows.get(key).putAll(operation.values());

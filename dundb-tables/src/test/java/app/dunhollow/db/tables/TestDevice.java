@@ -14,6 +14,8 @@ import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.storage.SearchIndexes;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,9 +34,24 @@ public final class TestDevice implements AutoCloseable {
   public final List<LocalTransaction.Output> commits = new ArrayList<>();
 
   public TestDevice(Path directory, Environment environment) {
-    id = new MachineId(Bytes.generateRandom(environment.random(), MachineId.LENGTH));
+    this(
+        directory,
+        environment,
+        new MachineId(Bytes.generateRandom(environment.random(), MachineId.LENGTH)));
+  }
+
+  private TestDevice(Path directory, Environment environment, MachineId id) {
+    this.id = id;
     file = directory.resolve(id + ".db");
     database = new GroupDatabase(file, GROUP_ID, id, environment, changes -> {});
+  }
+
+  /** Opens a copy of this device's files, with the same id. */
+  TestDevice createClone(Path directory, Environment environment) throws IOException {
+    for (String name : List.of(id + ".db", id + ".db-wal")) {
+      Files.copy(file.resolveSibling(name), directory.resolve(name));
+    }
+    return new TestDevice(directory, environment, id);
   }
 
   public void runTransaction(Consumer<LocalTransaction> body) {

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
+import app.dunhollow.db.tables.snapshot.TestSnapshot;
+import app.dunhollow.db.tables.snapshot.format.HeaderChunk;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -47,6 +50,13 @@ abstract class TwoDeviceFixture {
 
   static void ensureSchema(TestDevice device, String... statements) {
     device.runTransaction(transaction -> transaction.ensureSchema(List.of(statements)));
+  }
+
+  /** Returns the format of the last payload of {@code device}, and the version of its snapshot. */
+  static List<Integer> getFormats(TestDevice device) throws IOException {
+    return List.of(
+        (int) TestCluster.getLastCommit(device).output().payload().byteAt(0),
+        HeaderChunk.parseFrom(TestSnapshot.build(device, 100).chunks().get(0)).getFormatVersion());
   }
 
   /** Returns the kind and the primary key of each conflict. */

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -102,6 +103,13 @@ final class DeviceDatabase {
       }
     }
     return new DeviceView(writes, tables);
+  }
+
+  /** Returns the {@link MigratedTable} as the next transaction will see it. */
+  Optional<CatalogTable> findMigratedTable() {
+    return database.getUncommittedCatalog().getVisibleTables().stream()
+        .filter(table -> table.getName().startsWith(MigratedTable.NAME_PREFIX))
+        .findFirst();
   }
 
   boolean hasItemColumn(String column) {

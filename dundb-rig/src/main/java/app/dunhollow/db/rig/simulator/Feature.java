@@ -55,6 +55,8 @@ public enum Feature {
   /** Devices sign snapshots that lack rows or have a wrong digest. */
   INVALID_SNAPSHOTS(15),
 
+  /** Writes increment a counter, and rename, alter and rebuild its table. */
+  MIGRATIONS(20),
   /** At the end, an admin deletes the group under faults. */
   DELETION(10);
 

@@ -25,6 +25,10 @@ public enum Invariant {
   CAUSAL_CLOSURE,
   /** No value or deletion survives an edit whose author had seen it, whatever the clocks say. */
   LATER_EDIT_WINS,
+  /** Under any concurrent migrations, one table has the row and the value of each write. */
+  MIGRATIONS_KEEP_WRITES,
+  /** A counter that each write increments equals the number of writes. */
+  INCREMENTS_COUNT_ONCE,
   /** Devices that hold the same writes show the same tables, at any time. */
   EQUAL_WRITES_EQUAL_ROWS,
 

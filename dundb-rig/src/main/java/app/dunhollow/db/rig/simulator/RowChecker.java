@@ -19,8 +19,14 @@ final class RowChecker {
   private final WriteLedger ledger;
   private final Map<History, DeviceView> viewsByHistory = new HashMap<>();
 
+  private boolean hasMigratedTable;
+
   RowChecker(WriteLedger ledger) {
     this.ledger = ledger;
+  }
+
+  void expectMigratedTable() {
+    hasMigratedTable = true;
   }
 
   /**
@@ -38,6 +44,9 @@ final class RowChecker {
     List<Write> held = view.writes().stream().mapToObj(ledger::getWrite).toList();
     List<Write> lateWrites = checkCausalClosure(device, view, held, mayArriveLate);
     checkNotes(device, view, held);
+    if (hasMigratedTable) {
+      MigratedTable.checkView(device, view, lateWrites.size());
+    }
     for (long key = 0; key < Schema.ITEM_COUNT; key++) {
       long itemKey = key;
       if (lateWrites.stream().anyMatch(late -> late.changesItem(itemKey) || late.mayAddColumn())) {

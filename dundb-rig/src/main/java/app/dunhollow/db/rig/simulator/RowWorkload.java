@@ -7,6 +7,7 @@ import app.dunhollow.db.error.PermissionDeniedException;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.internal.engine.CommitReceipt;
 import app.dunhollow.db.replication.JoinState;
+import app.dunhollow.db.tables.schema.CatalogTable;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -56,6 +57,10 @@ final class RowWorkload {
             && !device.hasErasedRows()
             && !device.getDatabase().hasItemColumn(write.column());
     List<String> statements = new ArrayList<>(Schema.formatChange(write, addsColumn));
+    device
+        .getDatabase()
+        .findMigratedTable()
+        .ifPresent(table -> addMigratedChanges(table, write, statements));
     byte[] padding = Bytes.generateRandom(paddingRandom, paddingBytes).toByteArray();
     statements.add(
         "INSERT INTO writes VALUES (%d, X'%s')"
@@ -93,6 +98,17 @@ final class RowWorkload {
           .filter(hash -> !earlierHashes.contains(hash))
           .forEach(hash -> device.group.ledger.recordEntry(write, hash));
     }
+  }
+
+  private void addMigratedChanges(CatalogTable table, Write write, List<String> statements) {
+    List<String> migration =
+        MigratedTable.generateMigration(table, world.findChoices(Feature.MIGRATIONS).orElseThrow());
+    if (!migration.isEmpty()) {
+      world.trace.logEvent(write + " includes " + migration);
+      world.trace.countState(RareState.MIGRATION_ATTEMPTED);
+    }
+    statements.addAll(MigratedTable.formatChanges(table, write));
+    statements.addAll(migration);
   }
 
   private Write generateWrite(DeviceReplica device, DeviceView view) {

@@ -9,6 +9,7 @@ import app.dunhollow.db.replication.ReplicaRouter;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.membership.Founding;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +74,12 @@ final class SimulatedDevice extends SimulatedMachine {
     DeviceReplica founder = addReplica(group);
     world.trace.logEvent(
         founder + " founds a group " + (fleet == null ? "without" : "with") + " hosts");
-    founder.getDatabase().getEngine().foundGroup(founding, "simulated", Schema.FOUNDING_STATEMENTS);
+    List<String> statements = new ArrayList<>(Schema.FOUNDING_STATEMENTS);
+    if (world.features.containsKey(Feature.MIGRATIONS)) {
+      statements.add(MigratedTable.formatFoundingStatement());
+      group.rowChecker.expectMigratedTable();
+    }
+    founder.getDatabase().getEngine().foundGroup(founding, "simulated", statements);
     return group;
   }
 

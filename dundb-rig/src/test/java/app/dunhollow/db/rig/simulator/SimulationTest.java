@@ -27,6 +27,7 @@ class SimulationTest {
         .contains("60 seeds, 0 failed")
         .containsPattern("CRASH_BEFORE_FSYNC +[1-9]")
         .containsPattern("AUTHOR_CHAIN_FORKED +[1-9]")
+        .containsPattern("MIGRATION_ATTEMPTED +[1-9]")
         .containsPattern("SECOND_GROUP_JOINED +[1-9]")
         .containsPattern("REPLICA_ERASED_BY_HOST +[1-9]")
         .containsPattern("CORRUPT_RECORD_REPLACED +[1-9]")

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.tables.merge.RowUpdate;
 import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.Cell;
+import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
@@ -128,7 +129,8 @@ final class CopyDifferences {
     Map<String, Cell> cells = new HashMap<>(held.cells());
     cells.keySet().retainAll(changedIds);
     Version version = createSuccessor.apply(new RowState(held.base(), cells).getHighestVersion());
-    changedIds.forEach(id -> cells.put(id, new Cell(version, values.get(id))));
+    changedIds.forEach(
+        id -> cells.put(id, new Cell(version, Increments.subtractSum(held, id, values.get(id)))));
     return cells.isEmpty()
         ? null
         : new RowUpdate(

@@ -155,7 +155,8 @@ final class PendingChanges {
                 writer -> {
                   // A row can have taken the row number of another, so all deletions come first.
                   rows.forEach(row -> row.deleteMovedMetadata(writer));
-                  rows.forEach(row -> updates.accept(row.saveChange(table, version, writer)));
+                  rows.forEach(
+                      row -> updates.accept(row.saveChange(table, versions, version, writer)));
                 }));
   }
 
@@ -219,7 +220,7 @@ final class PendingChanges {
     if (replacesRow) {
       event.table().getValueColumns().forEach(column -> columns.add(column.id()));
     } else if (event.operation() == ChangeRecorder.INSERTED) {
-      row.recordInsert(event.statement().insertsIfAbsent());
+      row.recordInsert(event);
     }
     row.recordValues(event, columns);
   }

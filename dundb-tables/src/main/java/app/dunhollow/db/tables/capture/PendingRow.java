@@ -3,9 +3,12 @@ package app.dunhollow.db.tables.capture;
 import app.dunhollow.db.tables.merge.RowUpdate;
 import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.Cell;
+import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.schema.Column;
+import app.dunhollow.db.tables.storage.RowChecksums;
 import app.dunhollow.db.tables.storage.RowWriter;
 import app.dunhollow.db.tables.storage.TableRows;
 import com.google.protobuf.ByteString;
@@ -13,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,6 +48,9 @@ final class PendingRow {
 
   private int initialChecksum;
 
+  /** The latest insert, if the table has a counter. */
+  private @Nullable RowEvent insertEvent;
+
   PendingRow(RowEvent firstEvent) {
     table = firstEvent.table();
     key = firstEvent.key();
@@ -64,8 +71,14 @@ final class PendingRow {
     return fingerprints;
   }
 
-  void recordInsert(boolean ifAbsent) {
-    kind = ifAbsent && kind == Base.Kind.NONE ? Base.Kind.INSERT_IF_ABSENT : Base.Kind.INSERT;
+  void recordInsert(RowEvent event) {
+    kind =
+        event.statement().insertsIfAbsent() && kind == Base.Kind.NONE
+            ? Base.Kind.INSERT_IF_ABSENT
+            : Base.Kind.INSERT;
+    if (table.hasCounters()) {
+      insertEvent = event;
+    }
   }
 
   void recordValues(RowEvent event, Collection<String> columns) {
@@ -112,7 +125,7 @@ final class PendingRow {
   }
 
   /** Stores the metadata of the change at {@code version}, and returns that change. */
-  RowUpdate saveChange(TableRows rows, Version version, RowWriter writer) {
+  RowUpdate saveChange(TableRows rows, VersionSource versions, Version version, RowWriter writer) {
     RowState held = decodeHeldState(rows);
     if (kind == Base.Kind.INSERT_IF_ABSENT && held.isVisible()) {
       // A drop hides the held row, to which an insert-if-absent could yield.
@@ -120,15 +133,6 @@ final class PendingRow {
     }
     Map<String, @Nullable Object> values = new LinkedHashMap<>();
     Map<String, Cell> cells = new LinkedHashMap<>();
-    for (int index = 0; kind != Base.Kind.DELETE && index < row.size(); index++) {
-      String column = table.getStoredColumns().get(index).id();
-      if (kind != Base.Kind.INSERT
-          && updatedColumns.contains(table.getValueColumns().get(index).id())) {
-        cells.put(column, new Cell(version, row.get(index)));
-      } else if (kind != Base.Kind.NONE) {
-        values.put(column, row.get(index));
-      }
-    }
     Base base =
         switch (kind) {
           case INSERT -> Base.forInsert(version, values);
@@ -137,6 +141,31 @@ final class PendingRow {
               new Base(kind, held.base().anchor(), version, held.getHighestVersion(), values);
           default -> Base.NONE;
         };
+    // Has the increments that will count.
+    RowState target = new RowState(kind == Base.Kind.NONE ? held.base() : base, held.cells());
+    Map<String, Long> amounts = new HashMap<>();
+    for (int index = 0; kind != Base.Kind.DELETE && index < row.size(); index++) {
+      String column = table.getStoredColumns().get(index).id();
+      Object value = row.get(index);
+      Long initialCount = findInitialCount(rows, held, index);
+      if (initialCount != null && value instanceof Long count && !count.equals(initialCount)) {
+        amounts.put(column, count - initialCount);
+        value = initialCount;
+      }
+      value = Increments.subtractSum(target, column, value);
+      if (initialCount == null
+          && kind != Base.Kind.INSERT
+          && updatedColumns.contains(table.getValueColumns().get(index).id())) {
+        cells.put(column, new Cell(version, value));
+      } else if (kind != Base.Kind.NONE) {
+        values.put(column, value);
+      }
+    }
+    if (!amounts.isEmpty()) {
+      cells.put(
+          Increments.COLUMN_ID,
+          Increments.createCell(target, version, versions.getSessionId(), amounts));
+    }
     RowState change = new RowState(base, cells);
     writer.writeMetadata(key, rowNumber, held.merge(change), initialChecksum);
     // Lets the values be collected while the payload grows.
@@ -146,5 +175,23 @@ final class PendingRow {
         key,
         change,
         listOverwritten(held, kind == Base.Kind.NONE ? cells.keySet() : held.listColumns()));
+  }
+
+  /** Returns the value to which the transaction has added, or null if it assigns the column. */
+  private @Nullable Long findInitialCount(TableRows rows, RowState held, int columnIndex) {
+    Column column = table.getValueColumns().get(columnIndex);
+    if (!column.isCounter() || kind == Base.Kind.INSERT) {
+      return null;
+    }
+    if (insertEvent != null) {
+      return insertEvent.getUpsertedColumns().contains(column.id())
+          ? Long.valueOf(0)
+          : (Long) insertEvent.values().get(columnIndex);
+    }
+    // The hash differs if an earlier release has stored the former value only in the SQLite row.
+    return rows.getShownValue(held, columnIndex) instanceof Long count
+            && RowChecksums.hashValue(count) == initialValueHashes[columnIndex]
+        ? count
+        : null;
   }
 }

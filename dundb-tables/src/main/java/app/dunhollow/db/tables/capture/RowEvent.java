@@ -13,6 +13,7 @@ import app.dunhollow.db.tables.sql.ParsedStatement;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,14 +44,40 @@ record RowEvent(
     }
     ByteString key = RowKeys.encodeKey(keyValues);
     Limits.checkLimit("Primary key size in bytes", key.size(), Limits.MAX_KEY_BYTES);
-    return new RowEvent(
-        statement,
-        event.operation(),
-        table,
-        (Long) requireNonNull(arguments.get(0)),
-        key,
-        event.previousHashes(),
-        arguments.subList(keyEnd, arguments.size()));
+    RowEvent rowEvent =
+        new RowEvent(
+            statement,
+            event.operation(),
+            table,
+            (Long) requireNonNull(arguments.get(0)),
+            key,
+            event.previousHashes(),
+            arguments.subList(keyEnd, arguments.size()));
+    if (table.hasCounters()) {
+      rowEvent.checkCounters();
+    }
+    return rowEvent;
+  }
+
+  private void checkCounters() {
+    for (int index = 0; index < table.getValueColumns().size(); index++) {
+      Column column = table.getValueColumns().get(index);
+      if (column.isCounter()
+          && (operation == ChangeRecorder.INSERTED || hasChanged(index))
+          && !(values.get(index) instanceof Long)) {
+        throw new ConstraintViolationException(
+            "Counter " + table.getName() + "." + column.name() + " needs a 64-bit integer");
+      }
+    }
+  }
+
+  /** Returns the ids of the columns that this event's statement sets as an upsert. */
+  Set<String> getUpsertedColumns() {
+    return statement.kind() == ParsedStatement.Kind.INSERT
+            && !statement.assignedColumns().isEmpty()
+            && Names.normalize(table.getName()).equals(statement.table())
+        ? statement.assignedColumns()
+        : Set.of();
   }
 
   /** Returns whether this is an update that changed the type or the bytes of a value column. */
@@ -65,15 +92,12 @@ record RowEvent(
    * that share a CHECK with them.
    */
   List<String> listUpdatedColumns() {
-    boolean isUpsert =
-        statement.kind() == ParsedStatement.Kind.INSERT
-            && !statement.assignedColumns().isEmpty()
-            && Names.normalize(table.getName()).equals(statement.table());
+    Set<String> upsertedIds = getUpsertedColumns();
     List<String> columnIds = new ArrayList<>();
     List<Column> columns = table.getValueColumns();
     for (int index = 0; index < columns.size(); index++) {
       String columnId = columns.get(index).id();
-      if (hasChanged(index) || (isUpsert && statement.assignedColumns().contains(columnId))) {
+      if (hasChanged(index) || upsertedIds.contains(columnId)) {
         columnIds.add(columnId);
       }
     }

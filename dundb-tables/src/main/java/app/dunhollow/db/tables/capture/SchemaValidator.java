@@ -50,6 +50,11 @@ final class SchemaValidator {
     if (definition instanceof Definition.Table table) {
       table.columns().forEach(column -> checkExpressions(table.name(), column));
       checkSharedChecks(table);
+      for (Column key : table.listKeyColumns()) {
+        if (key.isCounter()) {
+          throw createRefusal(table.name(), key, "a counter cannot be part of the primary key");
+        }
+      }
     }
   }
 
@@ -164,6 +169,12 @@ final class SchemaValidator {
     if (!column.isKnownToCompile()) {
       new SqlGuard(store.getCatalog()).checkColumn(column);
       connection.checkCompiles("SELECT " + column.toDefaultSql());
+    }
+    if (column.isCounter()
+        && !(column.constantDefault()
+            && connection.queryValue("SELECT " + column.toDefaultSql()) instanceof Long)) {
+      throw createRefusal(
+          tableName, column, "a counter needs an integer default, such as DEFAULT 0");
     }
     if (column.checks().stream().anyMatch(check -> readsClock(check, column))) {
       throw createRefusal(

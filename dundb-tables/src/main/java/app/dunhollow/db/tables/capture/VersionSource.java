@@ -4,7 +4,9 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.tables.row.Version;
+import java.util.Random;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates this device's versions. The salt is drawn once per open, so that it compresses in a
@@ -13,17 +15,38 @@ import java.util.function.UnaryOperator;
 public final class VersionSource {
   private MachineId self;
   private final Clock clock;
+  private final Random random;
+  private @Nullable Long sessionId;
   private long salt;
   private long highestTimestamp;
 
   public VersionSource(MachineId self, Environment environment) {
     this.self = self;
     this.clock = environment.clock();
+    this.random = environment.random();
     this.salt = Integer.toUnsignedLong(environment.random().nextInt());
   }
 
   public void setAuthor(MachineId author) {
     self = author;
+  }
+
+  /**
+   * Call when the tables may have lost a commit of this session, whose totals then must not
+   * continue.
+   */
+  public void endSession() {
+    sessionId = null;
+  }
+
+  /**
+   * Returns the id of this process's increments. It is never stored, so a cloned disk gets another.
+   */
+  long getSessionId() {
+    if (sessionId == null) {
+      sessionId = random.nextLong();
+    }
+    return sessionId;
   }
 
   MachineId getAuthor() {

@@ -17,7 +17,9 @@ public record CommitPayload(
   /** Precedes the plain or compressed format if a schema change has an extended definition. */
   static final int EXTENDED_FORMAT = 4;
 
-  /** Replaces {@link #EXTENDED_FORMAT} if a schema change has a revision. */
+  /**
+   * Replaces {@link #EXTENDED_FORMAT} if a schema change has a revision, or a row has increments.
+   */
   static final int REVISED_FORMAT = 5;
 
   /** A greater format byte belongs to a later release. */

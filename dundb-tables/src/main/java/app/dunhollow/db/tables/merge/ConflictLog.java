@@ -7,6 +7,7 @@ import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.tables.row.BinaryReader;
 import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.row.Cell;
+import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.schema.Catalog;
@@ -18,6 +19,7 @@ import app.dunhollow.db.tables.storage.SqlConnection;
 import app.dunhollow.db.tables.storage.TableRows;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -123,11 +125,15 @@ public final class ConflictLog {
     CatalogTable table = requireNonNull(rows.getTable());
     Map<String, @Nullable Object> values = new LinkedHashMap<>();
     for (Column column : table.getStoredColumns()) {
-      Cell cell = row.state().findVisibleCell(column.id());
-      if (cell != null
-          && isOwnAuthor.test(cell.version().author())
-          && !rows.getDropMarks().coversVersion(row.state(), cell.version())) {
-        values.put(column.name(), cell.value());
+      for (Cell cell :
+          Arrays.asList(
+              row.state().findVisibleCell(column.id()),
+              Increments.findSum(row.state(), column.id()))) {
+        if (cell != null
+            && isOwnAuthor.test(cell.version().author())
+            && !rows.getDropMarks().coversVersion(row.state(), cell.version())) {
+          values.put(column.name(), cell.value());
+        }
       }
     }
     if (!values.isEmpty()) {

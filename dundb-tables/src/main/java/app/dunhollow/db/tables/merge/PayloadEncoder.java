@@ -6,6 +6,7 @@ import app.dunhollow.db.error.LimitExceededException;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.BinaryWriter;
+import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.SchemaChange;
 import com.github.luben.zstd.Zstd;
@@ -91,7 +92,7 @@ public final class PayloadEncoder {
       prefix.writeNumber(CommitPayload.COUNTED_FORMAT);
       prefix.writeBytes(Bytes.wrap(commitCount.toByteArray()));
     }
-    if (SchemaChange.hasRevision(schemaChanges)) {
+    if (SchemaChange.hasRevision(schemaChanges) || columns.containsKey(Increments.COLUMN_ID)) {
       prefix.writeNumber(CommitPayload.REVISED_FORMAT);
     } else if (SchemaChange.hasExtendedDefinition(schemaChanges)) {
       prefix.writeNumber(CommitPayload.EXTENDED_FORMAT);

@@ -3,6 +3,7 @@ package app.dunhollow.db.tables.merge;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.Cell;
+import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.schema.CatalogTable;
@@ -110,19 +111,12 @@ final class RowBatchMerge {
     for (Column column : definition.getStoredColumns()) {
       Cell winner = after.findVisibleCell(column.id());
       Cell stored = findLostCell(before, column, winner);
-      if (stored != null
-          && causality.isStoredValueConcurrent(
-              stored.version(), () -> computeLossId(row, column, stored))) {
-        if (isOwnAuthor.test(stored.version().author())) {
-          ownValues.put(column.name(), stored.value());
-        } else {
-          addLoss(row, column, stored);
-        }
-      }
-      Cell incoming = findLostCell(row.state(), column, winner);
-      if (incoming != null && causality.isIncomingValueConcurrent(incoming.version())) {
-        addLoss(row, column, incoming);
-      }
+      recordStoredLoss(row, column, stored, causality, ownValues);
+      recordStoredLoss(
+          row, column, Increments.findLostSum(before, after, column.id()), causality, ownValues);
+      recordIncomingLoss(row, column, findLostCell(row.state(), column, winner), causality);
+      recordIncomingLoss(
+          row, column, Increments.findLostSum(row.state(), after, column.id()), causality);
     }
     if (!ownValues.isEmpty() && before.isVisible()) {
       conflicts.recordConflict(
@@ -130,6 +124,34 @@ final class RowBatchMerge {
           definition.getName(),
           row.key(),
           ownValues);
+    }
+  }
+
+  /**
+   * Adds {@code stored} to {@code ownValues} or to the losses, unless the winner's author saw it.
+   */
+  private void recordStoredLoss(
+      KeyedRow row,
+      Column column,
+      @Nullable Cell stored,
+      Causality causality,
+      Map<String, @Nullable Object> ownValues) {
+    if (stored == null
+        || !causality.isStoredValueConcurrent(
+            stored.version(), () -> computeLossId(row, column, stored))) {
+      return;
+    }
+    if (isOwnAuthor.test(stored.version().author())) {
+      ownValues.put(column.name(), stored.value());
+    } else {
+      addLoss(row, column, stored);
+    }
+  }
+
+  private void recordIncomingLoss(
+      KeyedRow row, Column column, @Nullable Cell incoming, Causality causality) {
+    if (incoming != null && causality.isIncomingValueConcurrent(incoming.version())) {
+      addLoss(row, column, incoming);
     }
   }
 

@@ -68,6 +68,12 @@ public record RowState(Base base, Map<String, Cell> cells) {
     Map<String, Cell> mergedCells = new HashMap<>(cells);
     other.cells.forEach((column, cell) -> mergedCells.merge(column, cell, Cell::selectWinner));
     mergedCells.values().removeIf(cell -> !cell.version().isAfter(winner.anchor()));
+    if (cells.containsKey(Increments.COLUMN_ID) || other.cells.containsKey(Increments.COLUMN_ID)) {
+      mergedCells.compute(
+          Increments.COLUMN_ID,
+          (id, unused) ->
+              Increments.mergeCells(cells.get(id), other.cells.get(id), winner.anchor()));
+    }
     Map<String, @Nullable Object> values =
         sameBase ? mergeValuesOfEqualBases(other.base) : new HashMap<>(winner.values());
     // A cell only gets newer, so a value that it hides can never be read again.

@@ -29,6 +29,7 @@ public final class CatalogTable {
   private final List<Column> valueColumns;
   private final List<TableConstraint> checks;
   private final ColumnHistory columnHistory;
+  private final boolean hasCounters;
   private final List<Column> storedColumns;
   private final Map<String, GeneratedColumn> generatedColumns;
 
@@ -67,6 +68,7 @@ public final class CatalogTable {
     valueColumns.removeIf(
         column -> column.isGenerated() || definition.keyIds().contains(column.id()));
     this.columnHistory = columnHistory;
+    hasCounters = valueColumns.stream().anyMatch(Column::isCounter);
     storedColumns = new ArrayList<>();
     for (Column column : valueColumns) {
       storedColumns.add(column.withId(columnHistory.getStoredId(column.id())));
@@ -143,6 +145,10 @@ public final class CatalogTable {
   /** Returns the value columns, each with its stored id in place of its id. */
   public List<Column> getStoredColumns() {
     return storedColumns;
+  }
+
+  public boolean hasCounters() {
+    return hasCounters;
   }
 
   public ColumnHistory getColumnHistory() {
@@ -348,7 +354,10 @@ public final class CatalogTable {
     List<Column> columns = new ArrayList<>();
     for (Column column : definition.columns()) {
       Column replacement = override.findColumn(column.id());
-      if (replacement != null && replacement.storesLike(column)) {
+      // A plain integer in place of a counter would lose increments.
+      if (replacement != null
+          && replacement.storesLike(column)
+          && (replacement.isCounter() || !column.isCounter())) {
         replaced.put(column.id(), column);
         columns.add(replacement);
       } else {

@@ -105,6 +105,11 @@ public record Column(
         && COMMON_DEFAULTS.contains(defaultSql);
   }
 
+  /** Returns whether a change of this column replicates as an increment. */
+  public boolean isCounter() {
+    return type.equalsIgnoreCase("INTEGER COUNTER");
+  }
+
   /** Returns whether this key column can hold {@code value}. */
   public boolean acceptsKey(@Nullable Object value) {
     return type.isEmpty()

@@ -82,8 +82,9 @@ public final class SnapshotEncoder implements SnapshotSource {
         .readAll()
         .forEach((id, timestamp) -> header.addLossIds(id).addLossTimestamps(timestamp));
     Optional.ofNullable(store.readGroupName()).ifPresent(header::setGroupName);
+    HeaderBody body = header.build();
     return SnapshotHeader.encodeHeader(
-        header.build(), SnapshotHeader.selectVersion(store.getCatalog().getChanges()));
+        body, SnapshotHeader.selectVersion(body, store.getCatalog().getChanges()));
   }
 
   @Override

@@ -5,6 +5,7 @@ import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.row.BinaryReader;
 import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.row.Compression;
+import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.snapshot.format.HeaderBody;
@@ -21,7 +22,7 @@ public final class SnapshotHeader {
   /** The version of a snapshot whose catalog has an extended definition. */
   private static final int EXTENDED_VERSION = 2;
 
-  /** The version of a snapshot whose catalog has a migration. */
+  /** The version of a snapshot with a migration or with increments. */
   private static final int REVISED_VERSION = 3;
 
   private static final int MAX_BODY_BYTES = 8 * 1024 * 1024;
@@ -55,9 +56,10 @@ public final class SnapshotHeader {
         .toByteString();
   }
 
-  /** Returns the lowest format version that can hold {@code changes}. */
-  static int selectVersion(List<SchemaChange> changes) {
-    if (SchemaChange.hasRevision(changes)) {
+  /** Returns the lowest format version that can hold {@code body} and its {@code changes}. */
+  static int selectVersion(HeaderBody body, List<SchemaChange> changes) {
+    if (SchemaChange.hasRevision(changes)
+        || body.getColumnIdsList().contains(Increments.COLUMN_ID)) {
       return REVISED_VERSION;
     }
     return SchemaChange.hasExtendedDefinition(changes) ? EXTENDED_VERSION : FORMAT_VERSION;

@@ -1,6 +1,5 @@
 package app.dunhollow.db.tables.storage;
 
-import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.schema.CatalogTable;
@@ -26,7 +25,7 @@ final class ApplicationTable {
   private final String deleteSql;
   private final BatchedInsert inserts;
   private final BatchedInsert insertsIfAbsent;
-  private final Map<String, @Nullable Object> defaults = new HashMap<>();
+  private final ShownValues shownValues;
   private final Map<BitSet, String> updateSqlByColumns = new HashMap<>();
 
   /** Zero until it has been read from the table. */
@@ -35,6 +34,7 @@ final class ApplicationTable {
   ApplicationTable(SqlConnection connection, CatalogTable table) {
     this.connection = connection;
     this.table = table;
+    shownValues = new ShownValues(connection, table);
     columns = table.getValueColumns();
     name = "main." + Names.quote(table.getName());
     rowCondition = " WHERE " + table.getRowNumberColumn() + " = ?";
@@ -49,13 +49,6 @@ final class ApplicationTable {
     inserts = new BatchedInsert(connection, target, names.size(), "");
     insertsIfAbsent =
         new BatchedInsert(connection, target, names.size(), " ON CONFLICT DO NOTHING");
-  }
-
-  /** Returns what {@code column} shows in a row whose author did not know it. */
-  static @Nullable Object evaluateDefault(SqlConnection connection, Column column) {
-    return column.defaultSql().isEmpty() || !column.constantDefault()
-        ? null
-        : connection.queryValue("SELECT " + column.defaultSql());
   }
 
   boolean acceptsKey(List<Object> keyValues) {
@@ -104,7 +97,7 @@ final class ApplicationTable {
     @Nullable Object[] values =
         new Object[columns.size() + key.size() + (table.hasLocalRowid() ? 1 : 0)];
     for (int index = 0; index < columns.size(); index++) {
-      values[index] = getVisibleValue(row.state(), index);
+      values[index] = shownValues.getValue(row.state(), index);
     }
     for (int index = 0; index < key.size(); index++) {
       values[columns.size() + index] = key.get(index);
@@ -118,8 +111,8 @@ final class ApplicationTable {
     BitSet changedColumns = new BitSet();
     List<@Nullable Object> parameters = new ArrayList<>();
     for (int index = 0; index < columns.size(); index++) {
-      Object value = getVisibleValue(after, index);
-      if (!Objects.equals(value, getVisibleValue(before, index))) {
+      Object value = shownValues.getValue(after, index);
+      if (!Objects.equals(value, shownValues.getValue(before, index))) {
         changedColumns.set(index);
         parameters.add(value);
       }
@@ -164,17 +157,5 @@ final class ApplicationTable {
     changedColumns.stream()
         .forEach(index -> assignments.add(Names.quote(columns.get(index).id()) + " = ?"));
     return "UPDATE OR FAIL " + name + " SET " + String.join(", ", assignments) + rowCondition;
-  }
-
-  private @Nullable Object getVisibleValue(RowState state, int columnIndex) {
-    Cell cell = state.findVisibleCell(table.getStoredColumns().get(columnIndex).id());
-    if (cell != null) {
-      return cell.value();
-    }
-    Column column = columns.get(columnIndex);
-    if (!defaults.containsKey(column.id())) {
-      defaults.put(column.id(), evaluateDefault(connection, table.getReplicatedColumn(column)));
-    }
-    return defaults.get(column.id());
   }
 }

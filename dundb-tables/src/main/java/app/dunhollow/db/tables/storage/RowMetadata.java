@@ -8,6 +8,7 @@ import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.BinaryReader;
 import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.row.Cell;
+import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.Column;
@@ -83,7 +84,10 @@ final class RowMetadata {
       Column column = columns.get(index);
       Object value = values.get(column.id());
       plain =
-          value == null ? values.containsKey(column.id()) : column.affinity().preservesValue(value);
+          !column.isCounter()
+              && (value == null
+                  ? values.containsKey(column.id())
+                  : column.affinity().preservesValue(value));
     }
     return plain;
   }
@@ -119,7 +123,10 @@ final class RowMetadata {
 
   private static int findSource(RowState state, Column column) {
     Cell cell = state.findVisibleCell(column.id());
-    if (cell == null || !column.affinity().preservesValue(cell.value())) {
+    if (cell == null
+        || !column.affinity().preservesValue(cell.value())
+        || column.isCounter()
+        || Increments.findSum(state, column.id()) != null) {
       return ELSEWHERE;
     }
     Cell update = state.cells().get(column.id());

@@ -90,7 +90,7 @@ final class SchemaMigrator {
       // SQLite would show a number's source text in old rows, and its canonical text in new ones.
       TableRows rows =
           new TableRows(connection, ids, checksums, table.getId(), oldTable, DropMarks.NONE);
-      Object defaultValue = ApplicationTable.evaluateDefault(connection, column);
+      Object defaultValue = ShownValues.evaluateDefault(connection, column);
       if (!column.constantDefault()
           || !canCreate(table)
           || !column.defaultSql().equals(table.getReplicatedColumn(column).defaultSql())

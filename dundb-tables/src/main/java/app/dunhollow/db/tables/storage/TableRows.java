@@ -47,6 +47,7 @@ public final class TableRows {
 
   private final List<Column> columns;
   private final DropMarks dropMarks;
+  private final @Nullable ShownValues shownValues;
   private @Nullable RowQueries queries;
   private @Nullable RowWriter writer;
   private boolean skipsDamagedRows;
@@ -66,6 +67,7 @@ public final class TableRows {
     tableHash = RowChecksums.hashBytes(tableId);
     this.table = table;
     this.dropMarks = dropMarks;
+    shownValues = table == null ? null : new ShownValues(connection, table);
     columns = table == null ? List.of() : table.getStoredColumns();
   }
 
@@ -180,6 +182,11 @@ public final class TableRows {
                 != null)) {
       findMetadata(getQueries().getHiddenLookup(), rowCount, getKey, visitor);
     }
+  }
+
+  /** Returns what the value column at {@code columnIndex} holds for the visible {@code state}. */
+  public @Nullable Object getShownValue(RowState state, int columnIndex) {
+    return requireNonNull(shownValues).getValue(state, columnIndex);
   }
 
   public int computeChecksum(ByteString key, RowState state) {
@@ -392,6 +399,7 @@ public final class TableRows {
     try {
       RowState state = decodeState(stored, row);
       if (stored != null
+          && hasIntactCounters(state, row)
           && (RowMetadata.hasChecksum(stored)
               ? RowMetadata.readChecksum(stored) == computeChecksum(key, state)
               : skipsDamagedRows && DatabaseFormat.lacksChecksums(connection))) {
@@ -404,6 +412,21 @@ public final class TableRows {
       return RowState.EMPTY;
     }
     throw connection.reportDamage("A row does not match its checksum", cause);
+  }
+
+  /** The checksum covers the parts of a counter, and {@code row} has their sum. */
+  private boolean hasIntactCounters(RowState state, List<@Nullable Object> row) {
+    if (table == null || !table.hasCounters() || row.isEmpty() || skipsDamagedRows) {
+      return true;
+    }
+    for (int index = 0; index < columns.size(); index++) {
+      if (columns.get(index).isCounter()
+          && getShownValue(state, index) instanceof Long sum
+          && RowChecksums.hashValue(sum) != RowChecksums.hashValue(row.get(index))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** A history gets its number with its first state. */

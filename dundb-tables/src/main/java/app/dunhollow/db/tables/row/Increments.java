@@ -1,0 +1,196 @@
+package app.dunhollow.db.tables.row;
+
+import app.dunhollow.db.core.id.MachineId;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The increments of a row's counters, which a {@link RowState} holds as one cell in a reserved
+ * column. Each session has its own running total, so that a merge is idempotent. See
+ * journal/counters.md.
+ */
+public final class Increments {
+  public static final String COLUMN_ID = "_dundb_increments";
+
+  private static final Increments NONE = new Increments(new TreeMap<>());
+
+  /** One session's changes of one column. */
+  private record Slot(String columnId, long sessionId) {
+    static final Comparator<Slot> ORDER =
+        Comparator.comparing(Slot::columnId).thenComparingLong(Slot::sessionId);
+  }
+
+  /** The {@code sum} of a slot's first {@code count} increments. */
+  private record Total(long count, long sum) {
+    Total selectLater(Total other) {
+      return count > other.count || (count == other.count && sum > other.sum) ? this : other;
+    }
+  }
+
+  /** The increments of the rows with one anchor, and the highest version among them. */
+  private record Totals(Version version, SortedMap<Slot, Total> bySlot) {
+    Totals mergeWith(Totals other) {
+      SortedMap<Slot, Total> merged = new TreeMap<>(bySlot);
+      other.bySlot.forEach((slot, total) -> merged.merge(slot, total, Total::selectLater));
+      return new Totals(Version.max(version, other.version), merged);
+    }
+  }
+
+  private final SortedMap<Version, Totals> byAnchor;
+
+  private Increments(SortedMap<Version, Totals> byAnchor) {
+    this.byAnchor = byAnchor;
+  }
+
+  /** Returns the sum and the version of the increments of a visible row's column, or null. */
+  public static @Nullable Cell findSum(RowState state, String columnId) {
+    Cell cell = state.cells().get(COLUMN_ID);
+    return cell == null || !state.isVisible()
+        ? null
+        : sumColumn(parseCell(cell).byAnchor.get(state.base().anchor()), columnId);
+  }
+
+  /**
+   * Like {@link #findSum}, for the increments in {@code state} of a row that {@code merged} has
+   * replaced.
+   */
+  public static @Nullable Cell findLostSum(RowState state, RowState merged, String columnId) {
+    Cell cell = state.cells().get(COLUMN_ID);
+    if (cell == null) {
+      return null;
+    }
+    SortedMap<Version, Totals> lost = parseCell(cell).byAnchor.headMap(merged.base().anchor());
+    return lost.isEmpty() ? null : sumColumn(lost.get(lost.firstKey()), columnId);
+  }
+
+  private static @Nullable Cell sumColumn(@Nullable Totals totals, String columnId) {
+    if (totals == null) {
+      return null;
+    }
+    return totals.bySlot().entrySet().stream()
+        .filter(entry -> entry.getKey().columnId().equals(columnId))
+        .map(entry -> entry.getValue().sum())
+        .reduce(Long::sum)
+        .map(sum -> new Cell(totals.version(), sum))
+        .orElse(null);
+  }
+
+  /** Returns what a column shows whose last assigned value is {@code value}. */
+  public static @Nullable Object addSum(RowState state, String columnId, @Nullable Object value) {
+    return value instanceof Long number && state.cells().containsKey(COLUMN_ID)
+        ? (Object) (number + getSum(state, columnId))
+        : value;
+  }
+
+  /** Reverses {@link #addSum}. */
+  public static @Nullable Object subtractSum(
+      RowState state, String columnId, @Nullable Object value) {
+    return value instanceof Long number && state.cells().containsKey(COLUMN_ID)
+        ? (Object) (number - getSum(state, columnId))
+        : value;
+  }
+
+  /**
+   * Returns the cell of a commit that adds {@code amounts}, by column id, to the row {@code state}.
+   */
+  public static Cell createCell(
+      RowState state, Version version, long sessionId, Map<String, Long> amounts) {
+    Totals held = parseCell(state.cells().get(COLUMN_ID)).byAnchor.get(state.base().anchor());
+    Map<Slot, Total> heldTotals = held == null ? Map.of() : held.bySlot();
+    SortedMap<Slot, Total> totals = new TreeMap<>(Slot.ORDER);
+    amounts.forEach(
+        (columnId, amount) -> {
+          Slot slot = new Slot(columnId, sessionId);
+          // Only a modified peer exhausts a count.
+          while (heldTotals.getOrDefault(slot, new Total(0, 0)).count() == Long.MAX_VALUE) {
+            slot = new Slot(columnId, slot.sessionId() + 1);
+          }
+          Total total = heldTotals.getOrDefault(slot, new Total(0, 0));
+          totals.put(slot, new Total(total.count() + 1, total.sum() + amount));
+        });
+    return new Increments(new TreeMap<>(Map.of(state.base().anchor(), new Totals(version, totals))))
+        .toCell();
+  }
+
+  /**
+   * Returns the union of two cells without the anchors before {@code anchor}; null if it is empty.
+   */
+  static @Nullable Cell mergeCells(@Nullable Cell first, @Nullable Cell second, Version anchor) {
+    SortedMap<Version, Totals> merged = new TreeMap<>(parseCell(first).byAnchor);
+    parseCell(second)
+        .byAnchor
+        .forEach((key, totals) -> merged.merge(key, totals, Totals::mergeWith));
+    merged.headMap(anchor).clear();
+    return merged.isEmpty() ? null : new Increments(merged).toCell();
+  }
+
+  private static long getSum(RowState state, String columnId) {
+    Cell cell = findSum(state, columnId);
+    return cell != null && cell.value() instanceof Long sum ? sum : 0;
+  }
+
+  /** A malformed cell has no increments. */
+  private static Increments parseCell(@Nullable Cell cell) {
+    if (cell == null || !(cell.value() instanceof ByteString bytes)) {
+      return NONE;
+    }
+    SortedMap<Version, Totals> byAnchor = new TreeMap<>();
+    try {
+      for (BinaryReader reader = new BinaryReader(bytes); reader.hasRemaining(); ) {
+        Version anchor = readVersion(reader);
+        Totals totals = new Totals(readVersion(reader), new TreeMap<>(Slot.ORDER));
+        MalformedDataException.checkData(
+            totals.version().isAfter(anchor) && !totals.version().isAfter(cell.version()),
+            "versions are out of order");
+        for (int count = reader.readCount(); count > 0; count--) {
+          totals
+              .bySlot()
+              .put(
+                  new Slot(reader.readText(), reader.readFixed(Long.BYTES)),
+                  new Total(
+                      reader.readNumber(), CodedInputStream.decodeZigZag64(reader.readNumber())));
+        }
+        byAnchor.put(anchor, totals);
+      }
+    } catch (MalformedDataException e) {
+      return NONE;
+    }
+    return new Increments(byAnchor);
+  }
+
+  private Cell toCell() {
+    BinaryWriter writer = new BinaryWriter();
+    byAnchor.forEach(
+        (anchor, totals) -> {
+          for (Version version : List.of(anchor, totals.version())) {
+            writer.writeBytes(version.author().bytes());
+            writer.writeVersion(version);
+          }
+          writer.writeNumber(totals.bySlot().size());
+          totals.bySlot().forEach((slot, total) -> writeTotal(writer, slot, total));
+        });
+    return new Cell(
+        byAnchor.values().stream().map(Totals::version).reduce(Version.ZERO, Version::max),
+        writer.toByteString());
+  }
+
+  private static void writeTotal(BinaryWriter writer, Slot slot, Total total) {
+    writer.writeText(slot.columnId());
+    writer.writeFixed(slot.sessionId(), Long.BYTES);
+    writer.writeNumber(total.count());
+    writer.writeNumber(CodedOutputStream.encodeZigZag64(total.sum()));
+  }
+
+  private static Version readVersion(BinaryReader reader) {
+    ByteString author = reader.readBytes();
+    MalformedDataException.checkData(author.size() == MachineId.LENGTH, "invalid author");
+    return reader.readVersion(new MachineId(author));
+  }
+}

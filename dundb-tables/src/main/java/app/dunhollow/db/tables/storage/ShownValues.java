@@ -1,0 +1,46 @@
+package app.dunhollow.db.tables.storage;
+
+import app.dunhollow.db.tables.row.Cell;
+import app.dunhollow.db.tables.row.Increments;
+import app.dunhollow.db.tables.row.RowState;
+import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.schema.Column;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the values that the application's table holds for a row state. */
+final class ShownValues {
+  private final SqlConnection connection;
+  private final CatalogTable table;
+  private final Map<String, @Nullable Object> defaults = new HashMap<>();
+
+  ShownValues(SqlConnection connection, CatalogTable table) {
+    this.connection = connection;
+    this.table = table;
+  }
+
+  /** Returns what {@code column} shows in a row whose author did not know it. */
+  static @Nullable Object evaluateDefault(SqlConnection connection, Column column) {
+    return column.defaultSql().isEmpty() || !column.constantDefault()
+        ? null
+        : connection.queryValue("SELECT " + column.defaultSql());
+  }
+
+  /** {@code columnIndex} is an index into the value columns. */
+  @Nullable Object getValue(RowState state, int columnIndex) {
+    String storedId = table.getStoredColumns().get(columnIndex).id();
+    Cell cell = state.findVisibleCell(storedId);
+    return Increments.addSum(
+        state,
+        storedId,
+        cell != null ? cell.value() : getDefault(table.getValueColumns().get(columnIndex)));
+  }
+
+  private @Nullable Object getDefault(Column column) {
+    if (!defaults.containsKey(column.id())) {
+      defaults.put(column.id(), evaluateDefault(connection, table.getReplicatedColumn(column)));
+    }
+    return defaults.get(column.id());
+  }
+}
