@@ -2,7 +2,9 @@ package app.dunhollow.db.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -75,6 +77,43 @@ class ReconnectTest {
 
     group.assertWithin(1_200, () -> member.getStatus().caughtUp());
     assertThat(countBytes(group.founder) - initialBytes).isLessThan(1_600);
+  }
+
+  @Test
+  void slowDeviceStoresAndShowsABacklogInParts() {
+    startGroup(1, 3);
+    group.network.blockDatagrams();
+    disconnectMember();
+    group.founder.writeRows("missed", 12, 20_000);
+    group.waitUntilQuiet();
+    Set<Integer> visibleRowCounts = new HashSet<>();
+    member.disk.onApply =
+        () -> {
+          member.cpuMillis += 300;
+          visibleRowCounts.add(member.disk.getRows().size());
+        };
+
+    group.network.healAllLinks();
+
+    group.assertConvergence(5_000, List.of(group.founder, member));
+    assertThat(visibleRowCounts).hasSizeGreaterThan(2);
+  }
+
+  @Test
+  void deviceForwardsNoEntriesBetweenHostsThatReachEachOther() {
+    startGroup(50, 3);
+    disconnectMember();
+    group.network.healAllLinks();
+    group.scheduler.advanceTime(3_000);
+    TestMachine fallbackHost = group.hosts.get(1);
+    group.network.setDelayMillis(member.transport, fallbackHost.transport, 60);
+    long initialBytes = fallbackHost.getReceivedBytes(member);
+
+    group.founder.writeRows("new", 10, 4_000);
+
+    group.assertConvergence(1_000, List.of(group.founder, member));
+    group.waitUntilQuiet();
+    assertThat(fallbackHost.getReceivedBytes(member) - initialBytes).isLessThan(4_000);
   }
 
   private void startGroup(int delayMillis, int authorCount) {

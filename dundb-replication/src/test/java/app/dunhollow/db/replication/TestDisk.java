@@ -45,6 +45,9 @@ public final class TestDisk implements GroupStore, ReplicatedState {
   /** Thrown once, by the next call of {@link #applyCommit}. */
   public Error nextApplyError;
 
+  /** Runs at each call of {@link #applyCommit}. */
+  public Runnable onApply = () -> {};
+
   public long createdAtMillis = Long.MAX_VALUE;
   public boolean buildsNoSnapshots;
   public boolean buildsInvalidSnapshots;
@@ -109,6 +112,7 @@ public final class TestDisk implements GroupStore, ReplicatedState {
     if (error != null) {
       throw error;
     }
+    onApply.run();
     addRow(payload.toStringUtf8());
   }
 

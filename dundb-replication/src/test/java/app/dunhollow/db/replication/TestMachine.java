@@ -29,6 +29,9 @@ public final class TestMachine {
   public Replica replica;
   public long clockErrorMillis;
 
+  /** The time that the replica has spent computing, which its clocks add to the virtual time. */
+  public long cpuMillis;
+
   /** On a host: the fleet's time minus its own. */
   public long fleetOffsetMillis;
 
@@ -158,12 +161,12 @@ public final class TestMachine {
         new Clock() {
           @Override
           public long getWallMillis() {
-            return group.environment.clock().getWallMillis() + clockErrorMillis;
+            return group.environment.clock().getWallMillis() + clockErrorMillis + cpuMillis;
           }
 
           @Override
           public long getMonotonicMillis() {
-            return group.environment.clock().getMonotonicMillis();
+            return group.environment.clock().getMonotonicMillis() + cpuMillis;
           }
         };
     return new Environment(clock, group.environment.random(), group.environment.scheduler());

@@ -34,7 +34,7 @@ public final class Channel implements StreamListener {
   private static final int MAX_RETRY_MILLIS = 300_000;
   private static final long MIN_CLOCK_JUMP_MILLIS = 60_000;
 
-  private final Executor groupExecutor;
+  private final EventQueue events;
   private @Nullable PeerStream stream;
   private @Nullable SyncContext context;
   private @Nullable ChannelHandler handler;
@@ -54,7 +54,7 @@ public final class Channel implements StreamListener {
   private volatile long reportedClockOffsetMillis = Long.MIN_VALUE / 2;
 
   Channel(Executor groupExecutor) {
-    this.groupExecutor = groupExecutor;
+    events = new EventQueue(groupExecutor, () -> context == null ? 0 : context.getNowMillis());
   }
 
   /** Creates the listener of a stream that is then passed to {@link SyncEngine#acceptStream}. */
@@ -338,7 +338,7 @@ public final class Channel implements StreamListener {
   }
 
   private void queueEvent(Runnable event) {
-    groupExecutor.execute(
+    events.addEvent(
         () -> {
           if (context == null || closed) {
             return;

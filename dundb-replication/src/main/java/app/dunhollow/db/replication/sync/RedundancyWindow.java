@@ -1,6 +1,7 @@
 package app.dunhollow.db.replication.sync;
 
 import app.dunhollow.db.replication.log.ChainId;
+import app.dunhollow.db.replication.proto.Route;
 
 /**
  * Lets a passive session carry entries for a short time after it starts or a route changes.
@@ -46,19 +47,42 @@ final class RedundancyWindow {
     return true;
   }
 
-  /**
-   * Reserves as much of the backlog of {@code sender} as the budget allows, and returns its end.
-   */
-  long reservePrefix(LogSender sender) {
+  /** Reserves as much of the backlog of {@code session} as the budget allows; returns its end. */
+  long reservePrefix(Session session) {
+    LogSender sender = session.getSender();
     if (context.getNowMillis() < endMillis && sender.hasSent(reservedPosition)) {
       sender.assumeSiblingEntries();
       long ownEnd = context.progress.getLastOwnPosition();
-      if (!tryReserve(sender, context.state.getLog().getEnd(), BUDGET_BYTES)
+      long endPosition =
+          isConnectedThroughHosts(session)
+              ? Math.max(reservedPosition, context.progress.getUnreplicatedEnd())
+              : context.state.getLog().getEnd();
+      if (!tryReserve(sender, endPosition, BUDGET_BYTES)
           && isMostlyOwn(sender.getPosition(), ownEnd)) {
         tryReserve(sender, ownEnd, OWN_ENTRIES_BUDGET_BYTES);
       }
     }
     return reservedPosition;
+  }
+
+  /**
+   * Returns whether this device and the peer both sync with hosts that reach each other. The peer
+   * then gets the hosts' entries without this device.
+   */
+  private boolean isConnectedThroughHosts(Session session) {
+    return !context.isHost()
+        && context.state.getMembership().isHost(session.getPeerHub().id())
+        && reachesAllHosts(session.getPeerRoute())
+        && context.sessions.stream()
+            .anyMatch(
+                other ->
+                    other.isPeerHost()
+                        && other.isActive()
+                        && reachesAllHosts(other.getPeerRoute()));
+  }
+
+  private static boolean reachesAllHosts(Route route) {
+    return route.getUnreachableHostsCount() == 0 && !route.getCheckingHosts();
   }
 
   private boolean tryReserve(LogSender sender, long endPosition, long budgetBytes) {

@@ -80,7 +80,7 @@ final class SendPolicy {
       long endPosition =
           sender.isInsideSnapshot()
               ? Long.MAX_VALUE
-              : Math.max(Math.min(limit, logEnd), redundancy.reservePrefix(sender));
+              : Math.max(Math.min(limit, logEnd), redundancy.reservePrefix(session));
       if (endPosition > 0 && !isSentBySibling(session, endPosition)) {
         targetPosition = endPosition;
         sender.sendItems(endPosition, 0);
