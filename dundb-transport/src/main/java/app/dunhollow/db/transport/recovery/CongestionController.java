@@ -220,6 +220,12 @@ final class CongestionController {
     }
   }
 
+  /** The path has delivered nothing for a while; see {@link OutageDetector}. */
+  void recordOutage() {
+    lossRate = 0;
+    setWindow(windowBytes * DECREASE_FACTOR);
+  }
+
   private boolean canExtendTrain() {
     return isMeasuring() && trainCreditBytes > 0 && creditMicros < trainEndMicros;
   }

@@ -27,12 +27,16 @@ public final class ReliableSender {
   /** Such a path could carry several blocks in the time of one retransmission. */
   private static final int LARGE_WINDOW_BYTES = 400_000;
 
+  /** Fewer consecutive losses may be random. Any greater number counts as one event. */
+  private static final int MIN_OUTAGE_LOSS_COUNT = 6;
+
   private final SegmentSource source;
   private final RttEstimator rtt;
   private final SharedBottlenecks bottlenecks;
   private final SegmentSender segments;
   private final LossDetector losses;
   private final RepairPolicy repairPolicy = new RepairPolicy();
+  private final OutageDetector outages = new OutageDetector();
   private CongestionController congestion;
   private @Nullable NetworkPath dataPath;
   private @Nullable Cancellable transfer;
@@ -114,6 +118,9 @@ public final class ReliableSender {
     Packet.Builder packet = Packet.newBuilder();
     segments.pollPayload(
         packet, maxSegmentBytes, path.isReliable() ? SEGMENTS_PER_RELIABLE_PACKET : 1, nowMicros);
+    if (path.isReliable()) {
+      segments.cancelRepairs();
+    }
     lastDataMicros = nowMicros;
     boolean more = source.hasSegment();
     if (!more) {
@@ -140,6 +147,7 @@ public final class ReliableSender {
             path,
             packet.getFirstSegment(),
             packet.getSegmentsCount(),
+            packet.hasRepair(),
             acknowledgedBytes,
             paced));
     if (controlled) {
@@ -165,6 +173,7 @@ public final class ReliableSender {
       if (!packet.path().isReliable()) {
         bottlenecks.recordDelivery(packet.byteCount(), nowMicros);
       }
+      outages.recordAcknowledged(packet);
       if (isRateSample(packet)) {
         congestion.recordAcknowledged(packet, acknowledgedBytes, nowMicros);
         repairPolicy.recordPacket(false);
@@ -234,9 +243,18 @@ public final class ReliableSender {
     for (SentPacket packet : losses.removeLost(checkAll, nowMicros)) {
       segments.markLost(packet);
       if (isRateSample(packet)) {
-        congestion.recordLost(packet, nowMicros);
-        repairPolicy.recordPacket(!congestion.hasHeavyLoss());
+        recordLoss(packet, nowMicros);
       }
+    }
+  }
+
+  private void recordLoss(SentPacket packet, long nowMicros) {
+    int outageLossCount = outages.recordLost(packet);
+    if (outageLossCount < MIN_OUTAGE_LOSS_COUNT) {
+      congestion.recordLost(packet, nowMicros);
+      repairPolicy.recordPacket(!congestion.hasHeavyLoss());
+    } else if (outageLossCount == MIN_OUTAGE_LOSS_COUNT) {
+      congestion.recordOutage();
     }
   }
 

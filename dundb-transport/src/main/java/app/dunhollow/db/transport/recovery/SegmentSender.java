@@ -6,10 +6,9 @@ import app.dunhollow.db.transport.wire.Packet;
 import app.dunhollow.db.transport.wire.Repair;
 import com.google.protobuf.ByteString;
 import java.net.ProtocolException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Numbers the segments of one direction, keeps them until they are delivered, and chooses what the
  * next packet carries: a repair symbol, a lost segment or new ones. When the path would be idle,
- * the undelivered blocks get further symbols, for bursts of loss.
+ * the undelivered blocks get further symbols, for bursts of loss and in place of lost ones.
  */
 final class SegmentSender {
   /** More data often follows within this time, and then shares the block's repair symbols. */
@@ -35,12 +34,21 @@ final class SegmentSender {
     }
   }
 
-  /** The repair symbols {@code firstIndex} to {@code endIndex - 1} of one block. */
-  private record RepairRange(long blockStart, int segmentCount, int firstIndex, int endIndex) {}
+  /** Consecutive segments that share repair symbols. */
+  private static final class Block {
+    final long start;
+    final List<ByteString> members = new ArrayList<>();
+    int nextRepairIndex;
+
+    Block(long start) {
+      this.start = start;
+    }
+  }
 
   private final SegmentSource source;
   private final IntFunction<RepairPolicy.Counts> countRepairs;
-  private final Deque<RepairRange> deferredRepairs = new ArrayDeque<>(0);
+  private final NavigableMap<Long, Block> blocksByStart = new TreeMap<>();
+  private final NavigableMap<Long, Integer> deferredCountsByStart = new TreeMap<>();
   private final NavigableMap<Long, SentSegment> segments = new TreeMap<>();
   private final NavigableSet<Long> lostNumbers = new TreeSet<>();
   private long deliveredEnd;
@@ -51,11 +59,11 @@ final class SegmentSender {
 
   private long blockDueMicros = Long.MAX_VALUE;
 
-  /** The block of {@link #repairs}, while some of those symbols are unsent. */
+  /** The code of the block at {@link #codeStart}, while {@link #dueRepairCount} is positive. */
   private @Nullable ErasureCode code;
 
-  private RepairRange repairs = new RepairRange(0, 0, 0, 0);
-  private int nextRepairIndex;
+  private long codeStart;
+  private int dueRepairCount;
 
   /** {@code countRepairs} maps a block's unacknowledged segments to the symbols that it needs. */
   SegmentSender(SegmentSource source, IntFunction<RepairPolicy.Counts> countRepairs) {
@@ -90,18 +98,20 @@ final class SegmentSender {
   void pollPayload(
       Packet.Builder packet, int maxSegmentBytes, int maxSegmentCount, long nowMicros) {
     if (code == null && lostNumbers.isEmpty() && hasDeferredRepair()) {
-      startRepairs(deferredRepairs.remove());
+      Map.Entry<Long, Integer> deferred = requireNonNull(deferredCountsByStart.pollFirstEntry());
+      startRepairs(getBlock(deferred.getKey()), deferred.getValue());
     }
     if (code != null) {
-      int index = nextRepairIndex++;
+      Block block = getBlock(codeStart);
+      int index = block.nextRepairIndex++ % ErasureCode.MAX_REPAIR_COUNT;
       packet
-          .setFirstSegment(repairs.blockStart())
+          .setFirstSegment(block.start)
           .setRepair(
               Repair.newBuilder()
-                  .setSegmentCount(repairs.segmentCount())
+                  .setSegmentCount(block.members.size())
                   .setIndex(index)
                   .setSymbol(code.encodeRepair(index)));
-      code = nextRepairIndex == repairs.endIndex() ? null : code;
+      code = --dueRepairCount == 0 ? null : code;
       return;
     }
     Long lostNumber = lostNumbers.pollFirst();
@@ -125,6 +135,12 @@ final class SegmentSender {
     }
   }
 
+  /** Discards the unsent repair symbols, which a reliable path does not need. */
+  void cancelRepairs() {
+    code = null;
+    deferredCountsByStart.clear();
+  }
+
   void markAcknowledged(SentPacket packet) {
     for (int index = 0; index < packet.segmentCount(); index++) {
       SentSegment segment = segments.get(packet.firstSegment() + index);
@@ -136,6 +152,10 @@ final class SegmentSender {
   }
 
   void markLost(SentPacket packet) {
+    // After an outage, the block's retransmissions would otherwise have no protection.
+    if (packet.repair() && blocksByStart.containsKey(packet.firstSegment())) {
+      deferRepairs(getBlock(packet.firstSegment()), 1);
+    }
     for (int index = 0; index < packet.segmentCount(); index++) {
       SentSegment segment = segments.get(packet.firstSegment() + index);
       if (segment != null && !segment.acknowledged) {
@@ -154,12 +174,21 @@ final class SegmentSender {
       deliveredEnd = end;
       segments.headMap(end).clear();
       lostNumbers.headSet(end).clear();
-      deferredRepairs.removeIf(range -> range.blockStart() < end);
+      removeDeliveredBlocks();
     }
     if (end >= openBlockStart) {
       openBlockStart = end;
-      code = null;
     }
+  }
+
+  private void removeDeliveredBlocks() {
+    Map.Entry<Long, Block> latest = blocksByStart.lowerEntry(deliveredEnd);
+    boolean partlyDelivered =
+        latest != null && latest.getKey() + latest.getValue().members.size() > deliveredEnd;
+    long end = latest != null && partlyDelivered ? latest.getKey() : deliveredEnd;
+    blocksByStart.headMap(end).clear();
+    deferredCountsByStart.headMap(end).clear();
+    code = codeStart < end ? null : code;
   }
 
   private boolean hasNewSegment() {
@@ -167,7 +196,7 @@ final class SegmentSender {
   }
 
   private boolean hasDeferredRepair() {
-    return !deferredRepairs.isEmpty() && openBlockStart == nextNumber && !source.hasSegment();
+    return !deferredCountsByStart.isEmpty() && openBlockStart == nextNumber && !source.hasSegment();
   }
 
   private boolean isBlockFull() {
@@ -175,31 +204,35 @@ final class SegmentSender {
   }
 
   private void closeBlock() {
+    Block block = new Block(openBlockStart);
     int unacknowledgedCount = 0;
     for (SentSegment segment : segments.tailMap(openBlockStart).values()) {
+      block.members.add(segment.bytes);
       unacknowledgedCount += segment.acknowledged ? 0 : 1;
     }
     RepairPolicy.Counts counts = countRepairs.apply(unacknowledgedCount);
-    int segmentCount = (int) (nextNumber - openBlockStart);
-    if (counts.immediate() > 0) {
-      startRepairs(new RepairRange(openBlockStart, segmentCount, 0, counts.immediate()));
-    }
-    if (counts.total() > counts.immediate()) {
-      deferredRepairs.add(
-          new RepairRange(openBlockStart, segmentCount, counts.immediate(), counts.total()));
+    if (counts.total() > 0) {
+      blocksByStart.put(block.start, block);
+      startRepairs(block, counts.immediate());
+      deferRepairs(block, counts.total() - counts.immediate());
     }
     openBlockStart = nextNumber;
     blockDueMicros = Long.MAX_VALUE;
   }
 
-  private void startRepairs(RepairRange range) {
-    List<ByteString> members = new ArrayList<>();
-    segments
-        .subMap(range.blockStart(), range.blockStart() + range.segmentCount())
-        .values()
-        .forEach(segment -> members.add(segment.bytes));
-    code = new ErasureCode(members);
-    repairs = range;
-    nextRepairIndex = range.firstIndex();
+  private void startRepairs(Block block, int repairCount) {
+    code = repairCount == 0 ? null : new ErasureCode(block.members);
+    codeStart = block.start;
+    dueRepairCount = repairCount;
+  }
+
+  private void deferRepairs(Block block, int repairCount) {
+    if (repairCount > 0) {
+      deferredCountsByStart.merge(block.start, repairCount, Integer::sum);
+    }
+  }
+
+  private Block getBlock(long start) {
+    return requireNonNull(blocksByStart.get(start));
   }
 }

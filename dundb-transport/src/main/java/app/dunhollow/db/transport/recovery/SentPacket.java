@@ -16,5 +16,6 @@ record SentPacket(
     NetworkPath path,
     long firstSegment,
     int segmentCount,
+    boolean repair,
     long acknowledgedBytes,
     boolean paced) {}

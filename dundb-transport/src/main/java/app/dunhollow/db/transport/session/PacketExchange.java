@@ -121,6 +121,9 @@ final class PacketExchange {
     while (sender.hasPayload()) {
       NetworkPath path = paths.findWritablePath(onWritable);
       if (path == null) {
+        if (!paths.isReliable()) {
+          sender.endTransfer(); // It uses no bandwidth until the peer validates its address.
+        }
         break;
       }
       if (!sender.canSend(path, nowMicros)) {
