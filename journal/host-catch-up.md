@@ -41,3 +41,5 @@ It was not this fault. The [check](fleet-capacity.md) never reads `caught_up`: i
 phase, and that run's paused host had by then been killed and restarted, after which 0.1.0 did catch up before admitting.
 What the check of that time did report as a loss is a failed join, or a donor that lagged behind the majority while
 running. Either explains the alarm without a lost write. The run's disks are gone, so which one it was cannot be shown.
+A second reader confirmed this from that check's source, which commit 81d73ce3 replaced: its only condition was a join,
+followed by the joiner's write counts at a change of status.

@@ -120,4 +120,4 @@ bytes in the same order, and run 2 is an out-of-role entry.
 | Simulator, seed 17650 | The target had already left, and its second departure threw. | It writes none. |
 | Simulator, seed 76017 | Two clones both left and were invited again as a reader. Only writers could forward a second departure, so every peer refused one clone forever. | Any other member may forward it. |
 | Simulator, seed 303945 | The target held its remover's departure. Its peers had stored the removal first, so their notice ended before the receipts, and never convinced it. | The second notice is computed on top of all records in the target's proof, not only those that the sender lacks. |
-| Simulator, seed 302918 | The check was wrong: it did not allow that an unconfirmed device's invitations and admissions are void. | It allows that for exactly the devices that depend on them. |
+| Simulator, seed 302918 | The check was wrong: it did not allow that an unconfirmed device's invitations and admissions are void. | It allows that for the devices that depend on them. A review narrowed this: the first version let any redeemer of a revoked invitation count as unconfirmed, even if every revoker had stored its admission. |

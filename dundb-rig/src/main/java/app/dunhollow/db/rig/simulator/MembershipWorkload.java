@@ -243,6 +243,7 @@ final class MembershipWorkload {
 
   private void appendRevocation(
       DeviceReplica author, String description, ByteString record, RareState state) {
+    group.revocations.recordSeenDevices(author.findAdmittedDevices());
     group.revocationWritten = true;
     appendRecord(author, description, record, state);
     group.recordRestrictions(author.getMembership());

@@ -24,6 +24,11 @@ final class RevocationLedger {
   private final List<Redemption> redemptions = new ArrayList<>();
   private final Map<MachineId, Set<MachineId>> admittersByDevice = new HashMap<>();
 
+  /**
+   * By invitation id: the devices whose admission the author of each later revocation had stored.
+   */
+  private final Map<String, Set<MachineId>> seenDevicesByInvitation = new HashMap<>();
+
   private final MachineId founder;
   private final List<TrackedInvitation> invitations;
 
@@ -44,6 +49,15 @@ final class RevocationLedger {
 
   void recordRevokedInvitation(String invitationId) {
     revokedInvitationIds.add(invitationId);
+  }
+
+  /** Records a revocation by a device that has stored the admissions of {@code seenDevices}. */
+  void recordSeenDevices(Set<MachineId> seenDevices) {
+    for (TrackedInvitation invitation : invitations) {
+      seenDevicesByInvitation
+          .computeIfAbsent(invitation.issued().invitationId(), unused -> new HashSet<>(seenDevices))
+          .retainAll(seenDevices);
+    }
   }
 
   void recordRedemption(MachineId device, TrackedInvitation invitation) {
@@ -108,13 +122,13 @@ final class RevocationLedger {
 
   /**
    * Returns the devices that were invited or admitted, directly or transitively, by a device that
-   * redeemed an invitation which matches {@code revoked}. That device can be unconfirmed, which
-   * voids its invitations and admissions.
+   * redeemed an invitation which matches {@code revoked}, concurrently with a revocation. That
+   * device can be unconfirmed, which voids its invitations and admissions.
    */
   Set<MachineId> findVoidableJoiners(Predicate<TrackedInvitation> revoked) {
     Set<MachineId> issuers = new HashSet<>();
     redemptions.stream()
-        .filter(redemption -> revoked.test(redemption.invitation()))
+        .filter(redemption -> revoked.test(redemption.invitation()) && mayBeConcurrent(redemption))
         .forEach(redemption -> issuers.add(redemption.device()));
     Set<MachineId> joiners = new HashSet<>();
     do {
@@ -138,5 +152,16 @@ final class RevocationLedger {
                 redemption ->
                     redemption.invitation().equals(invitation)
                         && removableDevices.contains(redemption.device()));
+  }
+
+  private boolean mayBeConcurrent(Redemption redemption) {
+    Set<MachineId> seenDevices =
+        seenDevicesByInvitation.get(redemption.invitation().issued().invitationId());
+    return seenDevices != null
+        && (!seenDevices.contains(redemption.device())
+            || redemptions.stream()
+                    .filter(other -> other.device().equals(redemption.device()))
+                    .count()
+                > 1);
   }
 }

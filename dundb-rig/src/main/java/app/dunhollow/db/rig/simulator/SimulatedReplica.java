@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 
 /** What one machine stores of one group. It outlives the machine's processes. */
@@ -85,15 +86,28 @@ abstract class SimulatedReplica {
 
   /** Returns the authors of the stored control records that match {@code filter}, valid or not. */
   final Set<MachineId> findControlAuthors(Predicate<ControlRecord> filter) {
-    Set<MachineId> authors = new HashSet<>();
+    return findControlIds(
+        (entry, record) -> filter.test(record) ? entry.getAuthor() : ByteString.EMPTY);
+  }
+
+  /** Returns the devices of the stored admissions, valid or not. */
+  final Set<MachineId> findAdmittedDevices() {
+    return findControlIds((entry, record) -> record.getAdmission().getDevice());
+  }
+
+  private Set<MachineId> findControlIds(
+      BiFunction<SignedEntry, ControlRecord, ByteString> selectId) {
+    Set<MachineId> ids = new HashSet<>();
     for (LogItem item : readRecords(RecordType.CONTROL, LogItem.parser())) {
       SignedEntry entry = RefusedInputException.parseInput(SignedEntry.parser(), item.getEntry());
-      if (filter.test(
-          RefusedInputException.parseInput(ControlRecord.parser(), entry.getPayload()))) {
-        authors.add(new MachineId(entry.getAuthor()));
+      ByteString id =
+          selectId.apply(
+              entry, RefusedInputException.parseInput(ControlRecord.parser(), entry.getPayload()));
+      if (!id.isEmpty()) {
+        ids.add(new MachineId(id));
       }
     }
-    return authors;
+    return ids;
   }
 
   final <T> List<T> readRecords(RecordType type, Parser<T> parser) {
