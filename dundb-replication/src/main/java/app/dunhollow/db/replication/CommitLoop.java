@@ -148,6 +148,8 @@ final class CommitLoop {
       storageError = new ReplicaError(storageFailure.getCode().name(), storageFailure.getMessage());
       publishStatus(status.withFailure(storageError));
     }
+    // A flush that is already queued would reload the store before its repair.
+    flushQueued = false;
     reloadTimer.cancel();
     reloadTimer = executor.schedule(RELOAD_DELAY_MILLIS, this::queueFlush);
     store.rollback();
@@ -334,8 +336,10 @@ final class CommitLoop {
       flushQueued = true;
       executor.execute(
           () -> {
-            flushQueued = false;
-            runGuarded(this::flush);
+            if (flushQueued) {
+              flushQueued = false;
+              runGuarded(this::flush);
+            }
           });
     }
   }

@@ -7,6 +7,7 @@ import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.store.RecordType;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -149,6 +150,24 @@ class LogRecoveryTest {
     assertThat(phone.disk.getRows()).contains("missed");
     group.scheduler.advanceTime(500);
     assertThat(transferredBytes.getAsLong() - initialBytes).isLessThan(1_500);
+  }
+
+  @Test
+  void flushThatWasQueuedBeforeAFailureDoesNotReloadTheStore() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine member = group.addMember();
+    // A stream from a peer would load the replica too.
+    member.transport.setDirectlyReachable(false);
+    member.restartWith(member.disk.copy());
+    CompletableFuture<Void> flushed = member.replica.whenFlushed();
+
+    member.replica.discardUnflushed(StorageException.forDamage("A row is damaged", null));
+    group.founder.writeRow("row");
+
+    assertThat(flushed).isCompletedExceptionally();
+    assertThat(group.scheduler.runUntil(() -> member.disk.getRows().contains("row"), 900))
+        .isFalse();
+    group.assertConvergence(10_000, List.of(group.founder, member));
   }
 
   @Test
