@@ -80,7 +80,7 @@ such a snapshot is decoded twice. A member that ended the session at an invalid 
 of its author, so it skips the snapshot like a refused commit. The simulator then found a sibling: a device let an
 invalid snapshot of its own replace log items. It now verifies that one too, on the group's executor.
 
-A snapshot or commit of a later format keeps the gate closed. A modified member can thereby stop all joins; opening the
+A snapshot or commit of a later format keeps the gate closed. A modified member can thereby stop all joins [until its removal](later-formats.md); opening the
 gate instead would give a wrong answer in every honest upgrade. At first, a synced device applied the commits after an
 unknown one. The simulator then saw a transaction's row in one table while its other table did not exist. So all later
 items wait too. Only a device's own commits do not, since they depend on nothing that waits.

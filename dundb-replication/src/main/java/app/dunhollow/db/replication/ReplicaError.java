@@ -29,12 +29,6 @@ public record ReplicaError(String code, String message) {
           "AWAITING_KEY",
           "Some rows are missing until a member that holds their content key is online");
 
-  /** The error of a machine that holds an entry or snapshot of a later release. */
-  public static final ReplicaError UPGRADE_REQUIRED =
-      new ReplicaError(
-          "UPGRADE_REQUIRED",
-          "The group has changes in the format of a later DunDB release; they are stored, and are applied after an upgrade");
-
   /** A join has made no progress; the message says what it waits for. */
   public static final String JOIN_STALLED = "JOIN_STALLED";
 
@@ -51,6 +45,13 @@ public record ReplicaError(String code, String message) {
     return new ReplicaError(
         INVALID_SNAPSHOT,
         "A snapshot failed its verification; waiting for a peer that holds its commits: author="
+            + author);
+  }
+
+  public static ReplicaError forLaterFormat(MachineId author) {
+    return new ReplicaError(
+        "UPGRADE_REQUIRED",
+        "The group has changes in the format of a later DunDB release; they are stored, and are applied after an upgrade: device="
             + author);
   }
 }

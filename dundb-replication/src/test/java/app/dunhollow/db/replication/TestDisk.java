@@ -33,6 +33,9 @@ public final class TestDisk implements GroupStore, ReplicatedState {
   /** Starts a row that continues with the prefix of the rows that it deletes. */
   public static final String DELETE_PREFIX = "delete ";
 
+  /** Starts a row that continues with the row that defines its table. */
+  public static final String TABLE_PREFIX = "in table ";
+
   private long overwriteCount;
   private MemoryGroupStore records = new MemoryGroupStore();
   private Set<String> committedRows = new TreeSet<>();
@@ -133,6 +136,12 @@ public final class TestDisk implements GroupStore, ReplicatedState {
   @Override
   public boolean hasUnknownCommitFormat(ByteString payload) {
     return !upgraded && payload.toStringUtf8().startsWith(LATER_FORMAT_PREFIX);
+  }
+
+  @Override
+  public boolean hasUndefinedTable(MachineId author, ByteString payload) {
+    String row = payload.toStringUtf8();
+    return row.startsWith(TABLE_PREFIX) && !rows.contains(row.substring(TABLE_PREFIX.length()));
   }
 
   @Override

@@ -6,11 +6,14 @@ import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Entries and snapshots that a later release wrote. */
 class UnknownFormatTest {
@@ -171,6 +174,93 @@ class UnknownFormatTest {
       assertThat(machine.disk.get(RecordType.MANIFEST.createKey(1))).isNull();
     }
     assertThat(member.disk.getRows()).isEqualTo(group.founder.disk.getRows());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void removalOfTheAuthorResumesMergesAndJoinsAndLosesNoCommit(int hostCount) {
+    TestGroup group = new TestGroup(hostCount, 50);
+    TestMachine author = group.addMember();
+    TestMachine member = group.addMember();
+    author.writeRow(LATER_ROW);
+    author.writeRow("successor");
+    group.waitUntilQuiet();
+    author.powerOff();
+    member.writeRows("row", 40, 1_000);
+    member.writeRow(TestDisk.DELETE_PREFIX + "row0");
+    group.waitUntilQuiet();
+    assertThat(group.founder.getStatus().lastError().message())
+        .contains(author.identity.getId().toString());
+
+    group.founder.removeDevice(author);
+    group.founder.restartWith(group.founder.disk.copy());
+    TestMachine joiner = group.addMember();
+
+    assertThat(joiner.disk.installedSnapshotCount).isOne();
+    List<TestMachine> devices = List.of(group.founder, member, joiner);
+    devices.forEach(device -> device.disk.builtSnapshotCount = 0);
+    group.scheduler.advanceTime(130_000);
+    for (TestMachine device : devices) {
+      assertThat(device.disk.getRows()).hasSize(41).isEqualTo(member.disk.getRows());
+      assertThat(device.getStatus().lastError()).isNull();
+      assertThat(device.getStatus().caughtUp()).isTrue();
+      assertThat(device.disk.builtSnapshotCount).isZero();
+    }
+    upgradeDevice(joiner);
+    assertThat(joiner.disk.getRows()).contains(LATER_ROW, "successor");
+  }
+
+  @Test
+  void commitOfARemovedAuthorStillBlocksWhatAnUpgradedMemberBasedOnIt() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine author = group.addMember();
+    TestMachine outdated = group.addMember();
+    upgradeDevice(group.founder);
+    author.writeRow(LATER_ROW);
+    group.waitUntilQuiet();
+    group.founder.removeDevice(author);
+
+    TestMachine joiner = group.startJoin(group.founder.createInvitation());
+    group.waitUntilQuiet();
+    assertUpgradeRequired(joiner);
+    assertThat(joiner.isWritable()).isFalse();
+
+    group.founder.writeRow(TestDisk.TABLE_PREFIX + LATER_ROW);
+    group.waitUntilQuiet();
+    assertUpgradeRequired(outdated);
+    assertThat(outdated.disk.getRows()).containsOnly("catalog");
+  }
+
+  @Test
+  void removalOfTheAuthorOfAControlRecordResumesAdmissions() {
+    TestGroup group = new TestGroup(1, 50);
+    TestMachine reader = group.addMember(group.founder, Role.READER);
+    reader.replica.appendControl(LATER_CONTROL_RECORD);
+    reader.replica.flush();
+    group.waitUntilQuiet();
+    assertUpgradeRequired(group.founder);
+
+    group.founder.removeDevice(reader);
+
+    assertThat(group.addMember().getStatus().lastError()).isNull();
+    assertThat(group.founder.getStatus().lastError()).isNull();
+  }
+
+  @Test
+  void joinerReplacesTheSnapshotOfARemovedAuthorByItsCommits() {
+    TestGroup group = new TestGroup(1, 50);
+    TestMachine author = group.addMember();
+    upgradeDevice(author);
+    group.founder.powerOff();
+    group.waitUntilQuiet();
+    author.writeRows("row", 40, 1_000);
+    group.waitUntilQuiet();
+    group.founder.start();
+    group.waitUntilQuiet();
+
+    group.founder.removeDevice(author);
+
+    assertThat(group.addMember().disk.getRows()).isEqualTo(group.founder.disk.getRows());
   }
 
   private static void upgradeDevice(TestMachine device) {

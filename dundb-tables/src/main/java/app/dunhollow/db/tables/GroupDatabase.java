@@ -23,6 +23,7 @@ import app.dunhollow.db.tables.merge.TableConflict;
 import app.dunhollow.db.tables.query.ReadSnapshot;
 import app.dunhollow.db.tables.query.ReaderPool;
 import app.dunhollow.db.tables.row.DropMarks;
+import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
@@ -301,6 +302,15 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   @Override
   public boolean hasUnknownCommitFormat(ByteString payload) {
     return PayloadDecoder.hasUnknownFormat(payload);
+  }
+
+  @Override
+  public boolean hasUndefinedTable(MachineId author, ByteString payload) {
+    try {
+      return PayloadDecoder.decodePayload(payload, author).hasUndefinedTable(store);
+    } catch (MalformedDataException e) {
+      return false;
+    }
   }
 
   @Override

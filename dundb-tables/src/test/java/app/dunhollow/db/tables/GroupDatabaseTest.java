@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.error.ConstraintViolationException;
+import app.dunhollow.db.tables.capture.LocalTransaction;
 import app.dunhollow.db.tables.merge.TableConflict;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.storage.SqlConnection;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -50,6 +52,18 @@ class GroupDatabaseTest extends TwoDeviceFixture {
     first.execute("INSERT INTO chores VALUES ('b', 'sweep', 1)");
 
     assertSyncedRows("SELECT count(*), sum(points) FROM chores", "[[1002, 2]]");
+  }
+
+  @Test
+  void commitTellsWhetherItNeedsAMissingDefinition() {
+    ByteString creation = capturePayload(CHORES, "INSERT INTO chores VALUES ('a', 'dishes', 1)");
+    ByteString update = capturePayload("UPDATE chores SET points = 2");
+
+    assertThat(second.database.hasUndefinedTable(first.id, creation)).isFalse();
+    assertThat(second.database.hasUndefinedTable(first.id, update)).isTrue();
+    assertThat(second.database.hasUndefinedTable(first.id, ByteString.EMPTY)).isFalse();
+    second.database.applyCommit(first.id, creation, false);
+    assertThat(second.database.hasUndefinedTable(first.id, update)).isFalse();
   }
 
   @Test
@@ -204,5 +218,15 @@ class GroupDatabaseTest extends TwoDeviceFixture {
   private String readDatabaseFiles() throws IOException {
     return Files.readString(first.file, StandardCharsets.ISO_8859_1)
         + Files.readString(Path.of(first.file + "-wal"), StandardCharsets.ISO_8859_1);
+  }
+
+  private ByteString capturePayload(String... statements) {
+    LocalTransaction transaction = first.database.beginTransaction();
+    for (String sql : statements) {
+      transaction.execute(first.database.parseStatement(sql), List.of());
+    }
+    ByteString payload = transaction.finish().payload();
+    transaction.release();
+    return payload;
   }
 }

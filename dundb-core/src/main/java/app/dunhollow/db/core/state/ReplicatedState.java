@@ -35,6 +35,14 @@ public interface ReplicatedState {
   }
 
   /**
+   * Returns whether {@code payload} has rows of a table that neither it nor a merged commit
+   * defines.
+   */
+  default boolean hasUndefinedTable(MachineId author, ByteString payload) {
+    return false;
+  }
+
+  /**
    * Like {@link #hasUnknownCommitFormat}, for the snapshot that starts with {@code headerChunk}.
    */
   default boolean hasUnknownSnapshotFormat(ByteString headerChunk) {

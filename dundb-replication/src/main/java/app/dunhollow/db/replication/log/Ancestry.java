@@ -165,6 +165,23 @@ public final class Ancestry {
     return ends;
   }
 
+  /**
+   * Returns the last id of each branch of {@code chain}, without the entries from log {@code
+   * position} on. The tips of later snapshots stay.
+   */
+  public List<EntryId> listBranchEndsBefore(ChainId chain, long position) {
+    List<EntryId> ends = new ArrayList<>(1);
+    for (int branch : getBranches(chain)) {
+      BranchRecord record = branches.get(branch);
+      if (record.getFirstPosition() < position) {
+        ends.add(getId(branch, findSequenceAfter(branch, position - 1) - 1));
+      } else if (record.getFromSnapshot()) {
+        ends.add(getId(branch, record.getFirstSequence()));
+      }
+    }
+    return ends;
+  }
+
   /** Returns ids of {@code chain} at doubling distances, from which a peer can locate a fork. */
   public List<EntryId> sampleChain(ChainId chain) {
     List<EntryId> samples = new ArrayList<>();

@@ -39,7 +39,7 @@ public final class Membership {
   private final Map<ByteString, RecordNode> records = new LinkedHashMap<>();
   private @Nullable Resolution resolution;
   private long keyVersion;
-  private boolean hasUnknownRecord;
+  private final List<MachineId> unknownRecordAuthors = new ArrayList<>(0);
 
   public Membership(Founding founding) {
     this.founding = founding;
@@ -78,7 +78,17 @@ public final class Membership {
 
   /** Returns whether a record has an action of a later release, which may have ended any grant. */
   public boolean hasUnknownRecord() {
-    return hasUnknownRecord;
+    return findUnknownRecordAuthor() != null;
+  }
+
+  /** Returns a present member or host that has written a record of an unknown kind, or null. */
+  public @Nullable MachineId findUnknownRecordAuthor() {
+    for (MachineId author : unknownRecordAuthors) {
+      if (getRole(author) != null || isHost(author)) {
+        return author;
+      }
+    }
+    return null;
   }
 
   /** Returns whether a control entry from the authenticated {@code forwarder} may be stored. */
@@ -418,7 +428,10 @@ public final class Membership {
   private void addNode(RecordNode record) {
     if (records.putIfAbsent(record.id, record) == null) {
       record.arrivalIndex = records.size();
-      hasUnknownRecord |= record.content.getActionCase() == ControlRecord.ActionCase.ACTION_NOT_SET;
+      if (record.content.getActionCase() == ControlRecord.ActionCase.ACTION_NOT_SET
+          && !unknownRecordAuthors.contains(record.author)) {
+        unknownRecordAuthors.add(record.author);
+      }
       linker.addRecord(record);
     }
   }

@@ -53,14 +53,16 @@ public final class SnapshotBuilder {
     return building;
   }
 
-  /** Starts to build from {@code source}, which must hold exactly the commits of the log. */
-  public void startBuild(SnapshotSource source, ByteString keyId, SymmetricKey key) {
+  /**
+   * Starts to build from {@code source}, which must hold exactly the commits up to {@code
+   * frontier}.
+   */
+  public void startBuild(
+      SnapshotSource source, List<EntryId> frontier, ByteString keyId, SymmetricKey key) {
     building = true;
     long slot = snapshots.createDraft();
     ManifestBody.Builder body =
-        ManifestBody.newBuilder()
-            .setKeyId(keyId)
-            .addAllFrontier(EntryId.toMessages(log.getAncestry().getTipsAfter(0)));
+        ManifestBody.newBuilder().setKeyId(keyId).addAllFrontier(EntryId.toMessages(frontier));
     Set<Long> coveredSlots = snapshots.listLogItemSlots();
     Runnable build =
         () -> {

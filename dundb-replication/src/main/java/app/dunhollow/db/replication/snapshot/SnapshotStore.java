@@ -122,8 +122,12 @@ public final class SnapshotStore {
 
   /** Records that {@code snapshot} has all its chunks and that {@code log} covers its frontier. */
   public void markComplete(StoredSnapshot snapshot, EntryLog log) {
+    Coverage coverage = computeCoverage(snapshot, log);
+    long prefixEnd = coverage.extendPrefix(0, log.getEnd());
+    // A snapshot can omit an early commit, which must not make the whole log count as its tail.
     LogItem lastCoveredItem =
-        log.estimateSummary(computeCoverage(snapshot, log).extendPrefix(0, log.getEnd()));
+        log.estimateSummary(
+            Math.max(prefixEnd, log.getEnd() - coverage.countUncoveredEntries(prefixEnd)));
     snapshot.saveState(
         snapshot.getState().toBuilder()
             .setComplete(true)

@@ -41,6 +41,9 @@ public final class InviterCommits {
     InvitationRecord.Builder invitation =
         content.getInvitation().toBuilder().putAllCommitSequences(sequences);
     SnapshotRequirement.addToInvitation(invitation, state);
+    if (state.getApplier() != null) {
+      state.getApplier().getLaterFormats().limitInvitation(invitation);
+    }
     return content.toBuilder().setInvitation(invitation).build().toByteString();
   }
 

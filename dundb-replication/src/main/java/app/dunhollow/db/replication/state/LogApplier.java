@@ -13,6 +13,7 @@ import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.DeletionState;
 import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.store.CorruptRecordException;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * Decrypts log items and merges them into a device's tables. An item whose key has not arrived,
  * whose kind or format this release does not know, or that needs a longer history, is remembered
  * and tried again. Later items wait only for one that needs an upgrade, which can take months and
- * may define their tables.
+ * may define their tables; see {@link LaterFormats}.
  */
 public final class LogApplier {
   /** For an item outside the log. If it cannot be applied, it is tried again when it returns. */
@@ -63,11 +64,8 @@ public final class LogApplier {
   /** The unapplied items that have a corrupt record. */
   private final Set<Long> unreadablePositions = new HashSet<>();
 
-  /** The first item that only a later release can apply. */
-  private long upgradePosition = Long.MAX_VALUE;
-
-  /** Whether this release has tried the items that waited for an upgrade at the load. */
-  private boolean formatsRechecked;
+  private final LaterFormats laterFormats;
+  private Predicate<MachineId> isRemoved = author -> false;
 
   private boolean hasUnknownControlRecord;
 
@@ -97,6 +95,7 @@ public final class LogApplier {
     this.deletion = deletion;
     this.tables = tables;
     drops = new DropAuthorizations(groupId, tables);
+    laterFormats = new LaterFormats(log.getAncestry());
     store.scanBytes(
         RecordType.UNAPPLIED,
         0,
@@ -104,7 +103,7 @@ public final class LogApplier {
     unappliedItems.keySet().stream()
         .filter(this::isWaitingForUpgrade)
         .findFirst()
-        .ifPresent(position -> upgradePosition = position);
+        .ifPresent(position -> laterFormats.addBlockingItem(null, position));
   }
 
   /**
@@ -118,19 +117,20 @@ public final class LogApplier {
                 .anyMatch(keyId -> isKeyId(keyId) && filter.test(keyId)));
   }
 
-  /** Returns whether a commit or snapshot of the log waits for a later release. */
-  boolean isUpgradeRequired() {
-    return upgradePosition != Long.MAX_VALUE;
+  public LaterFormats getLaterFormats() {
+    return laterFormats;
   }
 
-  /** Returns a view of the tables, or null if they do not hold exactly the items of the log. */
+  /** Returns a view of the tables, or null unless {@link #hasAppliedLog}. */
   public @Nullable SnapshotSource openSnapshot() {
     return hasAppliedLog() ? tables.openSnapshot() : null;
   }
 
-  /** Returns whether the tables hold exactly the items of the log. */
+  /**
+   * Returns whether the tables hold exactly the items up to {@link LaterFormats#listAppliedTips}.
+   */
   public boolean hasAppliedLog() {
-    return unappliedItems.isEmpty()
+    return unappliedItems.size() == laterFormats.countSkippedCommits()
         && !hasUnknownControlRecord
         && !isSuspended()
         && !gate.isRebuilding();
@@ -167,6 +167,7 @@ public final class LogApplier {
 
   void applyControlRecords(Membership membership, KeyRing keyRing) {
     hasUnknownControlRecord = membership.hasUnknownRecord();
+    isRemoved = membership::isRemoved;
     // The records that authorize the drops of a snapshot enter the log only together with it.
     if (snapshots.getPartlyInstalled() == null) {
       drops.readRecords(membership, keyRing);
@@ -190,7 +191,7 @@ public final class LogApplier {
    */
   boolean canReplayItem(long position, KeyRing keyRing) {
     try {
-      return !hasUnknownFormat(log.getItem(position), keyRing);
+      return laterFormats.isSkipped(position) || !hasUnknownFormat(log.getItem(position), keyRing);
     } catch (CorruptRecordException e) {
       readFailures.add(e);
       return false;
@@ -212,8 +213,8 @@ public final class LogApplier {
   }
 
   void applyCommit(Entry entry, long position, KeyRing keyRing) {
-    if (position > upgradePosition) {
-      deferUntilUpgrade(position);
+    if (position > laterFormats.getBlockingPosition()) {
+      deferItem(position, UPGRADE_MARKER);
     } else {
       mergeCommit(entry, position, keyRing);
     }
@@ -224,18 +225,26 @@ public final class LogApplier {
       return;
     }
     boolean byAdmin = entry.getKind() == Entry.KIND_ADMIN_COMMIT;
-    if (!byAdmin && entry.getKind() != Entry.KIND_COMMIT) {
-      deferUntilUpgrade(position);
+    if ((!byAdmin && entry.getKind() != Entry.KIND_COMMIT)
+        || laterFormats.followsSkippedCommit(entry.getAuthor(), position)) {
+      deferUntilUpgrade(entry, position);
       return;
     }
     SymmetricKey key = keyRing.findKey(entry.getKeyId());
     if (key == null) {
       deferItem(position, entry.getKeyId());
+      if (position != DETACHED_POSITION
+          && isRemoved.test(entry.getAuthor())
+          && !keyRing.isObtainable(entry.getKeyId())) {
+        laterFormats.skipCommit(entry.getId(), position);
+      }
       return;
     }
     ByteString payload = decrypt(key, entry.getPayload());
-    if (tables.hasUnknownCommitFormat(payload)) {
-      deferUntilUpgrade(position);
+    if (tables.hasUnknownCommitFormat(payload)
+        || (laterFormats.hasSkippedLaterFormat()
+            && tables.hasUndefinedTable(entry.getAuthor(), payload))) {
+      deferUntilUpgrade(entry, position);
       return;
     }
     BigInteger commitCount = tables.getRequiredCommitCount(payload);
@@ -272,8 +281,12 @@ public final class LogApplier {
       deferItem(position, snapshot.getManifest().getKeyId());
       return;
     }
-    if (position > upgradePosition || snapshotApplier.hasUnknownFormat(snapshot, key)) {
-      deferUntilUpgrade(position);
+    if (position > laterFormats.getBlockingPosition()) {
+      deferItem(position, UPGRADE_MARKER);
+      return;
+    }
+    if (snapshotApplier.hasUnknownFormat(snapshot, key)) {
+      deferUntilUpgrade(snapshot.getManifest(), position);
       return;
     }
     if (!snapshotApplier.verifySnapshot(snapshot, key)) {
@@ -299,13 +312,15 @@ public final class LogApplier {
   /** Applies the deferred items that have become applicable. */
   void retryUnapplied(KeyRing keyRing) {
     awaitedCommitCount = null;
-    if (!formatsRechecked) {
-      formatsRechecked = true;
-      upgradePosition = Long.MAX_VALUE;
-    }
-    for (Map.Entry<Long, ByteString> unapplied :
-        new TreeMap<>(unappliedItems.headMap(upgradePosition)).entrySet()) {
-      if (!isKeyId(unapplied.getValue()) || keyRing.findKey(unapplied.getValue()) != null) {
+    laterFormats.clear();
+    for (Map.Entry<Long, ByteString> unapplied : new TreeMap<>(unappliedItems).entrySet()) {
+      boolean isBlocked =
+          unapplied.getKey() > laterFormats.getBlockingPosition()
+              && isWaitingForUpgrade(unapplied.getKey());
+      if (!isBlocked
+          && (!isKeyId(unapplied.getValue())
+              || keyRing.findKey(unapplied.getValue()) != null
+              || !keyRing.isObtainable(unapplied.getValue()))) {
         applyItem(unapplied.getKey(), keyRing);
       }
     }
@@ -313,6 +328,7 @@ public final class LogApplier {
 
   /** Rebuilds the cleared tables from every item of the log. */
   void replayLog(KeyRing keyRing) {
+    laterFormats.clear();
     for (long position = 1; position <= log.getEnd(); position++) {
       applyItem(position, keyRing);
     }
@@ -370,10 +386,23 @@ public final class LogApplier {
     return deletion.getStage() != DeletionState.Stage.NONE;
   }
 
-  private void deferUntilUpgrade(long position) {
+  private void deferUntilUpgrade(Entry entry, long position) {
     if (position != DETACHED_POSITION) {
-      upgradePosition = Math.min(upgradePosition, position);
+      laterFormats.addCommit(entry.getId(), position, isRemoved.test(entry.getAuthor()));
       deferItem(position, UPGRADE_MARKER);
+    }
+  }
+
+  /**
+   * A snapshot holds other authors' commits too, so it cannot be skipped, only replaced by them.
+   */
+  private void deferUntilUpgrade(Manifest snapshot, long position) {
+    if (position != DETACHED_POSITION) {
+      laterFormats.addBlockingItem(snapshot.getAuthor(), position);
+      deferItem(position, UPGRADE_MARKER);
+      if (isRemoved.test(snapshot.getAuthor())) {
+        gate.setSnapshotSuspected(true);
+      }
     }
   }
 

@@ -25,6 +25,7 @@ import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.membership.wire.DropRecord;
+import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.proto.SignedEntry;
 import app.dunhollow.db.replication.snapshot.Manifest;
@@ -222,10 +223,30 @@ public final class ReplicaState {
     return membership;
   }
 
-  /** Returns whether the log holds an item whose kind or format only a later release knows. */
+  /**
+   * Returns whether this machine waits for an item whose kind or format only a later release knows.
+   */
   public boolean isUpgradeRequired() {
-    return (membership != null && membership.hasUnknownRecord())
-        || (applier != null && applier.isUpgradeRequired());
+    return findLaterFormatAuthor() != null;
+  }
+
+  /** Returns the author of an item for which {@link #isUpgradeRequired} holds, or null. */
+  public @Nullable MachineId findLaterFormatAuthor() {
+    MachineId author = membership == null ? null : membership.findUnknownRecordAuthor();
+    if (author != null || applier == null) {
+      return author;
+    }
+    LaterFormats formats = applier.getLaterFormats();
+    if (formats.getBlockingAuthor() != null
+        || !formats.hasSkippedLaterFormat()
+        || gate.getPhase() != GateRecord.Phase.JOINING) {
+      return formats.getBlockingAuthor();
+    }
+    List<Invitation> invitations = gate.getInvitations();
+    Invitation invitation = invitations.get(invitations.size() - 1);
+    return invitation.isRecordedIn(getMembership())
+        ? formats.findRequiredAuthor(getMembership().getInvitationRecord(invitation.getId()))
+        : null;
   }
 
   /** Returns a number that changes whenever the membership or the keys may have changed. */

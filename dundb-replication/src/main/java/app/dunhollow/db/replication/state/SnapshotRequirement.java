@@ -63,7 +63,10 @@ public final class SnapshotRequirement {
   /** Returns whether {@code item} can contain values that {@code invitation} must not reveal. */
   public static boolean excludesItem(
       InvitationRecord invitation, LogItem item, ReplicaState state) {
-    if (!invitation.getRequiresSnapshot()) {
+    LogApplier applier = state.getApplier();
+    if (!invitation.getRequiresSnapshot()
+        || (applier != null
+            && applier.getLaterFormats().isSkipped(item.getPosition().getPosition()))) {
       return false;
     }
     if (item.getSnapshotSlot() != 0) {

@@ -13,6 +13,7 @@ import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.proto.DigestAnnouncement;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.proto.TableDigests;
+import app.dunhollow.db.replication.state.LogApplier;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
@@ -156,7 +157,9 @@ final class DigestComparison {
   }
 
   private void startComparison(Pending due) {
-    SnapshotSource source = requireNonNull(context.state.getApplier()).openSnapshot();
+    LogApplier applier = requireNonNull(context.state.getApplier());
+    SnapshotSource source =
+        applier.getLaterFormats().countSkippedCommits() > 0 ? null : applier.openSnapshot();
     if (source == null) {
       return;
     }

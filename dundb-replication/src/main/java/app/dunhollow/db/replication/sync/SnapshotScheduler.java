@@ -120,7 +120,11 @@ final class SnapshotScheduler {
     SnapshotSource source =
         keyId == null ? null : requireNonNull(state.getApplier()).openSnapshot();
     if (keyId != null && source != null) {
-      builder.startBuild(source, keyId, requireNonNull(state.getKeyRing().findKey(keyId)));
+      builder.startBuild(
+          source,
+          requireNonNull(state.getApplier()).getLaterFormats().listAppliedTips(),
+          keyId,
+          requireNonNull(state.getKeyRing().findKey(keyId)));
     }
   }
 }

@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.sync;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.ReplicaStatus;
@@ -95,10 +96,11 @@ final class StatusReporter {
 
   /** Returns why this member cannot read all that it receives, or null. */
   private @Nullable ReplicaError findReadError() {
-    if (state.isUpgradeRequired()
+    MachineId laterFormatAuthor = state.findLaterFormatAuthor();
+    if (laterFormatAuthor != null
         && !state.getMembership().isDeleted()
         && state.getGate().getPhase() != GateRecord.Phase.REJECTED) {
-      return ReplicaError.UPGRADE_REQUIRED;
+      return ReplicaError.forLaterFormat(laterFormatAuthor);
     }
     LogApplier applier = state.getApplier();
     GateRecord.Phase phase = state.getGate().getPhase();

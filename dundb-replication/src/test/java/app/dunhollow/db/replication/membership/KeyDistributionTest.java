@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.TestDisk;
 import app.dunhollow.db.replication.TestGroup;
 import app.dunhollow.db.replication.TestMachine;
 import app.dunhollow.db.replication.invitation.Invitation;
@@ -66,6 +67,19 @@ class KeyDistributionTest {
 
     assertThat(joiner.disk.getRows()).isEqualTo(group.founder.disk.getRows());
     assertThat(List.of(joiner, group.founder)).allMatch(device -> device.getStatus().caughtUp());
+  }
+
+  @Test
+  void keyThatOnlyARemovedWriterHoldsBlocksNoJoinThatNeedsASnapshot() {
+    writeUnderKeyWithInvalidShares(Set.of(writer.identity.getId()));
+    group.founder.removeDevice(writer);
+    group.founder.writeRow("secret");
+    group.founder.writeRow(TestDisk.DELETE_PREFIX + "secret");
+
+    TestMachine joiner = group.addMember();
+
+    assertThat(joiner.disk.getRows()).isEqualTo(group.founder.disk.getRows());
+    assertThat(joiner.disk.receivedRows).doesNotContain("secret");
   }
 
   /** Makes {@link #writer} act as a modified client, and then stops it. */

@@ -1,8 +1,12 @@
 package app.dunhollow.db.tables.merge;
 
 import app.dunhollow.db.tables.row.Version;
+import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.SchemaChange;
+import app.dunhollow.db.tables.storage.TableStore;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The content of one commit. Only the founder's first commit has a {@code groupName}. */
@@ -28,5 +32,23 @@ public record CommitPayload(
   /** Returns whether only an admin may commit {@code groupName} and {@code schemaChanges}. */
   public static boolean needsAdmin(@Nullable String groupName, List<SchemaChange> schemaChanges) {
     return groupName != null || schemaChanges.stream().anyMatch(SchemaChange::dropped);
+  }
+
+  /**
+   * Returns whether a row belongs to a table that neither {@code store} nor this commit defines.
+   */
+  public boolean hasUndefinedTable(TableStore store) {
+    Catalog catalog = store.getCatalog();
+    if (!schemaChanges.isEmpty()) {
+      Set<SchemaChange> changes = new HashSet<>(catalog.getChanges());
+      changes.addAll(schemaChanges);
+      catalog = new Catalog(store.getGroupId(), changes, Set.of(), tableId -> false);
+    }
+    for (RowUpdate row : rows) {
+      if (catalog.findTableById(row.tableId()) == null) {
+        return true;
+      }
+    }
+    return false;
   }
 }
