@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import app.dunhollow.db.error.ConstraintViolationException;
 import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.error.PermissionDeniedException;
 import app.dunhollow.db.error.UnsupportedSchemaException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -121,6 +122,35 @@ class ImportExportTest {
         assertThat(queryFile(source, sql).get(0)).containsValue(result.getString(1));
       }
     }
+  }
+
+  @Test
+  void readerKeepsALocalTableThatNoExportContains() {
+    Group founder = devices.foundGroup();
+    Group reader =
+        devices.joinGroup(
+            "reader", founder.createInvitation(InvitationOptions.DEFAULT.withRole(Role.READER)));
+    reader.ensureSchema(List.of("CREATE LOCAL TABLE drafts (body)"));
+    reader.execute("INSERT INTO drafts VALUES ('secret')");
+    assertThatThrownBy(
+            () ->
+                reader.runTransaction(
+                    transaction -> {
+                      transaction.execute("DELETE FROM drafts");
+                      transaction.execute(TestDevices.INSERT_CHORE, "Cook");
+                    }))
+        .isInstanceOf(PermissionDeniedException.class);
+
+    Group restarted = devices.restartDevice("reader");
+    Path export = directory.resolve("export.db");
+    restarted.exportDatabase(export);
+    assertThat(
+            TestDevices.queryColumn(
+                restarted, "SELECT body FROM drafts UNION SELECT title FROM chores"))
+        .containsExactly("secret");
+    assertThat(restarted.getSchema()).contains("CREATE LOCAL TABLE `drafts` (`body`)");
+    assertThat(queryFile(export, "SELECT name FROM sqlite_schema WHERE type = 'table'"))
+        .hasToString("[{name=chores}]");
   }
 
   @Test

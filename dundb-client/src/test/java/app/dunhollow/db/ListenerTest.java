@@ -11,6 +11,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import app.dunhollow.db.error.InvalidSqlException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -94,6 +96,41 @@ class ListenerTest {
       }
     } finally {
       unblocked.complete(null);
+    }
+  }
+
+  @Test
+  void changeEventsNameTheRowsOfLocalAndRemoteCommits() throws Exception {
+    Group founder = devices.foundGroup();
+    Group joiner = devices.joinGroup("joiner", founder.createInvitation());
+    founder.watchChanges(
+        event -> {
+          if (!event.tables().isEmpty()) {
+            events.add(event);
+          }
+        });
+    Row first = new Row(List.of("id"), "a");
+    Row second = new Row(List.of("id"), "b");
+
+    joiner.execute("INSERT INTO chores (id, title) VALUES ('a', 'Cook'), ('b', 'Sweep')");
+    assertThat(((ChangeEvent) takeEvent()).primaryKeys())
+        .isEqualTo(Map.of("chores", Set.of(first, second)));
+    joiner.execute("UPDATE chores SET done = 1 WHERE id = 'a'");
+    ChangeEvent update = (ChangeEvent) takeEvent();
+    founder.execute("DELETE FROM chores WHERE id = 'b'");
+    ChangeEvent deletion = (ChangeEvent) takeEvent();
+    assertThat(deletion.primaryKeys()).isEqualTo(Map.of("chores", Set.of(second)));
+    assertThat(update.mergeWith(deletion).primaryKeys())
+        .isEqualTo(Map.of("chores", Set.of(first, second)));
+
+    for (String sql :
+        List.of(
+            "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 1001) INSERT INTO chores (title) SELECT i FROM n",
+            "ALTER TABLE chores ADD note")) {
+      joiner.execute(sql);
+      ChangeEvent event = (ChangeEvent) takeEvent();
+      assertThat(event.tables()).containsExactly("chores");
+      assertThat(update.mergeWith(event).primaryKeys()).isEmpty();
     }
   }
 

@@ -3,9 +3,14 @@ package app.dunhollow.db.tables;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.tables.merge.SnapshotCausality;
 import app.dunhollow.db.tables.row.KeyedRow;
+import app.dunhollow.db.tables.row.MalformedDataException;
+import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.schema.SchemaOverride;
+import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.storage.ChecksumTotals;
 import app.dunhollow.db.tables.storage.DatabaseFormat;
 import app.dunhollow.db.tables.storage.KeyValueTable;
@@ -39,6 +44,8 @@ public final class DatabaseSalvage implements AutoCloseable {
   private final Environment environment;
   private final SqlConnection source;
   private final GroupDatabase target;
+  private ByteString localSchema = ByteString.EMPTY;
+  private boolean hasAllProperties;
 
   /** {@code target} must be empty. */
   public DatabaseSalvage(Path sourceFile, GroupDatabase target, Environment environment) {
@@ -53,14 +60,20 @@ public final class DatabaseSalvage implements AutoCloseable {
    * that no replay of the log restores. Returns false if a record may be missing.
    */
   public boolean copyRecords(BiPredicate<ByteString, ByteString> isValid) {
-    scanReadableRows(
-        source,
-        "name, value FROM _dundb_properties",
-        (name, value) -> {
-          if (name instanceof String text && value != null && !TableStore.isDerivedProperty(text)) {
-            target.getTableStore().writeProperty(text, value);
-          }
-        });
+    hasAllProperties =
+        scanReadableRows(
+            source,
+            "name, value FROM _dundb_properties",
+            (name, value) -> {
+              if (TableStore.LOCAL_SCHEMA_PROPERTY.equals(name)
+                  && value instanceof ByteString bytes) {
+                localSchema = bytes;
+              } else if (name instanceof String text
+                  && value != null
+                  && !TableStore.isDerivedProperty(text)) {
+                target.getTableStore().writeProperty(text, value);
+              }
+            });
     return insertRecords(source, isValid);
   }
 
@@ -114,6 +127,26 @@ public final class DatabaseSalvage implements AutoCloseable {
     }
   }
 
+  /** Copies the local tables, which no log can restore. Returns false if a row may be missing. */
+  public boolean copyLocalTables() {
+    TableStore store = target.getTableStore();
+    SchemaOverride schema;
+    try {
+      schema = SchemaOverride.parse(localSchema);
+    } catch (MalformedDataException | DunDbException e) {
+      return false;
+    }
+    store.setLocalSchema(schema);
+    boolean complete = hasAllProperties;
+    for (CatalogTable table : store.getCatalog().getVisibleTables()) {
+      if (table.isLocal() && !runUntilDamage(() -> copyRows(table, "ASC"))) {
+        complete = false;
+        runUntilDamage(() -> copyRows(table, "DESC"));
+      }
+    }
+    return complete;
+  }
+
   /** Copies every page of the source, damaged or not, to {@code file}. */
   public void saveSource(Path file) {
     source.saveCopy(file);
@@ -147,6 +180,24 @@ public final class DatabaseSalvage implements AutoCloseable {
     // Reloads the target's caches.
     target.rollback();
     return allRead && allValid.get();
+  }
+
+  private void copyRows(CatalogTable table, String direction) {
+    List<String> ids = table.listWritableIds();
+    String name = Names.quote(table.getName());
+    String insertSql =
+        String.format(
+            "INSERT OR IGNORE INTO %s (%s) VALUES (%s)",
+            name, Names.quoteAll(ids), Names.joinSql(ids, ", ", id -> "?"));
+    try (RowCursor cursor =
+        source.query(
+            String.format(
+                "SELECT %s FROM %s ORDER BY %s %s",
+                Names.quoteAll(ids), name, table.getRowNumberColumn(), direction))) {
+      for (@Nullable Object[] row = cursor.readValues(); row != null; row = cursor.readValues()) {
+        target.getTableStore().getConnection().execute(insertSql, row);
+      }
+    }
   }
 
   private void mergeSchema(TableStore store) {

@@ -52,6 +52,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -379,7 +380,10 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   public void clearForReplay() {
     connection.execute("DELETE FROM _dundb_conflicts");
     clearTables(
-        name -> !name.startsWith(IDEMPOTENCY_PREFIX) && !name.equals(TableStore.OVERRIDE_PROPERTY));
+        name ->
+            !name.startsWith(IDEMPOTENCY_PREFIX)
+                && !name.equals(TableStore.OVERRIDE_PROPERTY)
+                && !name.equals(TableStore.LOCAL_SCHEMA_PROPERTY));
   }
 
   @Override
@@ -502,7 +506,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     rollback();
     Set<String> tableNames = new TreeSet<>();
     committedCatalog.getVisibleTables().forEach(table -> tableNames.add(table.getName()));
-    listener.accept(new TableChanges(tableNames, true, true));
+    listener.accept(new TableChanges(tableNames, Map.of(), committedCatalog, true, true));
   }
 
   TableStore getTableStore() {

@@ -61,6 +61,9 @@ public final class Limits {
 
   public static final int MAX_GENERATED_CHARACTERS = 8 * 1024;
 
+  /** For the primary keys in a change event. */
+  public static final int MAX_EVENT_ROWS = 1_000;
+
   private Limits() {}
 
   /** Throws {@link LimitExceededException} if {@code value} is above {@code limit}. */

@@ -25,7 +25,6 @@ import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.tables.GroupDatabase;
 import app.dunhollow.db.tables.capture.LocalTransaction;
 import app.dunhollow.db.tables.capture.SchemaScope;
-import app.dunhollow.db.tables.merge.TableChanges;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -93,7 +92,7 @@ public final class GroupEngine {
         repair.openDatabase(
             changes -> {
               scheduleWalErasure();
-              listener.onChange().accept(toChangeEvent(changes));
+              listener.onChange().accept(GroupReader.toChangeEvent(changes));
             });
     DropPurger purger = new DropPurger(this, database, machine);
     ReplicaListener replicaListener =
@@ -197,7 +196,10 @@ public final class GroupEngine {
 
   private EngineTransaction createTransaction(boolean allowsReader, Runnable releaseExecutor) {
     repair.repairIfDamaged();
-    if (!allowsReader || replica.getStatus().state() != JoinState.READ_ONLY) {
+    // A reader can write to local tables. Any other change of its transaction is refused at the
+    // commit.
+    boolean hasLocalObjects = !database.getCatalog().getLocalSchema().definitions().isEmpty();
+    if (!(allowsReader || hasLocalObjects) || replica.getStatus().state() != JoinState.READ_ONLY) {
       replica.checkWritable();
     }
     return new EngineTransaction(database, replica, releaseExecutor);
@@ -400,11 +402,6 @@ public final class GroupEngine {
       replica.close();
       reader.closeCursors();
     }
-  }
-
-  private static ChangeEvent toChangeEvent(TableChanges changes) {
-    return new ChangeEvent(
-        changes.tableNames(), changes.schemaChanged(), false, changes.conflictsChanged());
   }
 
   /**

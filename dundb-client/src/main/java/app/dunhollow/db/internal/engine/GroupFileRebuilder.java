@@ -96,10 +96,13 @@ record GroupFileRebuilder(Machine machine, GroupId groupId, Path file) {
         salvage.mergeIntactRows();
       }
       salvage.copyConflicts();
+      boolean localTablesIntact = salvage.copyLocalTables();
       target.commit(new TreeMap<>(Bytes.ORDER));
-      if (!logIntact) {
+      if (!logIntact || !localTablesIntact) {
         Path copy = getSibling(DAMAGED_COPY_SUFFIX + environment.clock().getWallMillis());
-        LOG.error("A part of the log is lost; keeping the damaged file as {}", copy);
+        LOG.error(
+            "A part of the log or of a local table may be lost; keeping the damaged file as {}",
+            copy);
         salvage.saveSource(copy);
       }
     }

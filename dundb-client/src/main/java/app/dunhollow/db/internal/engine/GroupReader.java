@@ -2,6 +2,7 @@ package app.dunhollow.db.internal.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.ChangeEvent;
 import app.dunhollow.db.Conflict;
 import app.dunhollow.db.Cursor;
 import app.dunhollow.db.Member;
@@ -15,17 +16,22 @@ import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.Replica;
 import app.dunhollow.db.tables.GroupDatabase;
+import app.dunhollow.db.tables.merge.TableChanges;
 import app.dunhollow.db.tables.merge.TableConflict;
 import app.dunhollow.db.tables.query.StatementResult;
+import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.row.Values;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.storage.MemoryBudget;
 import app.dunhollow.db.tables.storage.RowCursor;
 import app.dunhollow.db.tables.storage.TableStore;
+import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -76,6 +82,34 @@ public final class GroupReader {
       rows.add(new Row(columns, values));
     }
     return new QueryResult(columns, rows, result.changedRowCount());
+  }
+
+  static ChangeEvent toChangeEvent(TableChanges changes) {
+    Map<String, Set<Row>> primaryKeys = new HashMap<>();
+    changes
+        .keys()
+        .forEach(
+            (table, keys) -> {
+              List<String> columns = new ArrayList<>();
+              changes
+                  .catalog()
+                  .getTable(table)
+                  .getKeyColumns()
+                  .forEach(column -> columns.add(column.name()));
+              Set<Row> rows = new LinkedHashSet<>();
+              for (ByteString key : keys) {
+                rows.add(
+                    new Row(
+                        columns, RowKeys.decodeKey(key).stream().map(Values::toJdbc).toArray()));
+              }
+              primaryKeys.put(table, rows);
+            });
+    return new ChangeEvent(
+        changes.tableNames(),
+        changes.schemaChanged(),
+        false,
+        changes.conflictsChanged(),
+        primaryKeys);
   }
 
   public QueryResult runQuery(SqlStatement query) {

@@ -5,7 +5,6 @@ import app.dunhollow.db.QueryResult;
 import app.dunhollow.db.Subscription;
 import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.tables.storage.MemoryBudget;
-import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
@@ -36,8 +35,7 @@ public final class ChangePublisher {
   }
 
   public Subscription addListener(Consumer<ChangeEvent> listener) {
-    return addQueue(
-        new MergingQueue<>(executors.listeners(), ChangePublisher::mergeEvents, listener));
+    return addQueue(new MergingQueue<>(executors.listeners(), ChangeEvent::mergeWith, listener));
   }
 
   /**
@@ -51,7 +49,7 @@ public final class ChangePublisher {
     MergingQueue<ChangeEvent> changes =
         new MergingQueue<>(
             executors.background(),
-            ChangePublisher::mergeEvents,
+            ChangeEvent::mergeWith,
             event ->
                 refreshQuery(query, event, listener, errorListener)
                     .ifPresent(results::publishEvent));
@@ -104,15 +102,5 @@ public final class ChangePublisher {
       queues.remove(queue);
       queue.close();
     };
-  }
-
-  private static ChangeEvent mergeEvents(ChangeEvent older, ChangeEvent newer) {
-    Set<String> tables = new HashSet<>(older.tables());
-    tables.addAll(newer.tables());
-    return new ChangeEvent(
-        tables,
-        older.schemaChanged() || newer.schemaChanged(),
-        older.membersChanged() || newer.membersChanged(),
-        older.conflictsChanged() || newer.conflictsChanged());
   }
 }

@@ -8,7 +8,6 @@ import app.dunhollow.db.tables.schema.ForeignKey;
 import app.dunhollow.db.tables.sql.Names;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -113,14 +112,10 @@ record SchemaTable(List<String> columns, List<List<?>> rows, boolean takesArgume
 
   private static List<List<?>> listObjects(Catalog catalog) {
     List<List<?>> rows = new ArrayList<>();
-    Iterator<String> statements = catalog.toSql().iterator();
-    for (CatalogTable table : catalog.getVisibleTables()) {
-      rows.add(List.of("table", table.getName(), table.getName(), 0, statements.next()));
-    }
-    for (Definition definition : catalog.getIndexesAndViews()) {
+    for (Definition definition : catalog.listDefinitions()) {
       String tableName =
-          definition instanceof Definition.Index index
-              ? DeclaredSchema.getTableName(catalog, index.table())
+          definition.table() != null && definition.kind() != Definition.Kind.TABLE
+              ? DeclaredSchema.getTableName(catalog, definition.table())
               : definition.name();
       rows.add(
           List.of(

@@ -67,7 +67,7 @@ public final class DatabaseExporter {
       for (String sql : listDefinitions(source)) {
         executeStatement(target, sql);
       }
-      for (CatalogTable table : source.getCatalog().getVisibleTables()) {
+      for (CatalogTable table : listTables(source)) {
         copyTable(source.getConnection(), table, target);
       }
       finishSchema(source, target);
@@ -77,7 +77,7 @@ public final class DatabaseExporter {
 
   /** Fills the search indexes, and adds the triggers, which must not fire for the copied rows. */
   private static void finishSchema(TableStore source, Connection target) throws SQLException {
-    for (Definition definition : source.getCatalog().getIndexesAndViews()) {
+    for (Definition definition : listOtherObjects(source)) {
       if (definition instanceof Definition.Trigger
           && new SqlGuard(source.getCatalog()).isSafe(definition)) {
         executeStatement(target, definition.toSql());
@@ -94,7 +94,7 @@ public final class DatabaseExporter {
     List<String> definitions = new ArrayList<>();
     // SQLite cannot suspend UNIQUE, so a key in which a merge left duplicates loses it.
     Set<Definition> violatedIndexes = new HashSet<>();
-    for (CatalogTable table : source.getCatalog().getVisibleTables()) {
+    for (CatalogTable table : listTables(source)) {
       Definition.Table definition = table.getDefinition();
       List<Column> columns = new ArrayList<>(definition.columns());
       columns.replaceAll(column -> relaxNotNull(source.getConnection(), table.getName(), column));
@@ -116,12 +116,25 @@ public final class DatabaseExporter {
               .toSql());
     }
     // The catalog also has the indexes that a merge skipped, because their table lacks a column.
-    for (Definition definition : source.getCatalog().getIndexesAndViews()) {
+    for (Definition definition : listOtherObjects(source)) {
       if (isUsable(source, definition)) {
         definitions.add(
             violatedIndexes.contains(definition) ? definition.toStorageSql() : definition.toSql());
       }
     }
+    return definitions;
+  }
+
+  /** Omits the local tables, because an import would share their rows. */
+  private static List<CatalogTable> listTables(TableStore source) {
+    List<CatalogTable> tables = new ArrayList<>(source.getCatalog().getVisibleTables());
+    tables.removeIf(CatalogTable::isLocal);
+    return tables;
+  }
+
+  private static List<Definition> listOtherObjects(TableStore source) {
+    List<Definition> definitions = new ArrayList<>(source.getCatalog().getIndexesAndViews());
+    definitions.removeIf(definition -> source.getCatalog().isLocal(definition.name()));
     return definitions;
   }
 

@@ -78,6 +78,25 @@ class TableRepairTest {
   }
 
   @Test
+  void rebuildKeepsTheReadableRowsOfLocalTables() throws Exception {
+    writer.execute("CREATE LOCAL TABLE drafts (body TEXT)");
+    writer.execute(
+        "INSERT INTO drafts SELECT value || printf('%3000s', '') FROM json_each('[\"first\", \"damaged\", \"last\"]')");
+    writer.stop();
+    zeroPage(
+        writer.file,
+        Files.readString(writer.file, StandardCharsets.ISO_8859_1).indexOf("damaged") / PAGE_BYTES
+            + 1);
+    writer.start();
+
+    String query = "SELECT trim(body) FROM drafts ORDER BY rowid";
+    assertThatThrownBy(() -> writer.queryColumn(query)).isInstanceOf(StorageException.class);
+    assertThat(writer.queryColumn(query)).containsExactly("first", "last");
+    assertThat(directory).isDirectoryContaining("glob:**-damaged-*");
+    assertAllDevicesHave("rent=amount-10");
+  }
+
+  @Test
   void flippedBitDoesNotEnterASnapshot() throws Exception {
     flipBit(founder, "amount-1");
 

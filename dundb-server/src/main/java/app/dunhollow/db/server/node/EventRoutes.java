@@ -3,16 +3,18 @@ package app.dunhollow.db.server.node;
 import static app.dunhollow.db.server.node.ApiRequest.GROUP_PATH;
 import static app.dunhollow.db.server.node.WorkerPools.Kind.QUERY;
 
+import app.dunhollow.db.ChangeEvent;
 import app.dunhollow.db.Group;
+import app.dunhollow.db.Row;
 import app.dunhollow.db.Subscription;
 import app.dunhollow.db.server.node.http.Response;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 
 /** Routes that respond with server-sent events. */
 final class EventRoutes {
+  record TablesEvent(Set<String> tables, Map<String, Set<Row>> primaryKeys) {}
+
   private EventRoutes() {}
 
   static void addRoutes(Router router) {
@@ -27,8 +29,8 @@ final class EventRoutes {
     Subscription changes =
         group.watchChanges(
             change -> {
-              if (changedTables.addNames(change.tables())) {
-                events.offerEvent("tables", () -> Map.of("tables", changedTables.takeNames()));
+              if (!change.tables().isEmpty() && changedTables.addChange(change)) {
+                events.offerEvent("tables", changedTables::takeData);
               }
               if (change.membersChanged()) {
                 events.offerEvent("members", () -> Map.of("members", group.getMembers()));
@@ -60,18 +62,21 @@ final class EventRoutes {
 
   /** The tables that have changed since the last event was sent. */
   private static final class ChangedTables {
-    private final Set<String> names = new TreeSet<>();
+    private static final ChangeEvent NO_CHANGE = new ChangeEvent(Set.of(), false, false, false);
 
-    /** Returns whether the set has become non-empty, and so needs an event. */
-    synchronized boolean addNames(Set<String> newNames) {
-      boolean wasEmpty = names.isEmpty();
-      return names.addAll(newNames) && wasEmpty;
+    private ChangeEvent unsent = NO_CHANGE;
+
+    /** Returns whether {@code change} is the first unsent one, and so needs an event. */
+    synchronized boolean addChange(ChangeEvent change) {
+      boolean wasEmpty = unsent.tables().isEmpty();
+      unsent = unsent.mergeWith(change);
+      return wasEmpty;
     }
 
-    synchronized List<String> takeNames() {
-      List<String> result = List.copyOf(names);
-      names.clear();
-      return result;
+    synchronized TablesEvent takeData() {
+      TablesEvent data = new TablesEvent(unsent.tables(), unsent.primaryKeys());
+      unsent = NO_CHANGE;
+      return data;
     }
   }
 }

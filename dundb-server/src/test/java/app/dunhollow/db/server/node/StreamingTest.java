@@ -60,7 +60,8 @@ class StreamingTest extends ApiFixture {
       assertThat(readEvent(events, "status").path("state").asText()).isEqualTo("WRITABLE");
 
       group.execute("INSERT INTO notes VALUES ('a', 1)");
-      assertThat(readEvent(events, "tables")).hasToString("{\"tables\":[\"notes\"]}");
+      assertThat(readEvent(events, "tables"))
+          .hasToString("{\"tables\":[\"notes\"],\"primary_keys\":{\"notes\":[[\"a\"]]}}");
 
       group.createInvitation();
       assertThat(readEvent(events, "members").at("/members/0/role").asText()).isEqualTo("admin");

@@ -6,6 +6,7 @@ import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.merge.ChangedRows;
 import app.dunhollow.db.tables.merge.CommitPayload;
 import app.dunhollow.db.tables.merge.DropRetention;
 import app.dunhollow.db.tables.merge.Merger;
@@ -67,6 +68,7 @@ public final class LocalTransaction {
   private List<SchemaChange> schemaChanges = new ArrayList<>();
   private final List<ByteString> precedingPayloads = new ArrayList<>();
   private final PayloadEncoder encoder;
+  private final ChangedRows changedRows = new ChangedRows();
   private final PendingCopies copies;
   private final ReferenceChecks references;
   private final StatementRunner runner;
@@ -84,7 +86,7 @@ public final class LocalTransaction {
     this.versions = versions;
     this.merger = merger;
     encoder = new PayloadEncoder(versions.getAuthor());
-    copies = new PendingCopies(store, encoder);
+    copies = new PendingCopies(store, this::addRow);
     references = new ReferenceChecks(connection);
     runner = new StatementRunner(store, recorder, pendingChanges, references);
     savepoints = new SavepointStack(store, this::markState);
@@ -145,7 +147,12 @@ public final class LocalTransaction {
     if (copy != null) {
       rebuildTable(copy);
     } else {
-      editSchema(editor -> editor.executeStatement(schemaStatement));
+      editSchema(
+          editor -> {
+            if (!new LocalSchemaEditor(store).executeIfLocal(schemaStatement)) {
+              editor.executeStatement(schemaStatement);
+            }
+          });
     }
     return StatementResult.EMPTY;
   }
@@ -156,7 +163,7 @@ public final class LocalTransaction {
     List<RowUpdate> updates = rows.toUpdates(store, versions);
     merger.mergeUpdates(updates);
     store.prepareForLocalWrites();
-    updates.forEach(encoder::addRow);
+    updates.forEach(this::addRow);
   }
 
   /** Declares the schema of this device's app version by its CREATE {@code statements}. */
@@ -165,13 +172,22 @@ public final class LocalTransaction {
   }
 
   public void ensureSchema(List<String> statements, SchemaScope scope) {
-    List<Definition> definitions = parseDefinitions(statements);
-    editSchema(editor -> editor.ensureSchema(definitions, scope));
+    checkStatementCount(statements);
+    List<Definition> definitions = new ArrayList<>();
+    LocalSchemaEditor localEditor = new LocalSchemaEditor(store);
+    List<Definition> localDefinitions = localEditor.splitSchema(statements, definitions::add);
+    editSchema(
+        editor -> {
+          editor.ensureSchema(definitions, scope);
+          localEditor.ensureDefinitions(localDefinitions);
+        });
   }
 
   /** Adds the parts of an imported schema that exceed the limits of one {@link #ensureSchema}. */
   public void importDefinitions(List<String> statements) {
-    List<Definition> definitions = parseDefinitions(statements);
+    checkStatementCount(statements);
+    List<Definition> definitions = new ArrayList<>();
+    statements.forEach(sql -> definitions.add(SchemaStatement.parseDefinition(sql)));
     editSchema(editor -> editor.importDefinitions(definitions));
   }
 
@@ -184,6 +200,10 @@ public final class LocalTransaction {
     List<ChangeRecorder.Event> events = new ArrayList<>();
     long generatorState = connection.getKeyGeneratorState();
     CatalogTable table = store.getCatalog().getTable(statement.table());
+    if (table.isLocal()) {
+      throw new InvalidSqlException(
+          "Local table " + table.getName() + " cannot be seeded; use INSERT OR IGNORE");
+    }
     prepareTriggers(table).ensureSeedTrigger(table);
     TableStore.Savepoint trial = store.createSavepoint();
     try (MemoryBudget.Reservation memory = MemoryBudget.RESULTS.createReservation()) {
@@ -226,7 +246,7 @@ public final class LocalTransaction {
                             row.withState(tombstone), new StoredRow(row.state(), null))));
     for (KeyedRow row : rows) {
       Set<Integer> overwritten = PendingRow.listOverwritten(row.state(), row.state().listColumns());
-      encoder.addRow(new RowUpdate(tableId, row.key(), tombstone, overwritten));
+      addRow(new RowUpdate(tableId, row.key(), tombstone, overwritten));
     }
   }
 
@@ -244,7 +264,7 @@ public final class LocalTransaction {
     copies.flushRows();
     store.updateDroppedTables();
     encoder.getTableIds().forEach(this::publishLocalColumns);
-    encoder.getTableIds().forEach(merger::markChanged);
+
     if (groupName == null && schemaChanges.isEmpty() && encoder.getRowCount() == 0) {
       return null;
     }
@@ -259,6 +279,7 @@ public final class LocalTransaction {
     ended = true;
     pendingChanges.releaseMemory();
     savepoint.release();
+    merger.addLocalChanges(changedRows);
   }
 
   /** Discards the changes. No effect after {@link #release}. */
@@ -279,6 +300,7 @@ public final class LocalTransaction {
         List.of(
             pendingChanges.markState(),
             encoder.markState(),
+            changedRows.markState(),
             copies.markState(),
             references.markState());
     return () -> {
@@ -287,6 +309,13 @@ public final class LocalTransaction {
       precedingPayloads.subList(payloadCount, precedingPayloads.size()).clear();
       parts.forEach(Runnable::run);
     };
+  }
+
+  private void addRow(RowUpdate row) {
+    changedRows.addRow(row.tableId(), row.key());
+    if (!CatalogTable.isLocalId(row.tableId())) {
+      encoder.addRow(row);
+    }
   }
 
   private List<RowUpdate> writeSeedRows(
@@ -385,12 +414,9 @@ public final class LocalTransaction {
     }
   }
 
-  private static List<Definition> parseDefinitions(List<String> statements) {
+  private static void checkStatementCount(List<String> statements) {
     Limits.checkLimit(
         "Statement count of the schema", statements.size(), Limits.MAX_SCHEMA_OBJECTS);
-    List<Definition> definitions = new ArrayList<>();
-    statements.forEach(sql -> definitions.add(SchemaStatement.parseDefinition(sql)));
-    return definitions;
   }
 
   /** A former reader may have declared columns that no other device knows. */

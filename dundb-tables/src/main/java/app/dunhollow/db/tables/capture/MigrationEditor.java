@@ -7,7 +7,6 @@ import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.schema.Definition;
-import app.dunhollow.db.tables.schema.Relation;
 import app.dunhollow.db.tables.schema.Renaming;
 import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.schema.SchemaOverride;
@@ -18,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a local RENAME or DROP COLUMN, and returns its change. The caller undoes a failed call.
@@ -48,11 +46,7 @@ final class MigrationEditor {
   }
 
   SchemaChange renameColumn(String columnName, String name) {
-    Column column = getColumn(columnName);
-    if (!Names.normalize(name).equals(column.id())
-        && table.getDefinition().findColumn(Names.normalize(name)) != null) {
-      throw new InvalidSqlException("Duplicate column name: " + name);
-    }
+    Column column = new ColumnRules(catalog, table).getRenamedColumn(columnName, name);
     return applyChange(
         SchemaChange.Action.RENAME_COLUMN,
         createDefinition(table.getDefinition().name(), name),
@@ -61,18 +55,7 @@ final class MigrationEditor {
   }
 
   SchemaChange dropColumn(String columnName) {
-    Column column = getColumn(columnName);
-    String reason =
-        table.canDropColumn(column) ? describeUse(column) : "it is a key column or the only column";
-    if (reason != null) {
-      throw new InvalidSqlException(
-          "Column "
-              + table.getName()
-              + "."
-              + column.name()
-              + " cannot be dropped, because "
-              + reason);
-    }
+    Column column = new ColumnRules(catalog, table).getDroppedColumn(columnName);
     return applyChange(
         SchemaChange.Action.DROP_COLUMN,
         createDefinition(table.getDefinition().name(), column.name()),
@@ -81,30 +64,6 @@ final class MigrationEditor {
             .getOverride()
             .withChangedTable(
                 table.getName(), declared -> declared.withoutColumns(Set.of(column.id()))));
-  }
-
-  /** Names a definition that needs {@code column}, or returns null. */
-  private @Nullable String describeUse(Column column) {
-    Renaming renaming = createRenaming(column, Names.INTERNAL_PREFIX);
-    for (Definition dependent : catalog.getIndexesAndViews()) {
-      if (!renaming.renameReferences(dependent).equals(dependent)) {
-        return Names.normalize(dependent.kind().name()) + " " + dependent.name() + " uses it";
-      }
-    }
-    for (Relation relation : Relation.listRelations(catalog)) {
-      if (relation.parent() == table && relation.parentColumns().contains(column.id())) {
-        return "a foreign key of " + relation.child().getName() + " references it";
-      }
-    }
-    for (Column other : table.getDefinition().columns()) {
-      if (other.generator() != null && other.generator().inputIds().contains(column.id())) {
-        return "generated column " + other.name() + " reads it";
-      }
-    }
-    return table.getDefinition().constraints().stream()
-            .anyMatch(constraint -> constraint.columnIds().contains(column.id()))
-        ? "a UNIQUE or CHECK constraint uses it"
-        : null;
   }
 
   private SchemaChange applyChange(
@@ -142,14 +101,6 @@ final class MigrationEditor {
 
   private Renaming createRenaming(Column column, String name) {
     return Renaming.forColumns(table.getName(), Map.of(column.id(), name), catalog::findTable);
-  }
-
-  private Column getColumn(String name) {
-    Column column = table.getDefinition().findColumn(Names.normalize(name));
-    if (column == null) {
-      throw new InvalidSqlException("no such column: " + table.getName() + "." + name);
-    }
-    return column;
   }
 
   private static Definition.Table createDefinition(String tableName, String columnName) {

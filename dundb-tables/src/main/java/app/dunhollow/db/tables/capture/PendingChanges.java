@@ -2,6 +2,7 @@ package app.dunhollow.db.tables.capture;
 
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.merge.RowUpdate;
+import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Values;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
@@ -134,13 +135,22 @@ final class PendingChanges {
 
   /**
    * Gives the pending rows one version above all of theirs, stores their metadata, and moves them
-   * to {@code updates}.
+   * to {@code updates}. A row of a local table has no state.
    */
   void saveChanges(TableStore store, VersionSource versions, Consumer<RowUpdate> updates) {
     Map<TableRows, List<PendingRow>> tables = new LinkedHashMap<>();
     takeRows()
         .forEach(
-            (tableId, rows) -> tables.put(store.getRows(tableId), new ArrayList<>(rows.values())));
+            (tableId, rows) -> {
+              if (CatalogTable.isLocalId(tableId)) {
+                rows.keySet()
+                    .forEach(
+                        key ->
+                            updates.accept(new RowUpdate(tableId, key, RowState.EMPTY, Set.of())));
+              } else {
+                tables.put(store.getRows(tableId), new ArrayList<>(rows.values()));
+              }
+            });
     Version highest = Version.ZERO;
     for (Map.Entry<TableRows, List<PendingRow>> table : tables.entrySet()) {
       if (table.getValue().stream().anyMatch(row -> row.getInitialRowNumber() != null)) {

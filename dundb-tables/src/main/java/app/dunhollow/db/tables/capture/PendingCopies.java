@@ -2,7 +2,6 @@ package app.dunhollow.db.tables.capture;
 
 import static java.util.Objects.requireNonNull;
 
-import app.dunhollow.db.tables.merge.PayloadEncoder;
 import app.dunhollow.db.tables.merge.RowUpdate;
 import app.dunhollow.db.tables.query.StatementResult;
 import app.dunhollow.db.tables.schema.Catalog;
@@ -16,6 +15,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -26,13 +26,13 @@ import org.jspecify.annotations.Nullable;
 final class PendingCopies {
   private final TableStore store;
   private final Catalog initialCatalog;
-  private final PayloadEncoder encoder;
+  private final Consumer<RowUpdate> payload;
   private List<TableCopy> copies = new ArrayList<>();
   private List<RowUpdate> rows = new ArrayList<>();
 
-  PendingCopies(TableStore store, PayloadEncoder encoder) {
+  PendingCopies(TableStore store, Consumer<RowUpdate> payload) {
     this.store = store;
-    this.encoder = encoder;
+    this.payload = payload;
     initialCatalog = store.getCatalog();
   }
 
@@ -60,6 +60,7 @@ final class PendingCopies {
             copy ->
                 drop.kind() == Definition.Kind.TABLE
                     && source != null
+                    && !source.isLocal()
                     && source.getId().equals(copy.sourceId()))
         .filter(
             copy -> !requireNonNull(store.getCatalog().findTableById(copy.targetId())).isDropped())
@@ -71,7 +72,7 @@ final class PendingCopies {
     if (!copies.isEmpty() && isTarget(row.tableId())) {
       rows.add(row);
     } else {
-      encoder.addRow(row);
+      payload.accept(row);
     }
   }
 
@@ -83,7 +84,7 @@ final class PendingCopies {
 
   /** Moves the rows of the remaining copies to the payload. */
   void flushRows() {
-    rows.forEach(encoder::addRow);
+    rows.forEach(payload);
     rows = new ArrayList<>();
     copies.clear();
   }
@@ -101,7 +102,8 @@ final class PendingCopies {
   }
 
   private boolean canDiscard(ByteString tableId) {
-    return initialCatalog.findTableById(tableId) == null
+    return !CatalogTable.isLocalId(tableId)
+        && initialCatalog.findTableById(tableId) == null
         && (isTarget(tableId) || store.getRows(tableId).isEmpty());
   }
 

@@ -6,7 +6,6 @@ import app.dunhollow.db.error.ConstraintViolationException;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.error.UnsupportedSchemaException;
 import app.dunhollow.db.tables.Limits;
-import app.dunhollow.db.tables.guard.SqlGuard;
 import app.dunhollow.db.tables.merge.RowUpdate;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
@@ -111,7 +110,7 @@ final class SchemaEditor {
     applyWithinLimit(catalog.getOverride().withColumns(addition));
   }
 
-  private static void checkUnused(Catalog catalog, String name) {
+  static void checkUnused(Catalog catalog, String name) {
     Definition existing = catalog.findDefinition(name);
     if (existing != null) {
       throw createNameCollision(existing);
@@ -230,10 +229,7 @@ final class SchemaEditor {
           != null) {
         return addition;
       }
-      throw new UnsupportedSchemaException(
-          "The primary key of "
-              + table.getName()
-              + " cannot change; create a table with another name");
+      throw createKeyChangeRefusal(table);
     }
     validator.checkTypes(table, expected);
     if (addsColumns) {
@@ -312,7 +308,7 @@ final class SchemaEditor {
     }
     for (SchemaChange change : changes) {
       if (!change.dropped()) {
-        checkCompiled(change.definition());
+        validator.checkCompiled(change.definition());
         SearchIndexes.buildIndex(
             store.getConnection(), store.getCatalog(), change.definition().name());
       }
@@ -324,28 +320,24 @@ final class SchemaEditor {
     return (long) catalog.getVisibleTables().size() + catalog.getIndexesAndViews().size();
   }
 
-  /** Like {@link #checkCompiled}, but accepts an index whose table was dropped or lost its name. */
+  /**
+   * Like {@link SchemaValidator#checkCompiled}, but accepts an index whose table was dropped or
+   * lost its name.
+   */
   private void checkCreated(Definition definition) {
     if (definition.table() == null || !store.getCatalog().hasLostTable(definition.table())) {
-      checkCompiled(definition);
+      validator.checkCompiled(definition);
     }
   }
 
-  /**
-   * A merge skips an index or view that is unsafe or does not compile; a local statement must
-   * report why.
-   */
-  private void checkCompiled(Definition definition) {
-    if (definition instanceof Definition.SearchIndex index) {
-      SearchIndexes.checkIndex(store.getCatalog(), index);
-    } else if (definition.kind() != Definition.Kind.TABLE
-        && !store.getConnection().hasObject(definition)) {
-      new SqlGuard(store.getCatalog()).checkDefinition(definition);
-      store.getConnection().checkCompiles(definition.toSql());
-    }
+  static UnsupportedSchemaException createKeyChangeRefusal(CatalogTable table) {
+    return new UnsupportedSchemaException(
+        "The primary key of "
+            + table.getName()
+            + " cannot change; create a table with another name");
   }
 
-  private static InvalidSqlException createNameCollision(Definition existing) {
+  static InvalidSqlException createNameCollision(Definition existing) {
     return new InvalidSqlException(
         Names.normalize(existing.kind().name()) + " " + existing.name() + " already exists");
   }

@@ -19,6 +19,7 @@ import app.dunhollow.db.tables.schema.UniqueKey;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.Token;
 import app.dunhollow.db.tables.sql.TokenStream;
+import app.dunhollow.db.tables.storage.SearchIndexes;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import app.dunhollow.db.tables.storage.SqlErrors;
 import app.dunhollow.db.tables.storage.TableStore;
@@ -63,6 +64,20 @@ final class SchemaValidator {
       checkExpressions(
           table.name(),
           requireNonNull(table.findColumn(check.columnIds().get(0))).withCheck(check.body()));
+    }
+  }
+
+  /**
+   * A merge skips an index or view that is unsafe or does not compile; a local statement must
+   * report why.
+   */
+  void checkCompiled(Definition definition) {
+    if (definition instanceof Definition.SearchIndex index) {
+      SearchIndexes.checkIndex(store.getCatalog(), index);
+    } else if (definition.kind() != Definition.Kind.TABLE
+        && !store.getConnection().hasObject(definition)) {
+      new SqlGuard(store.getCatalog()).checkDefinition(definition);
+      store.getConnection().checkCompiles(definition.toSql());
     }
   }
 

@@ -41,6 +41,9 @@ public final class SqlGuard {
   private final Deque<Object> pendingKeys = new ArrayDeque<>();
   private int queryDepth;
 
+  /** The replicated view or trigger whose text is being estimated. */
+  private @Nullable Definition replicatedOwner;
+
   public SqlGuard(Catalog catalog) {
     this.catalog = catalog;
   }
@@ -161,6 +164,7 @@ public final class SqlGuard {
    * columns.
    */
   @Nullable QueryEstimate findView(String name, boolean hasArguments) {
+    checkVisible(name);
     Definition definition = catalog.findDefinition(name);
     if (definition == null) {
       SqlFunctions.checkSource(name, hasArguments);
@@ -223,7 +227,40 @@ public final class SqlGuard {
   }
 
   private @Nullable QueryEstimate estimateView(Definition.View view) {
-    return estimateOnce(view, () -> estimateText(new SqlText(view.body(), true)).renameColumns(0));
+    return estimateOnce(
+        view,
+        () ->
+            estimateDefinition(
+                view, () -> estimateText(new SqlText(view.body(), true)).renameColumns(0)));
+  }
+
+  private <T> T estimateDefinition(Definition definition, Supplier<T> estimator) {
+    Definition outerOwner = replicatedOwner;
+    replicatedOwner = catalog.isLocal(definition.name()) ? null : definition;
+    try {
+      return estimator.get();
+    } finally {
+      replicatedOwner = outerOwner;
+    }
+  }
+
+  /** Otherwise another member's trigger could copy local rows into a replicated table. */
+  private void checkVisible(String name) {
+    if (replicatedOwner != null
+        && (catalog.isLocal(name)
+            || catalog.getLocalSchema().definitions().values().stream()
+                .anyMatch(
+                    local ->
+                        local instanceof Definition.SearchIndex index
+                            && index.listShadowNames().contains(name)))) {
+      throw new InvalidSqlException(
+          "The replicated object "
+              + replicatedOwner.name()
+              + " cannot use the local object "
+              + name
+              + "; use CREATE LOCAL "
+              + replicatedOwner.kind());
+    }
   }
 
   private Cost estimateTable(Definition.Table table) {
@@ -257,9 +294,15 @@ public final class SqlGuard {
   }
 
   private Cost estimateTrigger(Definition.Trigger trigger) {
+    return estimateDefinition(trigger, () -> estimateTriggerBody(trigger));
+  }
+
+  private Cost estimateTriggerBody(Definition.Trigger trigger) {
     Cost cost = estimateText(new SqlText(trigger.condition(), true, true)).getCost();
     for (String sql : trigger.statements()) {
-      if (!catalog.writesSearchIndex(ParsedStatement.parse(sql))) {
+      ParsedStatement statement = ParsedStatement.parse(sql);
+      if (!catalog.writesSearchIndex(statement)) {
+        checkVisible(statement.table());
         cost = cost.add(estimateText(new SqlText(sql, true, true)).getCost());
       }
     }

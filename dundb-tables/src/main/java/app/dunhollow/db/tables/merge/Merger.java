@@ -6,19 +6,15 @@ import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.schema.Catalog;
-import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.storage.StoredRow;
 import app.dunhollow.db.tables.storage.TableRows;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -37,9 +33,10 @@ public final class Merger {
   private final TableStore store;
   private final Predicate<MachineId> isOwnAuthor;
   private final ConflictLog conflicts;
-  private final Set<ByteString> changedTableIds = new HashSet<>();
+
   private final LostWrites lostWrites;
   private final DropApplier drops;
+  private ChangedRows changedRows = new ChangedRows();
   private boolean hasLargeMerge;
   private boolean hasMergedGroupName;
 
@@ -98,7 +95,7 @@ public final class Merger {
    * exposes them; until then, a drop can be voided and authorized without moving a row.
    */
   public void applyDrops() {
-    changedTableIds.addAll(drops.applyDrops());
+    drops.applyDrops().forEach(changedRows::addTable);
   }
 
   /** Returns whether a large batch was merged since {@link #takeChanges}. */
@@ -132,14 +129,11 @@ public final class Merger {
       ByteString tableId, List<KeyedRow> rows, IntFunction<Causality> getCausality) {
     prepareForBatch(rows);
     RowBatchMerge merge =
-        new RowBatchMerge(store.getRows(tableId), tableId, isOwnAuthor, conflicts);
+        new RowBatchMerge(store.getRows(tableId), tableId, isOwnAuthor, conflicts, changedRows);
     merge.mergeRows(rows, getCausality);
     lostWrites.recordAll(merge.getLossTimestamps());
     if (merge.hasFoundStoredRow()) {
       store.recordOverwrite();
-    }
-    if (merge.hasChanged()) {
-      markChanged(tableId);
     }
   }
 
@@ -176,10 +170,10 @@ public final class Merger {
           for (KeyedRow row : rows) {
             if (!row.state().isEmpty()) {
               writer.writeRow(row, StoredRow.ABSENT);
+              changedRows.addRow(tableId, row.key());
             }
           }
         });
-    markChanged(tableId);
   }
 
   public void reportInvalidSnapshot(String reason) {
@@ -194,38 +188,18 @@ public final class Merger {
     conflicts.dismissConflict(id);
   }
 
-  public void markChanged(ByteString tableId) {
-    changedTableIds.add(tableId);
+  public void addLocalChanges(ChangedRows rows) {
+    changedRows.addAll(rows);
   }
 
   /** Returns what has changed since the previous call, when the catalog was {@code oldCatalog}. */
   public TableChanges takeChanges(Catalog oldCatalog) {
-    Catalog catalog = store.getCatalog();
-    Set<String> names = new TreeSet<>();
-    boolean schemaChanged = catalog != oldCatalog;
-    if (schemaChanged) {
-      addRedefinedTables(catalog, oldCatalog, names);
-      addRedefinedTables(oldCatalog, catalog, names);
-    }
-    for (ByteString tableId : changedTableIds) {
-      CatalogTable table = catalog.findTableById(tableId);
-      if (table != null && !table.isHidden()) {
-        names.add(table.getName());
-      }
-    }
-    TableChanges changes = new TableChanges(names, schemaChanged, conflicts.takeChanged());
-    changedTableIds.clear();
+    TableChanges changes =
+        changedRows.toChanges(store.getCatalog(), oldCatalog, conflicts.takeChanged());
+    changedRows = new ChangedRows();
     hasLargeMerge = false;
     hasMergedGroupName = false;
 
     return changes;
-  }
-
-  private static void addRedefinedTables(Catalog catalog, Catalog other, Set<String> names) {
-    for (CatalogTable table : catalog.getVisibleTables()) {
-      if (!table.getDefinition().equals(other.findDefinition(table.getName()))) {
-        names.add(table.getName());
-      }
-    }
   }
 }

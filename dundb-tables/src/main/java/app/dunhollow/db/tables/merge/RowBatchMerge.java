@@ -29,15 +29,18 @@ final class RowBatchMerge {
   private final ByteString tableId;
   private final Predicate<MachineId> isOwnAuthor;
   private final ConflictLog conflicts;
+  private final ChangedRows changedRows;
   private final Map<Long, Long> lossTimestamps = new LinkedHashMap<>();
-  private boolean changed;
+
   private boolean foundStoredRow;
 
   RowBatchMerge(
       TableRows table,
       ByteString tableId,
       Predicate<MachineId> isOwnAuthor,
-      ConflictLog conflicts) {
+      ConflictLog conflicts,
+      ChangedRows changedRows) {
+    this.changedRows = changedRows;
     this.table = table;
     this.tableId = tableId;
     this.isOwnAuthor = isOwnAuthor;
@@ -46,10 +49,6 @@ final class RowBatchMerge {
 
   boolean hasFoundStoredRow() {
     return foundStoredRow;
-  }
-
-  boolean hasChanged() {
-    return changed;
   }
 
   /** Returns the lost values of other authors, for {@link LostWrites}. */
@@ -62,7 +61,7 @@ final class RowBatchMerge {
     if (rows.size() >= MIN_APPENDED_ROWS
         && rows.stream().allMatch(row -> row.state().isPlainInsert())
         && table.tryAppendRows(rows)) {
-      changed = true;
+      rows.forEach(row -> changedRows.addRow(tableId, row.key()));
       return;
     }
     boolean[] found = new boolean[rows.size()];
@@ -86,7 +85,7 @@ final class RowBatchMerge {
   private void insertRow(RowWriter writer, KeyedRow row) {
     if (!row.state().isEmpty()) {
       writer.writeRow(row.withState(RowState.EMPTY.merge(row.state())), StoredRow.ABSENT);
-      changed = true;
+      changedRows.addRow(tableId, row.key());
     }
   }
 
@@ -94,7 +93,7 @@ final class RowBatchMerge {
     RowState merged = stored.state().merge(row.state());
     if (!merged.equals(stored.state())) {
       writer.writeRow(row.withState(merged), stored);
-      changed = true;
+      changedRows.addRow(tableId, row.key());
       if (stored.rowNumber() != null && table.getDropMarks().hidesRow(merged)) {
         conflicts.recordDroppedValues(table, row.withState(merged), isOwnAuthor);
       }

@@ -1,10 +1,22 @@
 package app.dunhollow.db.tables.merge;
 
+import app.dunhollow.db.tables.schema.Catalog;
+import com.google.protobuf.ByteString;
+import java.util.Map;
 import java.util.Set;
 
-/** What one commit of the store made visible. */
+/**
+ * What one commit of the store made visible.
+ *
+ * @param keys the encoded keys of the changed rows, for those of {@code tableNames} where all are
+ *     known
+ */
 public record TableChanges(
-    Set<String> tableNames, boolean schemaChanged, boolean conflictsChanged) {
+    Set<String> tableNames,
+    Map<String, Set<ByteString>> keys,
+    Catalog catalog,
+    boolean schemaChanged,
+    boolean conflictsChanged) {
   public boolean isEmpty() {
     return tableNames.isEmpty() && !schemaChanged && !conflictsChanged;
   }

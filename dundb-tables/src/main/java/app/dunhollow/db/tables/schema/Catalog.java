@@ -41,6 +41,7 @@ public final class Catalog {
 
   private final List<SchemaChange> changes;
   private final SchemaOverride override;
+  private final SchemaOverride localSchema;
   private final @Nullable Catalog replicated;
   private final Map<ByteString, CatalogTable> tablesById;
   private final SchemaObjects objects;
@@ -72,6 +73,7 @@ public final class Catalog {
       Set<ByteString> voidDropIds,
       Predicate<ByteString> hasRows) {
     override = SchemaOverride.NONE;
+    localSchema = SchemaOverride.NONE;
     replicated = null;
     objects = new SchemaObjects();
     tablesById = objects.getTables();
@@ -126,10 +128,11 @@ public final class Catalog {
 
   /**
    * Applies {@code override} to {@code replicated}. It adds a missing table, unless that was
-   * dropped.
+   * dropped. The objects of {@code localSchema} win all name collisions.
    */
-  public Catalog(GroupId groupId, Catalog replicated, SchemaOverride override) {
-    this(replicated, override);
+  public Catalog(
+      GroupId groupId, Catalog replicated, SchemaOverride override, SchemaOverride localSchema) {
+    this(replicated, override, localSchema);
     for (Definition definition : override.definitions().values()) {
       if (definition instanceof Definition.Table table) {
         overrideTable(groupId, table);
@@ -137,18 +140,25 @@ public final class Catalog {
         indexesAndViews.put(Names.normalize(definition.name()), definition);
       }
     }
+    addLocalObjects();
     resolveDependentObjects();
   }
 
   /** Gives {@code replicated} the names of {@code override}, but none of its definitions. */
   public Catalog(Catalog replicated, SchemaOverride override) {
+    this(replicated, override, SchemaOverride.NONE);
+  }
+
+  private Catalog(Catalog replicated, SchemaOverride override, SchemaOverride localSchema) {
+    this.localSchema = localSchema;
     this.override = override;
     this.replicated = replicated;
     changes = replicated.changes;
     objects = replicated.objects.createCopy();
     tablesById = objects.getTables();
     indexesAndViews = objects.getDependents();
-    renamings = getRevision() == 0 ? List.of() : DeclaredNames.restoreNames(objects, override);
+    renamings =
+        getRevision() == 0 ? new ArrayList<>() : DeclaredNames.restoreNames(objects, override);
     for (CatalogTable shared : replicated.getVisibleTables()) {
       CatalogTable table = objects.getTable(shared.getId());
       visibleTables.put(Names.normalize(table.getName()), table);
@@ -178,6 +188,32 @@ public final class Catalog {
     }
   }
 
+  private void addLocalObjects() {
+    Set<String> localNames = localSchema.definitions().keySet();
+    List<CatalogTable> tables = new ArrayList<>(visibleTables.values());
+    for (CatalogTable table : tables) {
+      if (isLocal(table.getName())) {
+        renamings.add(0, objects.releaseName(objects.getTable(table.getId()), localNames));
+      }
+    }
+    indexesAndViews.keySet().removeAll(localNames);
+    indexesAndViews.values().removeIf(shared -> shared.table() != null && isLocal(shared.table()));
+    for (Definition definition : localSchema.definitions().values()) {
+      if (definition instanceof Definition.Table declared) {
+        CatalogTable table = CatalogTable.createLocalTable(declared);
+        objects.putTable(table);
+        tables.add(table);
+      } else {
+        indexesAndViews.put(Names.normalize(definition.name()), definition);
+      }
+    }
+    visibleTables.clear();
+    for (CatalogTable table : tables) {
+      CatalogTable present = objects.getTable(table.getId());
+      visibleTables.put(Names.normalize(present.getName()), present);
+    }
+  }
+
   private void resolveDependentObjects() {
     indexesAndViews.keySet().removeAll(visibleTables.keySet());
     indexesAndViews
@@ -195,6 +231,15 @@ public final class Catalog {
   /** Returns the name of the dropped table with {@code id} while it is hidden. */
   public static String getHiddenName(ByteString id) {
     return Names.INTERNAL_PREFIX + "dropped_" + formatId(id);
+  }
+
+  /** Returns the objects that exist only on this device. */
+  public SchemaOverride getLocalSchema() {
+    return localSchema;
+  }
+
+  public boolean isLocal(String name) {
+    return localSchema.definitions().containsKey(Names.normalize(name));
   }
 
   public SchemaOverride getOverride() {
@@ -364,11 +409,21 @@ public final class Catalog {
   /** Returns CREATE statements, with all constraints, for the visible schema. */
   public List<String> toSql() {
     List<String> statements = new ArrayList<>();
-    for (CatalogTable table : visibleTables.values()) {
-      statements.add(table.getDefinition().withName(table.getName()).toSql());
+    for (Definition definition : listDefinitions()) {
+      String sql = definition.toSql();
+      statements.add(isLocal(definition.name()) ? sql.replaceFirst(" ", " LOCAL ") : sql);
     }
-    indexesAndViews.values().forEach(definition -> statements.add(definition.toSql()));
     return statements;
+  }
+
+  /** Returns the visible tables under their present names, and then all other objects. */
+  public List<Definition> listDefinitions() {
+    List<Definition> definitions = new ArrayList<>();
+    for (CatalogTable table : visibleTables.values()) {
+      definitions.add(table.getDefinition().withName(table.getName()));
+    }
+    definitions.addAll(indexesAndViews.values());
+    return definitions;
   }
 
   private void assignNames(Predicate<ByteString> hasRows) {

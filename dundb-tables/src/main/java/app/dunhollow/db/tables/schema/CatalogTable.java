@@ -107,6 +107,24 @@ public final class CatalogTable {
         .substring(0, ID_LENGTH);
   }
 
+  /**
+   * Returns a table of this device alone. Its id changes with its definition, and has a length that
+   * no commit or snapshot can name. See journal/local-tables.md.
+   */
+  static CatalogTable createLocalTable(Definition.Table definition) {
+    ByteString localId =
+        Hashes.computeHash("dundb/local-table/1", ByteString.copyFromUtf8(definition.toSql()));
+    return new CatalogTable(localId, definition, 0).withOverride(definition);
+  }
+
+  public static boolean isLocalId(ByteString tableId) {
+    return tableId.size() != ID_LENGTH;
+  }
+
+  public boolean isLocal() {
+    return isLocalId(id);
+  }
+
   /** Returns the genesis. */
   public ByteString getId() {
     return id;
@@ -206,6 +224,13 @@ public final class CatalogTable {
   public boolean canDropColumn(Column column) {
     return !definition.keyIds().contains(column.id())
         && (column.isGenerated() || definition.listOrdinaryColumns().size() > 1);
+  }
+
+  /** Returns the ids of the key and value columns, which together determine a row. */
+  public List<String> listWritableIds() {
+    List<String> ids = new ArrayList<>(definition.keyIds());
+    valueColumns.forEach(column -> ids.add(column.id()));
+    return ids;
   }
 
   public Collection<GeneratedColumn> getGeneratedColumns() {

@@ -26,6 +26,7 @@ public record Relation(
                 : foreignKey.parentColumns();
         boolean matches =
             parent != null
+                && (child.isLocal() || !parent.isLocal())
                 && columns.size() == foreignKey.columns().size()
                 && hasColumns(parent, columns);
         if (hasColumns(child, foreignKey.columns())) {

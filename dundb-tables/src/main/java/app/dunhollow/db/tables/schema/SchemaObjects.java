@@ -114,6 +114,17 @@ final class SchemaObjects {
     }
   }
 
+  /** Gives {@code table} a suffix on this device, because a local object has its name. */
+  Renaming releaseName(CatalogTable table, Set<String> localNames) {
+    String name = table.getName();
+    while (localNames.contains(Names.normalize(name)) || findTable(name) != null) {
+      name = table.addSuffix(name);
+    }
+    putTable(table.withName(name));
+    renameReferences(Renaming.forTable(table.getName(), name));
+    return Renaming.forTable(name, table.getName());
+  }
+
   /** Returns the new name of {@code column}, which has a suffix if {@code name} is in use. */
   String renameColumn(CatalogTable table, Column column, String name) {
     String unusedName =

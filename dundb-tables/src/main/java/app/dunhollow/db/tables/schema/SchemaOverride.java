@@ -42,9 +42,11 @@ public record SchemaOverride(Map<String, Definition> definitions) {
 
   /** Returns this override after the app has created {@code definition} by a DDL statement. */
   public SchemaOverride withDefinition(Definition definition) {
-    if (definitions.isEmpty()) {
-      return this;
-    }
+    return definitions.isEmpty() ? this : withObject(definition);
+  }
+
+  /** Adds {@code definition}, or replaces the object of its name. */
+  public SchemaOverride withObject(Definition definition) {
     Map<String, Definition> changed = new LinkedHashMap<>(definitions);
     changed.put(Names.normalize(definition.name()), definition);
     return new SchemaOverride(changed);

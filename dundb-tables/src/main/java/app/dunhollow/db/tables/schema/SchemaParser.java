@@ -60,6 +60,7 @@ final class SchemaParser {
       return parseAlteration(tokens.readObjectName());
     }
     tokens.expect("CREATE");
+    boolean local = tokens.accept("LOCAL");
     boolean virtual = tokens.startsWith("VIRTUAL", "TABLE") && tokens.accept("VIRTUAL");
     boolean unique = tokens.startsWith("UNIQUE", "INDEX") && tokens.accept("UNIQUE");
     Definition.Kind kind = parseKind();
@@ -76,7 +77,7 @@ final class SchemaParser {
           case INDEX -> parseIndex(name, unique);
           case VIEW -> new Definition.View(name, tokens.readRemainingText());
         };
-    return finishStatement(new SchemaStatement.Create(definition, ifNotExists));
+    return finishStatement(new SchemaStatement.Create(definition, ifNotExists, local));
   }
 
   private SchemaStatement parseAlteration(String name) {

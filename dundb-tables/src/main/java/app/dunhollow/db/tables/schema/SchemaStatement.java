@@ -7,8 +7,9 @@ import java.util.function.UnaryOperator;
 /** A parsed CREATE, ALTER TABLE or DROP. The same parser validates definitions from peers. */
 public sealed interface SchemaStatement {
 
-  /** Any CREATE statement. */
-  record Create(Definition definition, boolean ifNotExists) implements SchemaStatement {}
+  /** Any CREATE statement; {@code local} if it starts with CREATE LOCAL. */
+  record Create(Definition definition, boolean ifNotExists, boolean local)
+      implements SchemaStatement {}
 
   /** Any ALTER TABLE statement. */
   sealed interface Alteration extends SchemaStatement {
@@ -44,8 +45,16 @@ public sealed interface SchemaStatement {
   }
 
   private static Definition toDefinition(SchemaStatement statement) {
+    Create create = toCreate(statement);
+    if (create.local()) {
+      throw new InvalidSqlException("A replicated definition cannot be LOCAL");
+    }
+    return create.definition();
+  }
+
+  static Create toCreate(SchemaStatement statement) {
     if (statement instanceof Create create) {
-      return create.definition();
+      return create;
     }
     throw new InvalidSqlException("A schema consists of CREATE statements");
   }

@@ -10,7 +10,8 @@ final class StatementBoundary {
 
   /** Takes the next token of a script, and returns whether it ends a statement. */
   boolean addToken(Token token) {
-    if (tokenCount == 1 && follows("CREATE") && token.matches("TRIGGER")) {
+    if (((tokenCount == 1 && follows("CREATE")) || (tokenCount == 2 && follows("LOCAL")))
+        && token.matches("TRIGGER")) {
       inTrigger = true;
     } else if (inTrigger && follows(";") && token.matches("END")) {
       inTrigger = false;

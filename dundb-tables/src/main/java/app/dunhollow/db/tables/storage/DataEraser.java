@@ -21,19 +21,11 @@ public final class DataEraser {
   }
 
   /**
-   * Deletes all views, tables and their metadata in the open transaction, and the properties whose
-   * names match {@code deletesProperty}.
+   * Deletes all but the local objects, with their metadata in the open transaction, and the
+   * properties whose names match {@code deletesProperty}.
    */
   public void clearTables(Predicate<String> deletesProperty) {
-    SearchIndexes.dropStaleIndexes(connection, store.getCatalog(), null);
-    for (List<Object> view :
-        connection.queryRows("SELECT name FROM sqlite_master WHERE type = 'view'")) {
-      connection.execute("DROP VIEW " + Names.quote((String) view.get(0)));
-    }
-    store
-        .getCatalog()
-        .getAllTables()
-        .forEach(table -> connection.execute("DROP TABLE " + Names.quote(table.getName())));
+    store.dropReplicatedObjects();
     List.of("visible", "hidden", "losses", "schema", "ids")
         .forEach(table -> connection.execute("DELETE FROM " + Names.INTERNAL_PREFIX + table));
     connection.queryRows("SELECT name FROM _dundb_properties").stream()

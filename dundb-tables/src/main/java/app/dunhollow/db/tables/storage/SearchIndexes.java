@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Builds and drops the FTS5 tables of a catalog, which stored triggers keep equal to their content
@@ -62,13 +61,10 @@ public final class SearchIndexes {
    * Drops the indexes of {@code oldCatalog}, except those that {@code newCatalog} has over an
    * unchanged table.
    */
-  static void dropStaleIndexes(
-      SqlConnection connection, Catalog oldCatalog, @Nullable Catalog newCatalog) {
-    List<Definition.SearchIndex> kept =
-        newCatalog == null ? List.of() : listUsableIndexes(newCatalog);
+  static void dropStaleIndexes(SqlConnection connection, Catalog oldCatalog, Catalog newCatalog) {
+    List<Definition.SearchIndex> kept = listUsableIndexes(newCatalog);
     for (Definition.SearchIndex index : listUsableIndexes(oldCatalog)) {
-      if (newCatalog == null
-          || !kept.contains(index)
+      if (!kept.contains(index)
           || !describeTable(oldCatalog, index).equals(describeTable(newCatalog, index))) {
         ROWS_BY_EVENT
             .keySet()

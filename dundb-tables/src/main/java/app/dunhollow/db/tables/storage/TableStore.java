@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class TableStore {
   public static final String OVERRIDE_PROPERTY = "schema override";
 
+  public static final String LOCAL_SCHEMA_PROPERTY = "local schema";
   private static final String VOID_DROPS_PROPERTY = "void drops";
 
   private final GroupId groupId;
@@ -249,6 +250,19 @@ public final class TableStore {
     }
   }
 
+  /** Stores {@code localSchema}. A local table whose definition changes is empty afterward. */
+  public void setLocalSchema(SchemaOverride localSchema) {
+    if (!localSchema.equals(catalog.getLocalSchema())) {
+      writeProperty(LOCAL_SCHEMA_PROPERTY, localSchema.toByteString());
+      replaceCatalog(catalog.getChanges(), catalog.getOverride());
+    }
+  }
+
+  /** Drops all but the local objects from SQLite. */
+  void dropReplicatedObjects() {
+    replaceCatalog(List.of(), SchemaOverride.NONE);
+  }
+
   /** See {@code ReplicatedState.listEffectiveDrops}. */
   public List<ByteString> listEffectiveDrops() {
     List<ByteString> dropIds = new ArrayList<>(catalog.getDropIds());
@@ -429,12 +443,13 @@ public final class TableStore {
                 connection.queryValue(
                         "SELECT 1 FROM sqlite_master WHERE name = ?", Catalog.getHiddenName(id))
                     == null);
-    // A file that awaits a replay has no tables. Its override returns with the first definition.
-    boolean hasTables =
-        connection.queryValue(
-                "SELECT 1 FROM sqlite_master WHERE name NOT GLOB '_dundb_*' AND name NOT GLOB 'sqlite_*'")
-            != null;
-    return hasTables ? applyOverride(replicated) : replicated;
+    // A file that awaits a replay has only local objects. Its override returns with the first
+    // definition.
+    SchemaOverride override = readSchema(OVERRIDE_PROPERTY);
+    boolean awaitsReplay =
+        changes.isEmpty()
+            && override.definitions().values().stream().noneMatch(connection::hasObject);
+    return applyOverride(replicated, awaitsReplay ? SchemaOverride.NONE : override);
   }
 
   private Set<ByteString> readVoidDropIds() {
@@ -448,9 +463,13 @@ public final class TableStore {
   }
 
   private void replaceCatalog(Collection<SchemaChange> changes) {
+    replaceCatalog(changes, readSchema(OVERRIDE_PROPERTY));
+  }
+
+  private void replaceCatalog(Collection<SchemaChange> changes, SchemaOverride override) {
     Catalog oldCatalog = catalog;
     oldCatalog.markReplaced();
-    catalog = applyOverride(new Catalog(groupId, changes, voidDropIds, this::hasRows));
+    catalog = applyOverride(new Catalog(groupId, changes, voidDropIds, this::hasRows), override);
     rowsByTable.clear();
     if (!triggeredTables.isEmpty()) {
       dropTriggers();
@@ -458,10 +477,17 @@ public final class TableStore {
     new SchemaMigrator(connection, ids, checksums).migrate(oldCatalog, catalog);
   }
 
-  private Catalog applyOverride(Catalog replicated) {
-    return readProperty(OVERRIDE_PROPERTY) instanceof ByteString stored
-        ? new Catalog(groupId, replicated, SchemaOverride.parse(stored))
-        : replicated;
+  private Catalog applyOverride(Catalog replicated, SchemaOverride override) {
+    SchemaOverride localSchema = readSchema(LOCAL_SCHEMA_PROPERTY);
+    return override.definitions().isEmpty() && localSchema.definitions().isEmpty()
+        ? replicated
+        : new Catalog(groupId, replicated, override, localSchema);
+  }
+
+  private SchemaOverride readSchema(String property) {
+    return readProperty(property) instanceof ByteString stored
+        ? SchemaOverride.parse(stored)
+        : SchemaOverride.NONE;
   }
 
   private boolean hasRows(ByteString tableId) {
