@@ -28,6 +28,9 @@ public interface PeerStream {
    */
   long getArrivedBytes();
 
+  /** Returns the smoothed round-trip time, or an upper bound while it is unknown. */
+  long getRoundTripMillis();
+
   /** Reports that a received message of {@code byteCount} bytes has been processed. */
   void releaseBytes(int byteCount);
 

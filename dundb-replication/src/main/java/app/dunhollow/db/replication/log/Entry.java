@@ -8,6 +8,8 @@ import app.dunhollow.db.core.crypto.SignatureVerifier;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.proto.ObjectReference;
+import app.dunhollow.db.replication.proto.PartList;
 import app.dunhollow.db.replication.proto.SignedEntry;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
@@ -25,6 +27,11 @@ public final class Entry {
   public static final int KIND_COMMIT = 2;
   public static final int KIND_ADMIN_COMMIT = 3;
 
+  /** The payload of these two kinds is a {@link PartList}. */
+  public static final int KIND_SPLIT_COMMIT = 4;
+
+  public static final int KIND_SPLIT_ADMIN_COMMIT = 5;
+
   /** The limit for the plaintext of a commit. */
   public static final int MAX_COMMIT_BYTES = 32 * 1024 * 1024;
 
@@ -33,15 +40,24 @@ public final class Entry {
 
   private static final int MAX_ENCRYPTION_OVERHEAD_BYTES = 64;
   private static final int MAX_PARENT_COUNT = 64;
+  private static final int MAX_PART_COUNT = 1_024;
 
   private final SignedEntry message;
   private final List<EntryId> parents = new ArrayList<>(1);
   private final ByteString signedHash;
   private final EntryId id;
+  private final List<ObjectReference> parts;
+  private final int partBytes;
 
   private Entry(SignedEntry message, ByteString signedHash) {
     this.message = message;
     this.signedHash = signedHash;
+    parts =
+        isSplit()
+            ? RefusedInputException.parseInput(PartList.parser(), message.getPayload())
+                .getPartsList()
+            : List.of();
+    partBytes = countPartBytes(parts);
     MachineId author = RefusedInputException.decodeInput(() -> new MachineId(message.getAuthor()));
     ChainId chain = new ChainId(author, message.getKind() == KIND_CONTROL);
     long sequence = 1;
@@ -114,6 +130,28 @@ public final class Entry {
     return message.getKind();
   }
 
+  /** Returns whether this is a commit of a kind that this release can apply. */
+  public boolean isKnownCommit() {
+    return getKind() >= KIND_COMMIT && getKind() <= KIND_SPLIT_ADMIN_COMMIT;
+  }
+
+  public boolean needsAdmin() {
+    return getKind() == KIND_ADMIN_COMMIT || getKind() == KIND_SPLIT_ADMIN_COMMIT;
+  }
+
+  /** Returns whether this commit's ciphertext is outside the entry, in {@link #getParts}. */
+  public boolean isSplit() {
+    return getKind() == KIND_SPLIT_COMMIT || getKind() == KIND_SPLIT_ADMIN_COMMIT;
+  }
+
+  public List<ObjectReference> getParts() {
+    return parts;
+  }
+
+  public int getPartBytes() {
+    return partBytes;
+  }
+
   public boolean isControl() {
     return id.chain().control();
   }
@@ -140,6 +178,19 @@ public final class Entry {
 
   public ByteString toByteString() {
     return message.toByteString();
+  }
+
+  private static int countPartBytes(List<ObjectReference> parts) {
+    long byteCount = 0;
+    for (ObjectReference part : parts) {
+      byteCount += Integer.toUnsignedLong(part.getByteCount());
+    }
+    if (parts.size() > MAX_PART_COUNT
+        || byteCount > MAX_COMMIT_BYTES + MAX_PART_COUNT * MAX_ENCRYPTION_OVERHEAD_BYTES) {
+      throw RefusedInputException.forViolation(
+          "Split commit is too large: partCount=" + parts.size() + ", byteCount=" + byteCount);
+    }
+    return (int) byteCount;
   }
 
   private static void addParent(SignedEntry.Builder builder, long sequence, ByteString hash) {

@@ -295,6 +295,7 @@ public final class EntryLog {
   private static LogItem.Builder describeEntry(Entry entry, int branch) {
     return LogItem.newBuilder()
         .setEntry(entry.toByteString())
+        .setPartBytes(entry.getPartBytes())
         .setHash(entry.getId().hash())
         .setBranch(branch)
         .setSequence(entry.getId().sequence());
@@ -328,7 +329,7 @@ public final class EntryLog {
     long position = previous.getPosition().getPosition() + 1;
     ByteString runningHash =
         Hashes.computeHash("dundb/log/1", previous.getPosition().toByteString(), builder.getHash());
-    int entryBytes = builder.getEntry().size();
+    int entryBytes = builder.getEntry().size() + builder.getPartBytes();
     LogItem item =
         builder
             .setPosition(

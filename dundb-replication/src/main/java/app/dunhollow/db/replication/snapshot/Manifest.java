@@ -9,13 +9,20 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.objects.StoredObjects;
 import app.dunhollow.db.replication.proto.ManifestBody;
+import app.dunhollow.db.replication.proto.ObjectReference;
+import app.dunhollow.db.replication.proto.ObjectSetId;
 import app.dunhollow.db.replication.proto.SignedManifest;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The signed description of a snapshot: its frontier and the hashes of its encrypted chunks. */
 public final class Manifest {
@@ -26,6 +33,10 @@ public final class Manifest {
   private final List<EntryId> frontier;
   private final long weight;
   private final long byteCount;
+  private final List<ObjectReference> objects = new ArrayList<>();
+
+  /** The index of each chunk's first object, and then the object count. */
+  private final int[] chunkStarts;
 
   /** Parses {@code message} without checking its signature. */
   public Manifest(GroupId groupId, SignedManifest message) {
@@ -42,7 +53,19 @@ public final class Manifest {
     Map<ChainId, Long> chainLengths = new HashMap<>();
     frontier.forEach(tip -> chainLengths.merge(tip.chain(), tip.sequence(), Math::max));
     weight = chainLengths.values().stream().mapToLong(Long::longValue).sum();
-    byteCount = countBytes(body.getChunksCount());
+    chunkStarts = new int[body.getChunksCount() + 1];
+    for (int index = 0; index < body.getChunksCount(); index++) {
+      ManifestBody.Chunk chunk = body.getChunks(index);
+      objects.add(
+          ObjectReference.newBuilder()
+              .setHash(chunk.getHash())
+              .setByteCount(chunk.getByteCount())
+              .build());
+      objects.addAll(chunk.getContinuationsList());
+      chunkStarts[index + 1] = objects.size();
+    }
+    byteCount =
+        objects.stream().mapToLong(object -> Integer.toUnsignedLong(object.getByteCount())).sum();
   }
 
   static Manifest sign(GroupId groupId, Identity author, ManifestBody.Builder body) {
@@ -55,15 +78,22 @@ public final class Manifest {
             .build());
   }
 
-  static ManifestBody.Chunk describeChunk(ByteString ciphertext) {
+  static ManifestBody.Chunk describeChunk(List<ByteString> pieces) {
+    List<ObjectReference> references =
+        pieces.stream().map(StoredObjects::describeObject).collect(Collectors.toList());
     return ManifestBody.Chunk.newBuilder()
-        .setHash(Hashes.computeHash("dundb/chunk/1", ciphertext))
-        .setByteCount(ciphertext.size())
+        .setHash(references.get(0).getHash())
+        .setByteCount(references.get(0).getByteCount())
+        .addAllContinuations(references.subList(1, references.size()))
         .build();
   }
 
   public ByteString getId() {
     return id;
+  }
+
+  public ObjectSetId getSetId() {
+    return ObjectSetId.newBuilder().setSnapshotId(id).build();
   }
 
   public MachineId getAuthor() {
@@ -92,25 +122,31 @@ public final class Manifest {
   }
 
   public int getChunkBytes(int index) {
-    return body.getChunks(index).getByteCount();
+    return streamObjectIndexes(index).map(object -> objects.get(object).getByteCount()).sum();
   }
 
-  /** Returns the size of the first {@code chunkCount} chunks. */
-  public long countBytes(int chunkCount) {
-    return body.getChunksList().stream()
-        .limit(chunkCount)
-        .mapToLong(chunk -> Integer.toUnsignedLong(chunk.getByteCount()))
-        .sum();
+  List<ObjectReference> getObjects() {
+    return objects;
+  }
+
+  IntStream streamObjectIndexes(int chunkIndex) {
+    return IntStream.range(chunkStarts[chunkIndex], chunkStarts[chunkIndex + 1]);
+  }
+
+  int getFirstObjectIndex(int chunkIndex) {
+    return chunkStarts[chunkIndex];
+  }
+
+  /**
+   * Returns the chunk of the object at {@code objectIndex}; the object count gives the chunk count.
+   */
+  int findChunkIndex(int objectIndex) {
+    int index = Arrays.binarySearch(chunkStarts, objectIndex);
+    return index >= 0 ? index : -index - 2;
   }
 
   public boolean hasValidSignature() {
     return Identity.verifySignature(author, id, message.getSignature());
-  }
-
-  public boolean matchesChunk(int index, ByteString ciphertext) {
-    return index >= 0
-        && index < getChunkCount()
-        && body.getChunks(index).equals(describeChunk(ciphertext));
   }
 
   public SignedManifest toMessage() {

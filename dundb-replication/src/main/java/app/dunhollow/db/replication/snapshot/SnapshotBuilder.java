@@ -6,6 +6,7 @@ import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.objects.StoredObjects;
 import app.dunhollow.db.replication.proto.ManifestBody;
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -74,7 +75,7 @@ public final class SnapshotBuilder {
             if (!closed) {
               LOG.warn("Snapshot build failed: groupId={}", groupId, e);
             }
-            groupExecutor.execute(() -> snapshots.deleteSlot(slot));
+            groupExecutor.execute(() -> snapshots.deleteDraft(slot));
           } finally {
             groupExecutor.execute(() -> building = false);
           }
@@ -92,17 +93,14 @@ public final class SnapshotBuilder {
     body.addChunks(ManifestBody.Chunk.getDefaultInstance());
     ByteString header =
         source.writeChunks(
-            chunk -> {
-              int index = body.getChunksCount();
-              body.addChunks(storeChunk(slot, index, index + 1, key, chunk));
-            });
-    body.setChunks(0, storeChunk(slot, 0, body.getChunksCount(), key, header));
+            chunk -> body.addChunks(storeChunk(slot, body.getChunksCount(), key, chunk)));
+    body.setChunks(0, storeChunk(slot, 0, key, header));
     return Manifest.sign(groupId, machine.identity(), body);
   }
 
   private void finishBuild(
       long slot, Manifest manifest, Set<Long> coveredSlots, Map<String, Long> digests) {
-    StoredSnapshot snapshot = snapshots.saveManifest(slot, manifest);
+    StoredSnapshot snapshot = snapshots.finishDraft(slot, manifest);
     // The snapshots that it replaces may be the last copies of their commits.
     if (!coveredSlots.isEmpty() && !verifySnapshot.test(snapshot)) {
       return;
@@ -112,13 +110,13 @@ public final class SnapshotBuilder {
     digestListener.accept(manifest.getFrontier(), digests);
   }
 
-  private ManifestBody.Chunk storeChunk(
-      long slot, int index, int chunkCount, SymmetricKey key, ByteString chunk) {
+  private ManifestBody.Chunk storeChunk(long slot, int index, SymmetricKey key, ByteString chunk) {
     if (closed) {
       throw new IllegalStateException("The group was closed");
     }
     ByteString ciphertext = key.encrypt(chunk, groupId.bytes(), machine.environment().random());
-    groupExecutor.execute(() -> snapshots.storeDraftChunk(slot, index, chunkCount, ciphertext));
-    return Manifest.describeChunk(ciphertext);
+    List<ByteString> pieces = StoredObjects.splitContent(ciphertext);
+    groupExecutor.execute(() -> snapshots.storeDraftChunk(slot, index, pieces));
+    return Manifest.describeChunk(pieces);
   }
 }

@@ -41,7 +41,7 @@ public final class SnapshotStore {
         snapshots.put(lastSlot, snapshot);
         selectIfBetter(snapshot);
       } else {
-        deleteSlot(lastSlot);
+        deleteDraft(lastSlot);
       }
     }
   }
@@ -148,7 +148,7 @@ public final class SnapshotStore {
   /** Deletes the snapshots that lack a chunk, log items included. */
   public void deleteDamaged() {
     for (StoredSnapshot snapshot : List.copyOf(snapshots.values())) {
-      if (!snapshot.hasAllChunks() || !snapshot.isIntact()) {
+      if (!snapshot.isIntact()) {
         deleteSnapshot(snapshot);
       }
     }
@@ -186,6 +186,7 @@ public final class SnapshotStore {
   /** Deletes a {@code snapshot} that is not a log item. */
   public void deleteSnapshot(StoredSnapshot snapshot) {
     snapshots.remove(snapshot.getSlot());
+    snapshot.getObjects().deleteObjects();
     deleteSlot(snapshot.getSlot());
     if (snapshot == current) {
       current = null;
@@ -227,14 +228,25 @@ public final class SnapshotStore {
     return lastSlot;
   }
 
-  void storeDraftChunk(long slot, int index, int chunkCount, ByteString ciphertext) {
-    store.putBytes(RecordType.CHUNK.createKey(slot, index), ciphertext);
-    store.putMessage(
-        RecordType.SNAPSHOT.createKey(slot),
-        SnapshotState.newBuilder().setStoredChunkCount(chunkCount).build());
+  void storeDraftChunk(long slot, int chunkIndex, List<ByteString> pieces) {
+    for (int index = 0; index < pieces.size(); index++) {
+      store.putBytes(StoredSnapshot.createKey(slot, chunkIndex, index), pieces.get(index));
+    }
   }
 
-  StoredSnapshot saveManifest(long slot, Manifest manifest) {
+  StoredSnapshot finishDraft(long slot, Manifest manifest) {
+    store.putMessage(
+        RecordType.SNAPSHOT.createKey(slot),
+        SnapshotState.newBuilder().setStoredChunkCount(manifest.getChunkCount()).build());
+    return saveManifest(slot, manifest);
+  }
+
+  void deleteDraft(long slot) {
+    store.deleteRange(RecordType.CHUNK.createKey(slot), RecordType.CHUNK.createKey(slot + 1));
+    deleteSlot(slot);
+  }
+
+  private StoredSnapshot saveManifest(long slot, Manifest manifest) {
     store.putMessage(
         RecordType.MANIFEST.createKey(slot),
         SnapshotRecord.newBuilder().setSlot(slot).setManifest(manifest.toMessage()).build());
@@ -243,14 +255,8 @@ public final class SnapshotStore {
     return snapshot;
   }
 
-  void deleteSlot(long slot) {
-    ByteString stateKey = RecordType.SNAPSHOT.createKey(slot);
-    int chunkCount =
-        store.getMessageOrEmpty(stateKey, SnapshotState.parser()).getStoredChunkCount();
-    for (int index = 0; index < chunkCount; index++) {
-      store.deleteRecord(RecordType.CHUNK.createKey(slot, index));
-    }
-    store.deleteRecord(stateKey);
+  private void deleteSlot(long slot) {
+    store.deleteRecord(RecordType.SNAPSHOT.createKey(slot));
     store.deleteRecord(RecordType.MANIFEST.createKey(slot));
   }
 

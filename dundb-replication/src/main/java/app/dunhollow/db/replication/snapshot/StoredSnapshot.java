@@ -1,11 +1,12 @@
 package app.dunhollow.db.replication.snapshot;
 
-import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.objects.StoredObjects;
 import app.dunhollow.db.replication.proto.SnapshotState;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A whole or partly received snapshot on this machine's disk. */
@@ -14,13 +15,35 @@ public final class StoredSnapshot {
   private final long slot;
   private final Manifest manifest;
   private SnapshotState state;
-  private int transferCount;
+  private final StoredObjects objects;
 
   StoredSnapshot(RecordStore store, long slot, Manifest manifest) {
     this.store = store;
     this.slot = slot;
     this.manifest = manifest;
     state = store.getMessageOrEmpty(RecordType.SNAPSHOT.createKey(slot), SnapshotState.parser());
+    objects =
+        new StoredObjects(
+            store,
+            manifest.getSetId(),
+            manifest.getObjects(),
+            index -> {
+              int chunkIndex = manifest.findChunkIndex(index);
+              return createKey(slot, chunkIndex, index - manifest.getFirstObjectIndex(chunkIndex));
+            },
+            manifest.getFirstObjectIndex(
+                Math.min(state.getStoredChunkCount(), manifest.getChunkCount())));
+  }
+
+  /** Returns the record key of the object at {@code pieceIndex} of a chunk. */
+  static ByteString createKey(long slot, int chunkIndex, int pieceIndex) {
+    return pieceIndex == 0
+        ? RecordType.CHUNK.createKey(slot, chunkIndex)
+        : RecordType.CHUNK.createKey(slot, chunkIndex, pieceIndex);
+  }
+
+  public StoredObjects getObjects() {
+    return objects;
   }
 
   /** Returns the number under which this machine stores the snapshot, from 1. */
@@ -36,21 +59,24 @@ public final class StoredSnapshot {
     return state;
   }
 
+  /** Returns the index of the first chunk that lacks an object. */
   public int getStoredChunkCount() {
-    return state.getStoredChunkCount();
+    return manifest.findChunkIndex(objects.findFirstMissing());
   }
 
   /** Returns how many stored chunks wait for an early installation. */
   public int countUninstalledChunks() {
-    return state.getPartlyInstalled() ? getStoredChunkCount() - state.getInstalledChunkCount() : 0;
-  }
-
-  public boolean hasAllChunks() {
-    return getStoredChunkCount() == manifest.getChunkCount();
+    return state.getPartlyInstalled() && !objects.isDeleted()
+        ? getStoredChunkCount() - state.getInstalledChunkCount()
+        : 0;
   }
 
   public ByteString readChunk(int index) {
-    return store.getBytes(RecordType.CHUNK.createKey(slot, index));
+    return ByteString.copyFrom(
+        manifest
+            .streamObjectIndexes(index)
+            .mapToObj(objects::readObject)
+            .collect(Collectors.toList()));
   }
 
   /** Reads every chunk, so that a corrupt one is found before any row is installed. */
@@ -60,8 +86,7 @@ public final class StoredSnapshot {
 
   /** Returns whether every chunk is stored and matches its checksum. */
   public boolean isIntact() {
-    return IntStream.range(0, manifest.getChunkCount())
-        .allMatch(index -> store.isReadable(RecordType.CHUNK.createKey(slot, index)));
+    return objects.verifyObjects();
   }
 
   /** Returns the slots by which log items can name this snapshot. */
@@ -85,30 +110,15 @@ public final class StoredSnapshot {
             .addAllReplacedSlots(other.listLogItemSlots()));
   }
 
-  /** Verifies and stores a chunk from a peer: the next one, or one that is already counted. */
-  public void storeChunk(int index, ByteString ciphertext) {
-    RefusedInputException.checkInput(
-        index <= getStoredChunkCount() && manifest.matchesChunk(index, ciphertext),
-        "Snapshot chunk is out of order or does not match its manifest");
-    store.putBytes(RecordType.CHUNK.createKey(slot, index), ciphertext);
-    saveState(state.toBuilder().setStoredChunkCount(Math.max(getStoredChunkCount(), index + 1)));
-  }
-
   public void saveState(SnapshotState.Builder newState) {
-    state = newState.build();
+    state =
+        newState
+            .setStoredChunkCount(Math.max(state.getStoredChunkCount(), getStoredChunkCount()))
+            .build();
     store.putMessage(RecordType.SNAPSHOT.createKey(slot), state);
   }
 
-  /** Protects the chunks from deletion until {@link #endTransfer}. */
-  public void beginTransfer() {
-    transferCount++;
-  }
-
-  public void endTransfer() {
-    transferCount--;
-  }
-
   public boolean isInTransfer() {
-    return transferCount > 0;
+    return objects.isRetained();
   }
 }

@@ -269,9 +269,13 @@ public final class DetachedItems {
     if (item != null
         && isRefused != null
         && isRefused.test(ids.get(0).chain().author(), position)) {
+      state.getParts().deleteParts(item);
       return null;
     }
-    return detached.setEntry(item == null ? ByteString.EMPTY : item.getEntry()).build();
+    return detached
+        .setEntry(
+            item == null || !state.getParts().areIntact(item) ? ByteString.EMPTY : item.getEntry())
+        .build();
   }
 
   private DetachedItem describeEntry(ByteString entry) {

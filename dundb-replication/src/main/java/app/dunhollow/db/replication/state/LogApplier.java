@@ -11,6 +11,7 @@ import app.dunhollow.db.replication.keys.KeyRing;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.objects.CommitParts;
 import app.dunhollow.db.replication.proto.DeletionState;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.snapshot.Manifest;
@@ -51,6 +52,7 @@ public final class LogApplier {
   private final EntryLog log;
   private final RecordStore store;
   private final SnapshotStore snapshots;
+  private final CommitParts parts;
   private final Gate gate;
   private final DeletionProgress deletion;
   private final ReplicatedState tables;
@@ -80,6 +82,7 @@ public final class LogApplier {
       EntryLog log,
       RecordStore store,
       SnapshotStore snapshots,
+      CommitParts parts,
       Gate gate,
       DeletionProgress deletion,
       ReplicatedState tables) {
@@ -91,6 +94,7 @@ public final class LogApplier {
     this.log = log;
     this.store = store;
     this.snapshots = snapshots;
+    this.parts = parts;
     this.gate = gate;
     this.deletion = deletion;
     this.tables = tables;
@@ -209,7 +213,7 @@ public final class LogApplier {
     SymmetricKey key = keyRing.findKey(entry.getKeyId());
     return key != null
         && !entry.isControl()
-        && tables.hasUnknownCommitFormat(decrypt(key, entry.getPayload()));
+        && tables.hasUnknownCommitFormat(decryptCommit(key, entry));
   }
 
   void applyCommit(Entry entry, long position, KeyRing keyRing) {
@@ -224,9 +228,8 @@ public final class LogApplier {
     if (isSuspended()) {
       return;
     }
-    boolean byAdmin = entry.getKind() == Entry.KIND_ADMIN_COMMIT;
-    if ((!byAdmin && entry.getKind() != Entry.KIND_COMMIT)
-        || laterFormats.followsSkippedCommit(entry.getAuthor(), position)) {
+    boolean byAdmin = entry.needsAdmin();
+    if (!entry.isKnownCommit() || laterFormats.followsSkippedCommit(entry.getAuthor(), position)) {
       deferUntilUpgrade(entry, position);
       return;
     }
@@ -240,7 +243,13 @@ public final class LogApplier {
       }
       return;
     }
-    ByteString payload = decrypt(key, entry.getPayload());
+    ByteString payload;
+    try {
+      payload = decryptCommit(key, entry);
+    } catch (CorruptRecordException e) {
+      deferUnreadable(position, e);
+      return;
+    }
     if (tables.hasUnknownCommitFormat(payload)
         || (laterFormats.hasSkippedLaterFormat()
             && tables.hasUndefinedTable(entry.getAuthor(), payload))) {
@@ -343,13 +352,17 @@ public final class LogApplier {
 
   private void applyItem(long position, KeyRing keyRing) {
     try {
-      readAndApplyItem(position, keyRing);
       unreadablePositions.remove(position);
+      readAndApplyItem(position, keyRing);
     } catch (CorruptRecordException e) {
-      deferItem(position, ByteString.EMPTY);
-      readFailures.add(e);
-      unreadablePositions.add(position);
+      deferUnreadable(position, e);
     }
+  }
+
+  private void deferUnreadable(long position, CorruptRecordException failure) {
+    deferItem(position, ByteString.EMPTY);
+    readFailures.add(failure);
+    unreadablePositions.add(position);
   }
 
   private void readAndApplyItem(long position, KeyRing keyRing) {
@@ -440,9 +453,14 @@ public final class LogApplier {
       Entry entry = Entry.parse(groupId, item.getEntry());
       SymmetricKey key = keyRing.findKey(entry.getKeyId());
       if (key != null && !entry.isControl() && !isWaitingForUpgrade(position)) {
-        installer.addConcurrentCommit(entry.getAuthor(), decrypt(key, entry.getPayload()));
+        installer.addConcurrentCommit(entry.getAuthor(), decryptCommit(key, entry));
       }
     }
+  }
+
+  private ByteString decryptCommit(SymmetricKey key, Entry commit) {
+    ByteString plaintext = parts.decryptPayload(commit, key);
+    return plaintext == null ? ByteString.EMPTY : plaintext;
   }
 
   /** A signed but undecryptable payload becomes an empty one, which the tables report. */

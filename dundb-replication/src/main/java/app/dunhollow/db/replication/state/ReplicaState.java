@@ -25,6 +25,8 @@ import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.membership.wire.DropRecord;
+import app.dunhollow.db.replication.objects.CommitParts;
+import app.dunhollow.db.replication.objects.StoredObjects;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.proto.SignedEntry;
@@ -51,6 +53,7 @@ public final class ReplicaState {
   private final RollbackDetector rollbacks;
   private final EntryLog log;
   private final SnapshotStore snapshots;
+  private final CommitParts parts;
   private final @Nullable LogApplier applier;
   private final @Nullable ReplicatedState tables;
   private final @Nullable OverwriteTracker overwrites;
@@ -80,10 +83,12 @@ public final class ReplicaState {
     rollbacks = new RollbackDetector(machine, gate);
     log = new EntryLog(store);
     snapshots = new SnapshotStore(groupId, store);
+    parts = new CommitParts(groupId, store);
     applier =
         tables == null
             ? null
-            : new LogApplier(groupId, machine, log, store, snapshots, gate, deletion, tables);
+            : new LogApplier(
+                groupId, machine, log, store, snapshots, parts, gate, deletion, tables);
     eraser = new LogEraser(this, machine.environment().clock());
     detachedItems = new DetachedItems(this, machine.identity().getId());
     unsignedCommits = new UnsignedCommits(this, machine);
@@ -190,6 +195,10 @@ public final class ReplicaState {
 
   public Ancestry getAncestry() {
     return log.getAncestry();
+  }
+
+  public CommitParts getParts() {
+    return parts;
   }
 
   public SnapshotStore getSnapshots() {
@@ -349,6 +358,12 @@ public final class ReplicaState {
           new MembershipEditor(getMembership(), machine.identity().getId())
               .createDropAuthorization(drop));
     }
+    if (payload.size() > StoredObjects.MAX_OBJECT_BYTES) {
+      int kind = needsAdmin ? Entry.KIND_SPLIT_ADMIN_COMMIT : Entry.KIND_SPLIT_COMMIT;
+      return appendOwnEntry(
+          parts.storePayload(
+              payload, part -> encryptPayload(keyId, part), list -> signEntry(kind, keyId, list)));
+    }
     return appendOwnEntry(
         needsAdmin ? Entry.KIND_ADMIN_COMMIT : Entry.KIND_COMMIT,
         keyId,
@@ -366,6 +381,7 @@ public final class ReplicaState {
       applier.getSnapshotApplier().discardEarlyInstall();
     }
     requireNonNull(reviewer).appendReceiptBefore(entry);
+    parts.endDownload(entry);
     appendEntry(entry, false);
     rollbacks.inspectReceivedEntry(entry.getAuthor(), getMembership());
     if (applier != null && !entry.isControl()) {
@@ -460,9 +476,13 @@ public final class ReplicaState {
   }
 
   LocalCommit appendOwnEntry(int kind, ByteString keyId, ByteString payload) {
+    return appendOwnEntry(signEntry(kind, keyId, payload));
+  }
+
+  private Entry signEntry(int kind, ByteString keyId, ByteString payload) {
     List<EntryId> tips =
         getAncestry().getTips(new ChainId(machine.identity().getId(), kind == Entry.KIND_CONTROL));
-    return appendOwnEntry(Entry.sign(groupId, machine.identity(), kind, tips, keyId, payload));
+    return Entry.sign(groupId, machine.identity(), kind, tips, keyId, payload);
   }
 
   LocalCommit appendOwnEntry(Entry entry) {

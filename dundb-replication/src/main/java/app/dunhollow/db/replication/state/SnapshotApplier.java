@@ -87,7 +87,7 @@ public final class SnapshotApplier {
           snapshot.getState().getPartlyInstalled()
               ? finishEarlyInstall(snapshot, key)
               : tables.isValidSnapshot(
-                  IntStream.range(0, snapshot.getStoredChunkCount())
+                  IntStream.range(0, snapshot.getManifest().getChunkCount())
                       .mapToObj(index -> decrypt.apply(key, snapshot.readChunk(index)))
                       .iterator(),
                   countCommits(snapshot));
@@ -105,7 +105,7 @@ public final class SnapshotApplier {
     }
     ChunkPipeline pipeline = createPipeline(snapshot, key);
     prepare.accept(pipeline.getInstaller());
-    IntStream.range(1, snapshot.getStoredChunkCount()).forEach(pipeline::installChunk);
+    IntStream.range(1, snapshot.getManifest().getChunkCount()).forEach(pipeline::installChunk);
     if (!pipeline.getInstaller().finish()) {
       throw StorageException.forFailure(
           "The merge of a verified snapshot failed: slot=" + snapshot.getSlot(), null);

@@ -17,7 +17,7 @@ import java.util.Map;
  * membership. They stay outside the log and its frontier.
  */
 public final class StagedControls {
-  private static final int MAX_STAGED_BYTES = 64 * 1024 * 1024;
+  public static final int MAX_STAGED_BYTES = 64 * 1024 * 1024;
 
   private final EntryValidator validator;
   private final Membership membership;

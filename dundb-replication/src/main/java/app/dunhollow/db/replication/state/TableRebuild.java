@@ -136,6 +136,7 @@ public final class TableRebuild {
     }
     Entry entry = Entry.parse(groupId, item.getEntry());
     return state.getAncestry().containsEntry(entry.getId())
+        && state.getParts().areIntact(item)
         && (!entry.isControl()
             || state.getStore().isReadable(RecordType.CONTROL.createKey(position)));
   }

@@ -134,10 +134,15 @@ public final class RecordStore {
 
   /** Deletes every record of {@code type}, corrupt ones included. */
   public void deleteRecords(RecordType type) {
-    changes.subMap(type.createKey(), type.createEndKey()).clear();
+    deleteRange(type.createKey(), type.createEndKey());
+  }
+
+  /** Deletes the records from {@code startKey}, inclusive, to {@code endKey}, exclusive. */
+  public void deleteRange(ByteString startKey, ByteString endKey) {
+    changes.subMap(startKey, endKey).clear();
     store.scan(
-        type.createKey(),
-        type.createEndKey(),
+        startKey,
+        endKey,
         (key, stored) -> {
           deleteRecord(key);
           return true;

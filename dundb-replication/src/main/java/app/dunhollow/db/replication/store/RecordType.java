@@ -18,8 +18,10 @@ public enum RecordType {
   HISTORY('H'),
   /** Branch index and sequence to {@code IndexRecord}. */
   INDEX('I'),
-  /** Snapshot slot and chunk index to ciphertext. */
+  /** Snapshot slot, chunk index and, from 1 on, the number of a continuation to ciphertext. */
   CHUNK('K'),
+  /** Entry hash and part index to ciphertext. */
+  COMMIT_PART('L'),
   /** Snapshot slot to {@code SnapshotRecord}. */
   MANIFEST('M'),
   /** On a device: index in a batch to the log position, key id and ciphertext of an own commit. */
@@ -39,6 +41,8 @@ public enum RecordType {
   UNAPPLIED('U'),
   /** Id of a limited invitation's record to {@code AcceptorState}. */
   USE_VOTE('V'),
+  /** Entry hash to the {@code SignedEntry} of a split commit whose download has not ended. */
+  PARTIAL_COMMIT('W'),
   /** Number to {@code DetachedItem}. */
   DETACHED('X'),
   /** Log position to {@code LogItem}. It sorts last, so that an append extends the key range. */
@@ -52,7 +56,13 @@ public enum RecordType {
 
   /** Returns the key of this type with the big-endian {@code numbers}. */
   public ByteString createKey(long... numbers) {
-    ByteBuffer key = ByteBuffer.allocate(1 + numbers.length * Long.BYTES).put(prefix);
+    return createKey(ByteString.EMPTY, numbers);
+  }
+
+  /** Returns the key of this type with {@code id}, and then the big-endian {@code numbers}. */
+  public ByteString createKey(ByteString id, long... numbers) {
+    ByteBuffer key = ByteBuffer.allocate(1 + id.size() + numbers.length * Long.BYTES).put(prefix);
+    id.copyTo(key);
     for (long number : numbers) {
       key.putLong(number);
     }

@@ -10,6 +10,7 @@ import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.fetch.FetchPeer;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.Refusal;
@@ -28,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * Connects one stream to a group's executor. Outgoing messages wait until the log is on disk, so
  * that no peer learns of an entry that a power failure could remove.
  */
-public final class Channel implements StreamListener {
+public final class Channel implements StreamListener, FetchPeer {
   private static final Logger LOG = LoggerFactory.getLogger(Channel.class);
   static final int REFUSAL_RETRY_MILLIS = 5_000;
   private static final int MAX_RETRY_MILLIS = 300_000;
@@ -106,7 +107,8 @@ public final class Channel implements StreamListener {
     handler = newHandler;
   }
 
-  PeerStream getStream() {
+  @Override
+  public PeerStream getStream() {
     return requireNonNull(stream);
   }
 
@@ -165,7 +167,8 @@ public final class Channel implements StreamListener {
     return refusal;
   }
 
-  void sendMessage(SyncMessage.Builder message) {
+  @Override
+  public void sendMessage(SyncMessage.Builder message) {
     Clock clock = getContext().machine.environment().clock();
     boolean hasClockJumped =
         Math.abs(clock.getWallMillis() - clock.getMonotonicMillis() - reportedClockOffsetMillis)
@@ -219,6 +222,16 @@ public final class Channel implements StreamListener {
     runGuarded(
         () -> {
           SyncMessage message = RefusedInputException.parseInput(SyncMessage.parser(), bytes);
+          if (LOG.isTraceEnabled()) {
+            LOG.trace(
+                "Received millis={} self={} peer={} channel={} kind={} bytes={}",
+                getContext().getNowMillis(),
+                getContext().self,
+                getPeer(),
+                hashCode(),
+                message.getKindCase(),
+                bytes.size());
+          }
           if (message.hasWallMillis()) {
             peerClockOffsetMillis = message.getWallMillis() - getContext().getNowMillis();
             getContext().machine.confirmedClock().recordPeerTime(message.getWallMillis());
@@ -231,6 +244,18 @@ public final class Channel implements StreamListener {
             requireNonNull(handler).handleMessage(message);
           }
         });
+  }
+
+  /** Like {@link #runGuarded}, for an action that another channel's event or a task causes. */
+  void runIfOpen(Runnable action) {
+    if (!closed) {
+      runGuarded(action);
+    }
+  }
+
+  /** Runs {@code action} in a later task, by {@link #runIfOpen}. */
+  void queueTask(Runnable action) {
+    groupExecutor.execute(() -> runIfOpen(action));
   }
 
   /** Runs {@code action}, and limits the effect of bad input or a bad record to this channel. */

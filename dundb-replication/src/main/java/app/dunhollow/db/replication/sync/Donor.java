@@ -14,6 +14,7 @@ import app.dunhollow.db.replication.proto.JoinAccepted;
 import app.dunhollow.db.replication.proto.JoinParked;
 import app.dunhollow.db.replication.proto.JoinRequest;
 import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.PartialDownload;
 import app.dunhollow.db.replication.proto.Refusal;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.proto.SyncMessage;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Admits joiners and starts their streams. */
@@ -200,12 +202,11 @@ final class Donor {
                 accepted.addAllTarget(EntryId.toMessages(target)).setEstimatedBytes(byteCount)));
     transfers.addTransfer(session, snapshot);
     if (snapshot != null) {
-      boolean resumes = snapshot.getManifest().getId().equals(request.getPartialSnapshotId());
+
       session
           .getSender()
           .startWithSnapshot(
               snapshot,
-              resumes ? request.getPartialChunkCount() : 0,
               state
                   .getKeyRing()
                   .listSharesOf(
@@ -244,14 +245,22 @@ final class Donor {
     if (current == null || (prefersLog && !needsSnapshot(request, invitation))) {
       return null;
     }
-    StoredSnapshot partial = state.getSnapshots().findById(request.getPartialSnapshotId());
+    PartialDownload download =
+        request.getHoldings().getPartialDownloadsList().stream()
+            .filter(each -> each.getSet().hasSnapshotId())
+            .findFirst()
+            .orElse(PartialDownload.getDefaultInstance());
+    StoredSnapshot partial = state.getSnapshots().findById(download.getSet().getSnapshotId());
     if (partial == null
         || !partial.getState().getComplete()
         || !SnapshotRequirement.isMetBySnapshot(invitation, partial)) {
       return current;
     }
     long storedBytes =
-        partial.getManifest().countBytes(Math.max(0, request.getPartialChunkCount()));
+        IntStream.range(
+                0, Math.min(download.getStoredCount(), partial.getObjects().getObjectCount()))
+            .mapToLong(partial.getObjects()::getObjectBytes)
+            .sum();
     long addedTailBytes =
         current.getState().getCoveredCommitBytes() - partial.getState().getCoveredCommitBytes();
     return storedBytes > addedTailBytes ? partial : current;

@@ -77,9 +77,7 @@ final class HistoryTransfer {
           !entry.isControl() && state.getAncestry().mayContainEntry(entry.getId()),
           "History has an entry outside of the requested commits");
       EntryValidator.checkAccepted(
-          state
-              .getMembership()
-              .couldCommit(entry.getAuthor(), entry.getKind() == Entry.KIND_ADMIN_COMMIT),
+          state.getMembership().couldCommit(entry.getAuthor(), entry.needsAdmin()),
           entry.getAuthor());
       state.getStore().putBytes(RecordType.HISTORY.createKey(entryCount++), entry.toByteString());
       missingTips.remove(entry.getId());

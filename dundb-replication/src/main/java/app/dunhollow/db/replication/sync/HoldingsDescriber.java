@@ -6,10 +6,13 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.replication.log.Ancestry;
 import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.objects.StoredObjects;
 import app.dunhollow.db.replication.proto.CursorRecord;
 import app.dunhollow.db.replication.proto.EntryReference;
 import app.dunhollow.db.replication.proto.Holdings;
 import app.dunhollow.db.replication.proto.LogPosition;
+import app.dunhollow.db.replication.proto.PartialDownload;
+import app.dunhollow.db.replication.state.ObjectLookup;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -188,6 +191,12 @@ final class HoldingsDescriber {
             .setLogEnd(complete ? logEnd : logEnd.toBuilder().clearRunningHash().build())
             .setSnapshotWeight(state.getSnapshots().getCurrentWeight())
             .addAllTips(listTipsAfter(complete ? 0 : cursor.getConfirmedPosition()));
+    for (StoredObjects objects : ObjectLookup.listPartialDownloads(state)) {
+      holdings.addPartialDownloads(
+          PartialDownload.newBuilder()
+              .setSet(objects.getId())
+              .setStoredCount(objects.findFirstMissing()));
+    }
     if (holdings.getTipsCount() > 0) {
       holdings.setMeanEntryBytes(state.getLog().estimateEntryBytes());
     }

@@ -1,6 +1,7 @@
 package app.dunhollow.db.replication.sync;
 
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ final class JoinTransfers {
 
   private static final int MAX_COMPLETED_JOINS = 32;
 
-  private record Transfer(Session session, @Nullable StoredSnapshot snapshot) {}
+  private record Transfer(Session session, @Nullable Cancellable snapshotRetention) {}
 
   private record CompletedJoin(MachineId joiner, long durationMillis) {}
 
@@ -29,18 +30,15 @@ final class JoinTransfers {
   private final List<Transfer> transfers = new ArrayList<>();
   private final Deque<CompletedJoin> completedJoins = new ArrayDeque<>(0);
 
-  /** Kept although a newer snapshot may replace it, so that its joiner can resume. */
-  private @Nullable StoredSnapshot interruptedSnapshot;
+  /** Keeps the snapshot of the latest interrupted transfer, so that its joiner can resume. */
+  private Cancellable interruptedRetention = () -> {};
 
   JoinTransfers(SyncContext context) {
     this.context = context;
   }
 
   void addTransfer(Session session, @Nullable StoredSnapshot snapshot) {
-    if (snapshot != null) {
-      snapshot.beginTransfer();
-    }
-    transfers.add(new Transfer(session, snapshot));
+    transfers.add(new Transfer(session, snapshot == null ? null : snapshot.getObjects().retain()));
   }
 
   /** Returns whether so many transfers wait for the uplink that another would only delay them. */
@@ -60,15 +58,18 @@ final class JoinTransfers {
   void removeEndedTransfers() {
     for (Iterator<Transfer> iterator = transfers.iterator(); iterator.hasNext(); ) {
       Transfer transfer = iterator.next();
+      Cancellable retention = transfer.snapshotRetention();
       if (!transfer.session().isServingJoin()) {
         iterator.remove();
-        releaseSnapshot(transfer.snapshot());
+        if (retention != null) {
+          retention.cancel();
+        }
         recordCompletedJoin(transfer.session());
       } else if (transfer.session().getChannel().isClosed()) {
         iterator.remove();
-        if (transfer.snapshot() != null) {
-          releaseSnapshot(interruptedSnapshot);
-          interruptedSnapshot = transfer.snapshot();
+        if (retention != null) {
+          interruptedRetention.cancel();
+          interruptedRetention = retention;
         }
       }
     }
@@ -88,12 +89,6 @@ final class JoinTransfers {
         new CompletedJoin(session.getPeer(), context.getNowMillis() - session.getStartMillis()));
     if (completedJoins.size() > MAX_COMPLETED_JOINS) {
       completedJoins.remove();
-    }
-  }
-
-  private static void releaseSnapshot(@Nullable StoredSnapshot snapshot) {
-    if (snapshot != null) {
-      snapshot.endTransfer();
     }
   }
 }

@@ -331,12 +331,7 @@ final class Joiner {
             .setWithoutSnapshot(withoutSnapshot)
             .setHoldings(context.holdings.describeFrontier(donor));
     MemberDuties.listOwnAddresses(context).forEach(address -> request.addAddresses(address.uri()));
-    StoredSnapshot partial = state.getSnapshots().getPartial();
-    if (partial != null) {
-      request
-          .setPartialSnapshotId(partial.getManifest().getId())
-          .setPartialChunkCount(partial.getStoredChunkCount());
-    }
+
     return request.build();
   }
 }

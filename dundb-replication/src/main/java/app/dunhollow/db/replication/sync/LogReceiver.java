@@ -6,7 +6,9 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.objects.CommitParts;
 import app.dunhollow.db.replication.proto.Batch;
+import app.dunhollow.db.replication.proto.CommitOffer;
 import app.dunhollow.db.replication.proto.Holdings;
 import app.dunhollow.db.replication.state.EntryValidator;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -26,6 +28,7 @@ final class LogReceiver {
   private final LogSender sender;
   private final SnapshotReceiver snapshots;
   private final CommitFilter filter;
+  private final OrderedMessages messages;
   private final Supplier<List<Session>> listSiblings;
 
   /** Tips of the peer that this machine would seem to hold by their sequence, but cannot prove. */
@@ -41,6 +44,7 @@ final class LogReceiver {
       LogSender sender,
       SnapshotReceiver snapshots,
       CommitFilter filter,
+      OrderedMessages messages,
       Supplier<List<Session>> listSiblings) {
     this.context = context;
     this.state = context.state;
@@ -49,6 +53,7 @@ final class LogReceiver {
     this.sender = sender;
     this.snapshots = snapshots;
     this.filter = filter;
+    this.messages = messages;
     this.listSiblings = listSiblings;
   }
 
@@ -98,13 +103,17 @@ final class LogReceiver {
     awaitingRestart = !falseAssumptions.isEmpty();
     caughtUp = !awaitingRestart && !batch.getMore();
     if (awaitingRestart) {
-      snapshots.cancelDownloads();
+      snapshots.discardControls();
       return;
     }
     peerPosition = batch.getPosition().getPosition();
     if (batch.getEntriesCount() > 0) {
-      checkInput(!snapshots.isReceivingLogItem(), "Entries follow an incomplete snapshot");
-      appendEntries(validator.authenticateEntries(batch.getEntriesList()));
+      checkInput(!snapshots.hasStagedControls(), "Entries follow an incomplete snapshot");
+      List<Entry> entries = validator.authenticateEntries(batch.getEntriesList());
+      checkInput(
+          entries.stream().allMatch(entry -> entry.getPartBytes() == 0),
+          "Batch has a split commit");
+      appendEntries(entries);
     }
     if (batch.getWithheldBytes() != 0) {
       filter.refuseForQuota(Integer.toUnsignedLong(batch.getWithheldBytes()));
@@ -112,6 +121,23 @@ final class LogReceiver {
     if (batch.getStagedEntriesCount() > 0) {
       snapshots.stageControls(batch.getStagedEntriesList());
     }
+  }
+
+  void handleCommitOffer(CommitOffer offer) {
+    checkInput(!snapshots.hasStagedControls(), "A commit follows an incomplete snapshot");
+    List<Entry> entries = validator.authenticateEntries(List.of(offer.getEntry()));
+    Entry commit = entries.get(0);
+    if (state.getAncestry().containsEntry(commit.getId()) || !acceptsEntry(commit)) {
+      messages.declineOffer(CommitParts.createSetId(commit.getId()));
+      sender.markHeldByPeer(commit.getId());
+      return;
+    }
+    // If its merge fails, the parts of the commit need not be downloaded again.
+    messages.awaitObjects(
+        state.getParts().beginDownload(commit),
+        offer.getPushedCount(),
+        () -> {},
+        () -> messages.resumeAfterCommit(() -> appendEntries(entries)));
   }
 
   private void appendEntries(List<Entry> entries) {
@@ -145,8 +171,8 @@ final class LogReceiver {
     } else if (!filter.acceptsData(
             entry.getAuthor(),
             entry.getId().hash(),
-            entry.getKind() == Entry.KIND_ADMIN_COMMIT,
-            entry.getPayload().size(),
+            entry.needsAdmin(),
+            entry.getPayload().size() + entry.getPartBytes(),
             state.getMembership())
         || (filter.hasRefused() && !(holdsParents && holdsFirstCommit()))) {
       // The parents may be inside a refused snapshot.

@@ -3,6 +3,7 @@ package app.dunhollow.db.replication.sync;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Coverage;
+import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.membership.wire.KeyShares;
@@ -45,7 +46,7 @@ final class LogSender {
   private final EntryLog log;
   private final Channel channel;
   private final Confirmations confirmations;
-  private final SnapshotSender snapshots;
+  private final OfferSender offers;
   private final QuotaAllowance allowance;
   private final DeletedValueFilter deletedValues;
   private final List<EntryId> unsentAssumptions = new ArrayList<>();
@@ -72,13 +73,12 @@ final class LogSender {
   private boolean restarted;
   private boolean endAnnounced;
 
-  LogSender(
-      SyncContext context, Channel channel, Confirmations confirmations, SnapshotSender snapshots) {
+  LogSender(SyncContext context, Channel channel, Confirmations confirmations, OfferSender offers) {
     this.context = context;
     this.log = context.state.getLog();
     this.channel = channel;
     this.confirmations = confirmations;
-    this.snapshots = snapshots;
+    this.offers = offers;
     this.allowance = new QuotaAllowance(context.state.getGroupId());
     this.deletedValues =
         new DeletedValueFilter(context, channel.getPeer(), this::visitPeerSequences);
@@ -90,6 +90,7 @@ final class LogSender {
     if (holdings.getRestart()) {
       restart();
     }
+    offers.setPeerDownloads(holdings.getPartialDownloadsList());
     long cursorPosition = 0;
     if (holdings.hasCursor() && log.hasPrefix(holdings.getCursor())) {
       cursorPosition = holdings.getCursor().getPosition();
@@ -103,7 +104,7 @@ final class LogSender {
     unprovedChains.clear();
     EntryId.fromMessages(holdings.getUnprovedList())
         .forEach(tip -> unprovedChains.add(tip.chain()));
-    if (!staging && !snapshots.isBlockingLog()) {
+    if (!staging) {
       assumeAncestors();
       position = peerCoverage.extendPrefix(Math.max(position, cursorPosition), log.getEnd());
       if (!holdings.getRestart()
@@ -123,9 +124,9 @@ final class LogSender {
   /**
    * Starts the stream to a joiner with {@code snapshot}, in place of the entries that it covers.
    */
-  void startWithSnapshot(StoredSnapshot snapshot, int startChunkIndex, List<KeyShares> keyShares) {
+  void startWithSnapshot(StoredSnapshot snapshot, List<KeyShares> keyShares) {
     stageControls(snapshot);
-    snapshots.pushSnapshot(snapshot, startChunkIndex, keyShares);
+    offers.offerJoinSnapshot(snapshot, keyShares);
     position = peerCoverage.extendPrefix(position, log.getEnd());
   }
 
@@ -226,12 +227,12 @@ final class LogSender {
   }
 
   boolean hasSent(long endPosition) {
-    return position >= endPosition && !snapshots.isBlockingLog();
+    return position >= endPosition;
   }
 
   /** Returns whether the peer has received the start of a snapshot and waits for the rest. */
   boolean isInsideSnapshot() {
-    return staging || snapshots.isBlockingLog();
+    return staging;
   }
 
   /** Estimates the bytes that are still to be sent, as if all entries had the same size. */
@@ -258,13 +259,11 @@ final class LogSender {
    * @param awaitedPosition the peer is asked to confirm positions up to this one at once
    */
   void sendItems(long endPosition, long awaitedPosition) {
-
-    snapshots.sendOrderedChunks();
+    offers.sendLogObjects();
     while (position < Math.min(endPosition, log.getEnd())
-        && !snapshots.isBlockingLog()
         && channel.getStream().isWritable()
         && sendNextItems(endPosition, awaitedPosition)) {
-      snapshots.sendOrderedChunks();
+      offers.sendLogObjects();
     }
     if (hasSentAll()
         && (!endAnnounced
@@ -350,13 +349,13 @@ final class LogSender {
     announcedPosition = LogPosition.getDefaultInstance();
     confirmationRequestedPosition = 0;
     unsentAssumptions.clear();
-    snapshots.cancelOrderedOffer();
+    offers.cancelLogOffers();
     staging = false;
     endAnnounced = false;
     restarted = true;
   }
 
-  /** Returns false if the next item waits for a snapshot. */
+  /** Returns false if the next item waits for a snapshot, or for the peer. */
   private boolean sendNextItems(long endPosition, long awaitedPosition) {
     assumeSiblingEntries();
     assumeAncestors();
@@ -366,6 +365,10 @@ final class LogSender {
         break;
       }
       boolean heldByPeer = peerCoverage.containsItem(item);
+      if (!heldByPeer && !offers.tryReserve(item)) {
+        sendUnlessEmpty(batch, awaitedPosition);
+        return false;
+      }
       if (!heldByPeer && deletedValues.excludesItem(item)) {
         heldByPeer = isInsidePeerSnapshot(item);
         StoredSnapshot substitute = heldByPeer ? null : deletedValues.findSubstitute(item);
@@ -380,7 +383,7 @@ final class LogSender {
         if (item.getSubstituted() || snapshot.getSlot() != item.getSnapshotSlot()) {
           stageControls(snapshot);
         }
-        snapshots.offerRequired(snapshot);
+        offers.offerLogSnapshot(snapshot);
         staging = false;
         position++;
         return true;
@@ -388,7 +391,14 @@ final class LogSender {
       if (!heldByPeer && item.getStaged()) {
         staging = true;
         batch.addStagedEntries(item.getEntry());
-      } else if (!heldByPeer && allowance.tryConsume(item.getEntry())) {
+      } else if (!heldByPeer && allowance.tryConsume(item)) {
+        if (item.getPartBytes() > 0) {
+          sendBatch(batch, awaitedPosition);
+          Entry commit = Entry.parse(context.state.getGroupId(), item.getEntry());
+          offers.offerCommit(commit, context.state.getParts().getParts(commit));
+          position++;
+          return true;
+        }
         batch.addEntries(item.getEntry());
       }
       position++;
@@ -414,7 +424,7 @@ final class LogSender {
       // A peer that has asked for a restart discards everything before the next batch.
       sendBatch(Batch.newBuilder(), 0);
       stageControls(substitute);
-      snapshots.offerRequired(substitute);
+      offers.offerLogSnapshot(substitute);
       staging = false;
       position = peerCoverage.extendPrefix(position, log.getEnd());
     }
@@ -428,7 +438,7 @@ final class LogSender {
   }
 
   private void sendBatch(Batch.Builder batch, long awaitedPosition) {
-    if (!staging && !snapshots.isBlockingLog() && position != announcedPosition.getPosition()) {
+    if (!staging && position != announcedPosition.getPosition()) {
       announcedPosition = log.getSummary(position).getPosition();
     }
     if (confirmationRequestedPosition < awaitedPosition) {

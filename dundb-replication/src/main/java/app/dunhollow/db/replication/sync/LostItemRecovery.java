@@ -5,17 +5,15 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.proto.LogItem;
-import app.dunhollow.db.replication.proto.RepairRequest;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.DetachedItems;
+import app.dunhollow.db.replication.state.ObjectLookup;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.SortedMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,18 +46,18 @@ final class LostItemRecovery {
     snapshots = state.getSnapshots();
   }
 
-  /** Takes the next step for the unanswered {@code requests}, by ascending record key. */
-  void recoverRecords(SortedMap<ByteString, RepairRequest> requests) {
+  /** Takes the next step for the records with the ascending {@code keys}. */
+  void recoverRecords(List<ByteString> keys) {
     // A build reads only committed rows, and reassigns the log items that existed at its start.
     if (state.getStore().hasChanges() || scheduler.isBuilding()) {
       return;
     }
-    for (Map.Entry<ByteString, RepairRequest> request : requests.entrySet()) {
-      if (RecordType.CHUNK.matchesKey(request.getKey())) {
-        recoverSnapshot(requireNonNull(snapshots.findById(request.getValue().getSnapshotId())));
+    for (ByteString key : keys) {
+      if (RecordType.CHUNK.matchesKey(key)) {
+        recoverSnapshot(requireNonNull(snapshots.findBySlot(RecordType.readNumber(key))));
         return;
       }
-      if (!recoverItem(RecordType.readNumber(request.getKey()))) {
+      if (!recoverItem(ObjectLookup.findLogPosition(state, key))) {
         return;
       }
     }
@@ -80,6 +78,7 @@ final class LostItemRecovery {
         "A snapshot replaces a corrupt log item: groupId={}, position={}",
         state.getGroupId(),
         position);
+    state.getParts().deleteParts(log.findIntactItem(position));
     log.replaceBySnapshot(position, substitute.markInLog());
     return true;
   }
@@ -102,14 +101,7 @@ final class LostItemRecovery {
         "Deleting a snapshot with a corrupt chunk: groupId={}, slot={}",
         state.getGroupId(),
         snapshot.getSlot());
-    for (Session session : List.copyOf(context.sessions)) {
-      if (snapshot.isInTransfer()
-          && (session.getSender().isInsideSnapshot()
-              || session.isOfferingSnapshot()
-              || !snapshot.getState().getComplete())) {
-        session.getChannel().close();
-      }
-    }
+
     snapshots.deleteSnapshot(snapshot);
   }
 

@@ -2,7 +2,7 @@ package app.dunhollow.db.replication.sync;
 
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.replication.log.Entry;
-import com.google.protobuf.ByteString;
+import app.dunhollow.db.replication.proto.LogItem;
 
 /** Keeps one session from sending commits that its peer, a host, would refuse for the quota. */
 final class QuotaAllowance {
@@ -23,15 +23,16 @@ final class QuotaAllowance {
     return withheldBytes;
   }
 
-  /** Returns whether to send {@code serializedEntry}. A control record is always sent. */
-  boolean tryConsume(ByteString serializedEntry) {
-    if (withheldBytes == 0 && serializedEntry.size() <= remainingBytes) {
-      remainingBytes -= serializedEntry.size();
+  /** Returns whether to send the entry of {@code item}. A control record is always sent. */
+  boolean tryConsume(LogItem item) {
+    int byteCount = item.getEntry().size() + item.getPartBytes();
+    if (withheldBytes == 0 && byteCount <= remainingBytes) {
+      remainingBytes -= byteCount;
       return true;
     }
-    boolean control = Entry.parse(groupId, serializedEntry).isControl();
+    boolean control = Entry.parse(groupId, item.getEntry()).isControl();
     if (!control && withheldBytes == 0) {
-      withheldBytes = serializedEntry.size();
+      withheldBytes = byteCount;
     }
     return control;
   }

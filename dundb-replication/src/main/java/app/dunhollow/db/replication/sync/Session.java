@@ -2,12 +2,15 @@ package app.dunhollow.db.replication.sync;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.fetch.ObjectServer;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.Batch;
+import app.dunhollow.db.replication.proto.ObjectPurpose;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.proto.SnapshotBuildRequest;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
+import app.dunhollow.db.replication.state.ObjectLookup;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +31,9 @@ final class Session implements ChannelHandler {
   private final Channel channel;
   private final MachineId peer;
   private final Confirmations confirmations;
-  private final SnapshotSender snapshotSender;
+  private final ObjectServer server;
+  private final OfferSender offers;
+  private final OrderedMessages orderedMessages;
   private final SnapshotReceiver snapshotReceiver;
   private final LogSender sender;
   private final LogReceiver receiver;
@@ -62,12 +67,21 @@ final class Session implements ChannelHandler {
     startMillis = context.getNowMillis();
 
     confirmations = new Confirmations(context, peer);
-    snapshotSender = new SnapshotSender(channel);
-    sender = new LogSender(context, channel, confirmations, snapshotSender);
+    server =
+        new ObjectServer(
+            channel,
+            id -> ObjectLookup.findById(context.state, id),
+            failure -> context.repair.scheduleRepair(failure, 0));
+    offers = new OfferSender(channel, server);
+    orderedMessages =
+        new OrderedMessages(channel, context.fetchScheduler, this::handleOrderedMessage);
+    sender = new LogSender(context, channel, confirmations, offers);
     filter = new CommitFilter(context, channel);
     refusedItems = new RefusedItems(context, peer);
-    snapshotReceiver = new SnapshotReceiver(context, channel, sender, filter);
-    receiver = new LogReceiver(context, peer, sender, snapshotReceiver, filter, this::listSiblings);
+    snapshotReceiver = new SnapshotReceiver(context, channel, sender, filter, orderedMessages);
+    receiver =
+        new LogReceiver(
+            context, peer, sender, snapshotReceiver, filter, orderedMessages, this::listSiblings);
     sendPolicy = new SendPolicy(context, sender);
     exchange = new StateExchange(context, this, receiver, route, peerRoute);
     channel.setHandler(this);
@@ -165,11 +179,11 @@ final class Session implements ChannelHandler {
   }
 
   boolean isCaughtUp() {
-    return receiver.isCaughtUp();
+    return receiver.isCaughtUp() && !orderedMessages.isWaiting();
   }
 
   boolean isOfferingSnapshot() {
-    return snapshotSender.hasOptionalOffer();
+    return server.hasTransfer(ObjectPurpose.OPTIONAL_SNAPSHOT);
   }
 
   boolean isDownloadingOptionalSnapshot() {
@@ -234,7 +248,7 @@ final class Session implements ChannelHandler {
     if (snapshot != null
         && (buildRequest != null || snapshot.getManifest().getWeight() > peerSnapshotWeight)) {
       peerSnapshotWeight = snapshot.getManifest().getWeight();
-      snapshotSender.offerOptional(snapshot);
+      offers.offerOptionalSnapshot(snapshot);
     }
     buildRequest = null;
   }
@@ -254,7 +268,7 @@ final class Session implements ChannelHandler {
     }
     if (trusted) {
       sendPolicy.sendItems(this, Math.max(awaitedPosition, joinTargetPosition));
-      snapshotSender.sendOptionalChunks();
+
       sender.sendPositions();
       filter.reviewRefusals(isCaughtUp(), receiver.getPeerPosition());
       refusedItems.update();
@@ -263,20 +277,38 @@ final class Session implements ChannelHandler {
     }
   }
 
+  void sendObjects() {
+    server.sendObjects(ObjectPurpose.OPTIONAL_SNAPSHOT);
+  }
+
   @Override
   public void handleMessage(SyncMessage message) {
     transferProgress.handleMessage(message);
+    if (message.hasBatch()) {
+      confirmations.recordPeerState(message.getBatch());
+    }
     switch (message.getKindCase()) {
       case STATE -> exchange.handleState(message.getState());
-      case BATCH -> handleBatch(message.getBatch());
       case FRONTIER_REQUEST -> exchange.sendFrontier(/* restart= */ false);
+      case OBJECT_REQUEST -> server.handleRequest(message.getObjectRequest());
+      default -> orderedMessages.addMessage(message);
+    }
+  }
+
+  private void handleOrderedMessage(SyncMessage message) {
+    switch (message.getKindCase()) {
+      case BATCH -> handleBatch(message.getBatch());
       case SNAPSHOT_OFFER -> {
-        if (!receiver.isAwaitingRestart()) {
+        if (message.getSnapshotOffer().getOptional() || !receiver.isAwaitingRestart()) {
           snapshotReceiver.handleOffer(message.getSnapshotOffer());
         }
       }
-      case CHUNK_REQUEST -> snapshotSender.handleRequest(message.getChunkRequest());
-      case CHUNK -> snapshotReceiver.handleChunk(message.getChunk());
+      case COMMIT_OFFER -> {
+        if (!receiver.isAwaitingRestart()) {
+          receiver.handleCommitOffer(message.getCommitOffer());
+        }
+      }
+      case OBJECT_REPLY -> context.fetchScheduler.handleReply(channel, message.getObjectReply());
       case ANCESTOR_QUERY -> context.hiddenAncestors.handleQuery(this, message.getAncestorQuery());
       case DIGESTS -> context.digests.handleAnnouncement(this, message.getDigests());
       case BUILD_REQUEST -> buildRequest = peerIsHost ? message.getBuildRequest() : null;
@@ -285,8 +317,7 @@ final class Session implements ChannelHandler {
       case HISTORY_REQUEST ->
           HistoryTransfer.answerRequest(context, this, message.getHistoryRequest());
       case HISTORY_REPLY -> context.history.handleReply(this, message.getHistoryReply());
-      case REPAIR_REQUEST -> context.repair.answerRequest(this, message.getRepairRequest());
-      case REPAIR_REPLY -> context.repair.handleReply(message.getRepairReply());
+
       default -> {
         // A repeated handshake message, or a kind from a later release.
       }
@@ -296,8 +327,9 @@ final class Session implements ChannelHandler {
   @Override
   public void handleClose() {
     context.sessions.remove(this);
-    snapshotSender.close();
-    snapshotReceiver.cancelDownloads();
+    server.close();
+    orderedMessages.releaseObjects();
+    context.fetchScheduler.removePeer(channel);
   }
 
   /** Returns the other sessions with the same process of the peer. */
@@ -312,7 +344,7 @@ final class Session implements ChannelHandler {
   }
 
   private void handleBatch(Batch batch) {
-    confirmations.recordPeerState(batch);
+
     boolean restartRequested = receiver.isAwaitingRestart() && !batch.getRestarted();
     boolean wasCaughtUp = isCaughtUp();
 

@@ -5,9 +5,10 @@ import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.ReplicaStatus;
 import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.objects.StoredObjects;
 import app.dunhollow.db.replication.proto.GateRecord;
-import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.LogApplier;
+import app.dunhollow.db.replication.state.ObjectLookup;
 import app.dunhollow.db.replication.state.ReplicaState;
 import org.jspecify.annotations.Nullable;
 
@@ -35,12 +36,11 @@ final class StatusReporter {
 
   /** Records how many bytes of the group a joiner has stored. */
   void updateJoinBytes() {
-    StoredSnapshot partial = state.getSnapshots().getPartial();
     joinBytes =
         state.countLogBytes()
-            + (partial == null
-                ? 0
-                : partial.getManifest().countBytes(partial.getStoredChunkCount()));
+            + ObjectLookup.listPartialDownloads(state).stream()
+                .mapToLong(StoredObjects::countStoredBytes)
+                .sum();
   }
 
   ReplicaStatus createStatus(@Nullable Joiner joiner) {

@@ -4,10 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
-import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.channel.Deadlines;
+import app.dunhollow.db.replication.fetch.FetchScheduler;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.state.LogApplier;
@@ -39,6 +40,8 @@ final class SyncContext {
   /** Every task on this executor is followed by a commit and a pass of the engine. */
   final Executor executor;
 
+  final Deadlines deadlines;
+  final FetchScheduler fetchScheduler;
   final Progress progress;
   final HoldingsDescriber holdings;
   final Set<Channel> channels = new LinkedHashSet<>();
@@ -89,8 +92,6 @@ final class SyncContext {
 
   private final Map<MachineId, Long> earliestDialMillis = new HashMap<>();
   private boolean topologyChanged = true;
-  private @Nullable Cancellable timer;
-  private long timerMillis = Long.MAX_VALUE;
 
   SyncContext(
       Machine machine, ReplicaState state, @Nullable HostPolicy hostPolicy, Executor executor) {
@@ -99,6 +100,8 @@ final class SyncContext {
     this.state = state;
     this.hostPolicy = hostPolicy;
     this.executor = executor;
+    deadlines = new Deadlines(machine.environment(), executor, this::markTopologyChanged);
+    fetchScheduler = new FetchScheduler(deadlines);
     defaultRoute =
         Route.newBuilder()
             .setInstance(hostPolicy == null ? machine.environment().random().nextLong() : 0)
@@ -199,24 +202,7 @@ final class SyncContext {
 
   /** Returns whether {@code deadlineMillis} has passed; if not, the engine runs again by then. */
   boolean isDue(long deadlineMillis) {
-    long delayMillis = deadlineMillis - getNowMillis();
-    if (delayMillis > 0 && deadlineMillis < timerMillis) {
-      cancelTimer();
-      timerMillis = deadlineMillis;
-      timer =
-          machine
-              .environment()
-              .scheduler()
-              .schedule(delayMillis, () -> executor.execute(this::handleTimer));
-    }
-    return delayMillis <= 0;
-  }
-
-  void cancelTimer() {
-    if (timer != null) {
-      timer.cancel();
-    }
-    timerMillis = Long.MAX_VALUE;
+    return deadlines.isDue(deadlineMillis);
   }
 
   void postponeDial(MachineId peer, long delayMillis) {
@@ -230,10 +216,5 @@ final class SyncContext {
   boolean isDialDue(MachineId peer) {
     Long earliestMillis = earliestDialMillis.get(peer);
     return earliestMillis == null || isDue(earliestMillis);
-  }
-
-  private void handleTimer() {
-    cancelTimer();
-    topologyChanged = true;
   }
 }

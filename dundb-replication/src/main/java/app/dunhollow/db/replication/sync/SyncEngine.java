@@ -228,7 +228,9 @@ public final class SyncEngine {
         hostTopology.completeSyncs();
       }
     }
+    context.sessions.forEach(Session::sendObjects);
     context.repair.sendRequests(context, recovery);
+    context.fetchScheduler.sendRequests();
     context.history.update();
     context.limitedAdmissions.sendMessages();
     if (reinstatementProbe != null) {
@@ -275,7 +277,7 @@ public final class SyncEngine {
   /** Ends all streams and timers without touching the store. */
   public void close() {
     context.channels.forEach(Channel::abort);
-    context.cancelTimer();
+    context.deadlines.cancelTimer();
     duties.stop();
     snapshotScheduler.close();
     if (hostTopology != null) {

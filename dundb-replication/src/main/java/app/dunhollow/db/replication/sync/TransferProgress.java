@@ -1,6 +1,8 @@
 package app.dunhollow.db.replication.sync;
 
 import app.dunhollow.db.replication.proto.Batch;
+import app.dunhollow.db.replication.proto.ObjectPurpose;
+import app.dunhollow.db.replication.proto.ObjectRequest;
 import app.dunhollow.db.replication.proto.SyncMessage;
 
 /** Counts the log data that one session receives, and explains its absence. */
@@ -11,9 +13,14 @@ final class TransferProgress {
   void handleMessage(SyncMessage message) {
     Batch batch = message.getBatch();
     int addedCount =
-        message.hasChunk() ? 1 : batch.getEntriesCount() + batch.getStagedEntriesCount();
+        !message.getObjectReply().getContent().isEmpty()
+            ? 1
+            : batch.getEntriesCount() + batch.getStagedEntriesCount();
     itemCount += addedCount;
-    peerRepairing = message.hasRepairRequest() || (peerRepairing && addedCount == 0);
+    ObjectRequest request = message.getObjectRequest();
+    if (message.hasObjectRequest() && request.getPurpose() == ObjectPurpose.REPAIR) {
+      peerRepairing = !request.getFinished();
+    }
   }
 
   /** Returns the number of received entries and chunks. */

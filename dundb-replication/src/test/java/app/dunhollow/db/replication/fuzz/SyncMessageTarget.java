@@ -13,13 +13,14 @@ import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.ModifiedPeer;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.Batch;
-import app.dunhollow.db.replication.proto.ChunkRequest;
+import app.dunhollow.db.replication.proto.CommitOffer;
 import app.dunhollow.db.replication.proto.CommitsRefused;
 import app.dunhollow.db.replication.proto.Holdings;
 import app.dunhollow.db.replication.proto.JoinRequest;
 import app.dunhollow.db.replication.proto.MembershipProof;
+import app.dunhollow.db.replication.proto.ObjectRequest;
+import app.dunhollow.db.replication.proto.ObjectSetId;
 import app.dunhollow.db.replication.proto.ProofRequest;
-import app.dunhollow.db.replication.proto.RepairRequest;
 import app.dunhollow.db.replication.proto.SignedEntry;
 import app.dunhollow.db.replication.proto.SignedManifest;
 import app.dunhollow.db.replication.proto.SnapshotOffer;
@@ -77,7 +78,7 @@ final class SyncMessageTarget implements FuzzTarget {
     List<SyncMessage> join =
         new ModifiedPeer(group, joiner.identity, donor, createJoinRequest(invitation))
             .receivedMessages;
-    assertThat(join).anyMatch(SyncMessage::hasChunk);
+    assertThat(join).anyMatch(SyncMessage::hasObjectReply);
 
     SyncMessage opening = ModifiedPeer.createSessionOpening();
     List<SyncMessage> snapshot = new ArrayList<>(join);
@@ -170,9 +171,15 @@ final class SyncMessageTarget implements FuzzTarget {
         opening,
         SyncMessage.newBuilder().setUseLimit(vote).build(),
         SyncMessage.newBuilder()
-            .setRepairRequest(RepairRequest.newBuilder().setEntry(limited.getId().toMessage()))
+            .setObjectRequest(
+                ObjectRequest.newBuilder()
+                    .setSet(ObjectSetId.newBuilder().setEntry(limited.getId().toMessage()))
+                    .setAdded(ByteString.fromHex("01")))
             .build(),
-        SyncMessage.newBuilder().setChunkRequest(ChunkRequest.newBuilder().setEndIndex(1)).build(),
+        SyncMessage.newBuilder()
+            .setCommitOffer(
+                CommitOffer.newBuilder().setEntry(limited.toByteString()).setPushedCount(1))
+            .build(),
         SyncMessage.newBuilder()
             .setCommitsRefused(CommitsRefused.newBuilder().setPosition(1))
             .build(),

@@ -19,10 +19,11 @@ import app.dunhollow.db.replication.proto.JoinAccepted;
 import app.dunhollow.db.replication.proto.JoinRequest;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.proto.ManifestBody;
+import app.dunhollow.db.replication.proto.ObjectReply;
+import app.dunhollow.db.replication.proto.ObjectSetId;
 import app.dunhollow.db.replication.proto.ProofRequest;
 import app.dunhollow.db.replication.proto.SignedEntry;
 import app.dunhollow.db.replication.proto.SignedManifest;
-import app.dunhollow.db.replication.proto.SnapshotChunk;
 import app.dunhollow.db.replication.proto.SnapshotOffer;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.snapshot.Manifest;
@@ -334,11 +335,11 @@ class ModifiedPeerTest {
     for (ByteString chunk : chunks) {
       peer.sendMessage(
           SyncMessage.newBuilder()
-              .setChunk(
-                  SnapshotChunk.newBuilder()
-                      .setSnapshotId(id)
+              .setObjectReply(
+                  ObjectReply.newBuilder()
+                      .setSet(ObjectSetId.newBuilder().setSnapshotId(id))
                       .setIndex(chunks.indexOf(chunk))
-                      .setCiphertext(chunk))
+                      .setContent(chunk))
               .build()
               .toByteString());
     }

@@ -4,10 +4,8 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.proto.LogItem;
-import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -163,12 +161,11 @@ final class DeletionCheck {
     int commitCount =
         replica.readRecords(RecordType.LOG, LogItem.parser()).size()
             - replica.readRecords(RecordType.CONTROL, LogItem.parser()).size();
-    List<ByteString> chunkKeys = new ArrayList<>();
-    new RecordStore(replica.getStore())
-        .scanBytes(RecordType.CHUNK, 0, (key, chunk) -> chunkKeys.add(key));
+    Set<ByteString> chunkKeys = replica.readContents().keySet();
+    chunkKeys.removeIf(RecordType.LOG::matchesKey);
     Invariant.DELETION_IS_FINAL.check(
         commitCount == 0 && chunkKeys.isEmpty(),
-        () -> replica + " keeps " + commitCount + " commits and " + chunkKeys.size() + " chunks");
+        () -> replica + " keeps " + commitCount + " commits and " + chunkKeys.size() + " objects");
   }
 
   private static void checkTablesErased(SimulatedReplica replica) {

@@ -33,6 +33,9 @@ public enum Feature {
   /** The public addresses of a device's datagram sockets change. */
   NAT_REBINDING(20),
 
+  /** Some commits are so large that they are split into parts. */
+  LARGE_COMMITS(10),
+
   /** Devices enter background mode. */
   BACKGROUND_MODE(15),
 

@@ -44,6 +44,9 @@ final class LostRecords {
         replica.readLogWrites(
             item ->
                 !lostKeys.contains(RecordType.LOG.createKey(item.getPosition().getPosition()))
+                    && lostKeys.stream()
+                        .noneMatch(
+                            key -> key.startsWith(RecordType.COMMIT_PART.createKey(item.getHash())))
                     && !(lostChunk && item.getSnapshotSlot() != 0)));
     return writes;
   }

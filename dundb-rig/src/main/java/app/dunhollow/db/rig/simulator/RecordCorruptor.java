@@ -19,7 +19,8 @@ final class RecordCorruptor {
   private static void corruptRecord(SimulatedReplica replica, Choices choices) {
     if (choices.drawPercent(25)) {
       choices
-          .pickMatching(List.copyOf(replica.readContents().keySet()), RecordType.CHUNK::matchesKey)
+          .pickMatching(
+              List.copyOf(replica.readContents().keySet()), key -> !RecordType.LOG.matchesKey(key))
           .ifPresent(key -> markCorrupt(replica, key, RareState.CHUNK_CORRUPTED));
       return;
     }

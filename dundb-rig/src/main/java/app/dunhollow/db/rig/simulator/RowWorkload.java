@@ -52,6 +52,10 @@ final class RowWorkload {
     DeviceView view = device.observe();
     Write write = generateWrite(device, view);
     int paddingBytes = choices.drawInt(0, world.scenario.paddingBytes());
+    Choices sizeChoices = world.features.get(Feature.LARGE_COMMITS);
+    if (sizeChoices != null && sizeChoices.drawPercent(4)) {
+      paddingBytes = sizeChoices.drawInt(70_000, 200_000);
+    }
     boolean addsColumn =
         write.kind() == Write.Kind.UPDATE_ITEM
             && !device.hasErasedRows()

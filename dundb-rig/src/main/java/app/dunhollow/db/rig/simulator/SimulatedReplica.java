@@ -71,7 +71,7 @@ abstract class SimulatedReplica {
             .toList());
   }
 
-  /** Returns the entries and chunks by key, in the form that all replicas share. */
+  /** Returns the entries and objects by key, in the form that all replicas share. */
   final Map<ByteString, ByteString> readContents() {
     Map<ByteString, ByteString> contents = new LinkedHashMap<>();
     for (LogItem item : readRecords(RecordType.LOG, LogItem.parser())) {
@@ -79,8 +79,10 @@ abstract class SimulatedReplica {
         contents.put(RecordType.LOG.createKey(item.getPosition().getPosition()), item.getEntry());
       }
     }
-    new RecordStore(getStore())
-        .scanBytes(RecordType.CHUNK, 0, (key, chunk) -> contents.put(key, chunk) == null);
+    for (RecordType type : List.of(RecordType.CHUNK, RecordType.COMMIT_PART)) {
+      new RecordStore(getStore())
+          .scanBytes(type, 0, (key, object) -> contents.put(key, object) == null);
+    }
     return contents;
   }
 

@@ -55,14 +55,15 @@ final class GroupCopies {
         copy.addEntries(item.getEntry());
         if (remainingBytes <= 0
             || item.getEntry().isEmpty()
+            || item.getPartBytes() > 0
             || item.getPosition().getPosition() != copy.getEntriesCount()) {
           return GroupCopy.getDefaultInstance();
         }
       }
       if (snapshot != null) {
         copy.setManifest(snapshot.getManifest().toMessage().toByteString());
-        for (int index = 0; index < snapshot.getManifest().getChunkCount(); index++) {
-          copy.addChunks(snapshot.readChunk(index));
+        for (int index = 0; index < snapshot.getObjects().getObjectCount(); index++) {
+          copy.addChunks(snapshot.getObjects().readObject(index));
         }
       }
       return copy.setFounding(
@@ -107,10 +108,11 @@ final class GroupCopies {
           state.getAncestry().holdsParents(entry)
               && !state.getAncestry().containsEntry(entry.getId()),
           "Entry is repeated, or follows a gap in its chain");
+      checkInput(entry.getPartBytes() == 0, "Copy has a split commit");
       if (entry.isControl()) {
         validator.checkControlRecord(entry, state.getMembership());
       } else {
-        checkAuthor(state, entry.getAuthor(), entry.getKind() == Entry.KIND_ADMIN_COMMIT, source);
+        checkAuthor(state, entry.getAuthor(), entry.needsAdmin(), source);
       }
       state.appendReceivedEntry(entry);
     }
@@ -123,14 +125,12 @@ final class GroupCopies {
             RefusedInputException.parseInput(SignedManifest.parser(), copy.getManifest()));
     checkInput(manifest.hasValidSignature(), "Snapshot has an invalid signature");
     checkAuthor(state, manifest.getAuthor(), false, source);
-    checkInput(
-        state.getAncestry().containsAll(manifest.getFrontier())
-            && copy.getChunksCount() == manifest.getChunkCount(),
-        "Snapshot lacks entries or chunks");
+    checkInput(state.getAncestry().containsAll(manifest.getFrontier()), "Snapshot lacks entries");
     StoredSnapshot snapshot = state.getSnapshots().openSnapshot(manifest);
     for (int index = 0; index < copy.getChunksCount(); index++) {
-      snapshot.storeChunk(index, copy.getChunks(index));
+      snapshot.getObjects().storeObject(index, copy.getChunks(index));
     }
+    checkInput(snapshot.isIntact(), "Snapshot lacks chunks");
     state.getSnapshots().markComplete(snapshot, state.getLog());
   }
 

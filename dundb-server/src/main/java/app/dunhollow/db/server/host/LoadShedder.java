@@ -183,6 +183,11 @@ final class LoadShedder implements PeerNetwork.StreamAcceptor, MeterBinder {
     }
 
     @Override
+    public long getRoundTripMillis() {
+      return stream.getRoundTripMillis();
+    }
+
+    @Override
     public void releaseBytes(int byteCount) {
       stream.releaseBytes(byteCount);
     }

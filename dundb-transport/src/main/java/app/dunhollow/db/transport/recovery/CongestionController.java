@@ -114,7 +114,14 @@ final class CongestionController {
   }
 
   boolean canSend(Object remoteHost, long bytesInFlight, long nowMicros) {
+    double previousShareCount = shareCount;
     shareCount = bottlenecks.computeRateDivisor(remoteHost, trainBytesPerSecond);
+    if (shareCount < previousShareCount && windowBytes > computeWindow(trainBytesPerSecond)) {
+      // The growth has already taken the capacity that the ended transfers left unused.
+      setWindow(
+          Math.max(
+              computeWindow(trainBytesPerSecond), windowBytes * shareCount / previousShareCount));
+    }
     uplinkBytesPerSecond = bottlenecks.getUplinkBytesPerSecond();
     if (backlogged
         && creditMicros < trainEndMicros

@@ -55,6 +55,10 @@ public final class ReliableSender {
     lastDataMicros = nowMicros;
   }
 
+  public long getRoundTripMicros() {
+    return rtt.getSmoothedMicros();
+  }
+
   public boolean hasPayload() {
     return segments.hasPayload();
   }
@@ -68,9 +72,9 @@ public final class ReliableSender {
     return segments.countUndelivered();
   }
 
-  /** Returns how many bytes leave per round trip, or 0 if TCP decides that. */
+  /** Returns how many bytes leave per round trip, or 0 if that is unknown or TCP decides it. */
   public long getWindowBytes() {
-    return isOnDatagrams() ? (long) congestion.getWindowBytes() : 0;
+    return isOnDatagrams() && !congestion.isMeasuring() ? (long) congestion.getWindowBytes() : 0;
   }
 
   /** Returns when the awaited acknowledgement is overdue, or {@link Long#MAX_VALUE}. */

@@ -254,6 +254,7 @@ final class Session implements PathFinder.Listener {
       return;
     }
     sender.runDueWork(nowMicros);
+    streams.setRoundTripMicros(sender.getRoundTripMicros());
     // Before the payloads, which would take all space that a TCP connection has.
     long ackMicros = exchange.sendDueAck(updateTask, nowMicros);
     if (!liveness.isSuspected() || paths.isReliable()) {

@@ -110,6 +110,13 @@ public final class MultiplexedStream implements PeerStream {
   }
 
   @Override
+  public long getRoundTripMillis() {
+    synchronized (peer) {
+      return multiplexer == null ? Integer.MAX_VALUE : multiplexer.getRoundTripMicros() / 1_000;
+    }
+  }
+
+  @Override
   public void releaseBytes(int byteCount) {
     synchronized (peer) {
       receiveWindow.releaseMessage(byteCount);

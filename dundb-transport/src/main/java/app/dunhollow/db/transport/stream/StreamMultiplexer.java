@@ -34,6 +34,7 @@ public final class StreamMultiplexer implements SegmentSource {
   private final Queue<Long> closedStreamIds = new ArrayDeque<>(0);
   private long nextStreamId;
   private long lookaheadBytes;
+  private long roundTripMicros;
   private boolean confirmed;
   private long outOfOrderBytes;
   private boolean suspected;
@@ -169,6 +170,14 @@ public final class StreamMultiplexer implements SegmentSource {
 
   long getOutOfOrderBytes() {
     return outOfOrderBytes;
+  }
+
+  public void setRoundTripMicros(long micros) {
+    roundTripMicros = micros;
+  }
+
+  long getRoundTripMicros() {
+    return roundTripMicros;
   }
 
   long getLookaheadBytes() {

@@ -1,0 +1,5 @@
+/** The streams and the timer of one group. */
+@NullMarked
+package app.dunhollow.db.replication.channel;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,134 @@
+package app.dunhollow.db.replication.fetch;
+
+import app.dunhollow.db.replication.channel.Deadlines;
+import app.dunhollow.db.replication.objects.ObjectSet;
+import app.dunhollow.db.replication.proto.ObjectPurpose;
+import app.dunhollow.db.replication.proto.ObjectRequest;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import java.util.BitSet;
+
+/** One peer as a source of one set of objects. */
+final class Source {
+  /** A peer that is sending leaves no longer pause, unless it waits for an acknowledgement. */
+  private static final long MAX_PAUSE_MILLIS = 250;
+
+  /** Cancelling objects that arrive within this many round trips would only duplicate them. */
+  private static final int MIN_BACKLOG_ROUND_TRIPS = 8;
+
+  /** Half of a smaller backlog may already wait in the peer's stream. */
+  private static final long MIN_BACKLOG_BYTES = 512 * 1024;
+
+  final FetchPeer peer;
+  final ObjectPurpose purpose;
+  final FetchScheduler.Listener listener;
+
+  /** The objects that the peer has reported as lacking. */
+  final BitSet unavailable = new BitSet();
+
+  private final ObjectSet objects;
+
+  private BitSet requested = new BitSet();
+  private boolean stalled;
+  private long arrivedBytes;
+  private long progressMillis;
+
+  /** Since when objects have been requested without a break, and how much has arrived since. */
+  private long busyMillis;
+
+  private long deliveredBytes;
+
+  Source(
+      ObjectSet objects,
+      FetchPeer peer,
+      ObjectPurpose purpose,
+      int pushedCount,
+      FetchScheduler.Listener listener,
+      long nowMillis) {
+    this.objects = objects;
+    this.peer = peer;
+    this.purpose = purpose;
+    this.listener = listener;
+    requested.set(objects.getObjectCount() - pushedCount, objects.getObjectCount());
+    // A peer that has made no offer may lack the objects.
+    stalled = purpose == ObjectPurpose.REPAIR;
+    progressMillis = nowMillis;
+    busyMillis = nowMillis;
+  }
+
+  BitSet getRequested() {
+    return requested;
+  }
+
+  boolean isStalled() {
+    return stalled;
+  }
+
+  boolean isPaused(long nowMillis) {
+    return nowMillis - progressMillis > MAX_PAUSE_MILLIS;
+  }
+
+  long getRoundTripMillis() {
+    return peer.getStream().getRoundTripMillis();
+  }
+
+  void recordDelivery(int byteCount) {
+    stalled = false;
+    deliveredBytes += byteCount;
+  }
+
+  /** Forgets the requests outside of {@code missing}, and detects a stall. */
+  void updateProgress(BitSet missing, Deadlines deadlines) {
+    requested.and(missing);
+    long previousBytes = arrivedBytes;
+    arrivedBytes = peer.getStream().getArrivedBytes();
+    if (arrivedBytes > previousBytes) {
+      progressMillis = deadlines.getNowMillis();
+    }
+    stalled |=
+        !stalled
+            && !Bitmaps.subtract(requested, unavailable).isEmpty()
+            && deadlines.isDue(getStallMillis());
+  }
+
+  /** Returns whether the requested objects take so long that {@code helper} should deliver some. */
+  boolean needsHelp(Source helper, long nowMillis) {
+    long minBacklogMillis =
+        MIN_BACKLOG_ROUND_TRIPS * Math.max(getRoundTripMillis(), helper.getRoundTripMillis())
+            + MAX_PAUSE_MILLIS;
+    long backlogBytes = objects.countBytes(requested);
+    return deliveredBytes > 0
+        && backlogBytes > MIN_BACKLOG_BYTES
+        && backlogBytes * (nowMillis - busyMillis) / deliveredBytes > minBacklogMillis;
+  }
+
+  /** Tells the peer the difference between {@code indexes} and the present request. */
+  void setRequested(BitSet indexes, Deadlines deadlines) {
+    if (indexes.equals(requested)) {
+      return;
+    }
+    if (Bitmaps.subtract(requested, unavailable).isEmpty()) {
+      progressMillis = deadlines.getNowMillis();
+      busyMillis = progressMillis;
+      deliveredBytes = 0;
+      deadlines.runAgainBy(getStallMillis());
+    }
+    peer.sendMessage(
+        SyncMessage.newBuilder()
+            .setObjectRequest(
+                ObjectRequest.newBuilder()
+                    .setSet(objects.getId())
+                    .setPurpose(purpose)
+                    .setAdded(Bitmaps.encode(Bitmaps.subtract(indexes, requested)))
+                    .setCancelled(Bitmaps.encode(Bitmaps.subtract(requested, indexes)))));
+    requested = indexes;
+  }
+
+  void sendFinished() {
+    FetchScheduler.declineOffer(peer, objects.getId(), purpose);
+  }
+
+  /** A lost packet or a full window stops the data for one round trip. */
+  private long getStallMillis() {
+    return progressMillis + getRoundTripMillis() * 5 / 4 + MAX_PAUSE_MILLIS;
+  }
+}

@@ -1,0 +1,154 @@
+package app.dunhollow.db.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.replication.store.RecordType;
+import app.dunhollow.db.transport.virtual.VirtualLink;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Large commits and snapshots over failing links, disks and peers. */
+class ObjectTransferTest {
+  private static final int ROW_BYTES = 4_000_000;
+  private static final int BYTES_PER_MEGABIT = 125_000;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largeCommitResumesAfterEachCrash(boolean senderCrashes) {
+    TestGroup group = new TestGroup(0, 50);
+    group.founder.disk.buildsNoSnapshots = true;
+    TestMachine writer = group.addMember();
+    VirtualLink link = limitRate(group, writer, group.founder, 2);
+    TestMachine crashing = senderCrashes ? writer : group.founder;
+
+    writer.writeRows("large", 1, ROW_BYTES);
+    writer.writeRow("later");
+    for (int round = 0; round < 6 && !group.founder.disk.getRows().contains("later"); round++) {
+      group.scheduler.runUntil(() -> group.founder.disk.getRows().contains("later"), 5_000);
+      crashing.restartWith(crashing.disk.copy());
+    }
+
+    assertThat(group.founder.disk.getRows().equals(writer.disk.getRows())).isTrue();
+    assertThat(group.founder.getReceivedBytes(writer)).isLessThan(ROW_BYTES * 102L / 100);
+    assertThat(link.getByteCount()).isLessThan(ROW_BYTES * 120L / 100);
+  }
+
+  @Test
+  void slowJoinWithOneLargeRowUsesOneDonor() {
+    TestGroup group = new TestGroup(3, 50);
+    group.founder.writeRows("large", 1, ROW_BYTES);
+    Invitation invitation = group.founder.createInvitation();
+    group.waitUntilQuiet();
+
+    TestMachine joiner = group.startJoin(invitation);
+    List<VirtualLink> links =
+        group.hosts.stream().map(host -> limitRate(group, host, joiner, 1)).toList();
+
+    group.assertWithin(38_000, joiner::isWritable);
+    assertThat(joiner.disk.getRows().equals(group.founder.disk.getRows())).isTrue();
+    assertThat(links.stream().mapToLong(VirtualLink::getByteCount).sum())
+        .isLessThan(ROW_BYTES * 120L / 100);
+  }
+
+  @Test
+  void seriesOfSplitCommitsTakesNoRoundTripEach() {
+    TestGroup group = new TestGroup(0, 900);
+    TestMachine writer = group.addMember();
+
+    writer.writeRows("large", 20, 100_000);
+
+    group.assertConvergence(3 * 1_800, List.of(writer, group.founder));
+  }
+
+  @Test
+  void partsThatArriveBeforeTheirOfferTakesEffectAreStored() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine writer = group.addMember();
+    group.founder.replica.getExecutor().acquire();
+
+    writer.writeRows("large", 2, 100_000);
+    group.scheduler.advanceTime(1_000);
+    group.founder.replica.getExecutor().release();
+
+    group.assertConvergence(100, List.of(writer, group.founder));
+  }
+
+  @Test
+  void commitThatTwoPeersOfferArrivesAboutOnce() {
+    TestGroup group = new TestGroup(3, 50);
+    group.founder.disk.buildsNoSnapshots = true;
+    group.waitUntilQuiet();
+    TestMachine returning = group.hosts.get(2);
+    List<TestMachine> holders = group.hosts.subList(0, 2);
+    returning.powerOff();
+    group.founder.writeRows("large", 1, ROW_BYTES);
+    group.waitUntilQuiet();
+    group.founder.powerOff();
+    holders.forEach(holder -> limitRate(group, holder, returning, 2));
+
+    returning.start();
+    returning.replica.open();
+
+    // One link alone needs 16 s.
+    group.assertWithin(
+        13_000,
+        () ->
+            returning
+                .replica
+                .computeFrontierDigest()
+                .equals(holders.get(0).replica.computeFrontierDigest()));
+    assertThat(holders.stream().mapToLong(returning::getReceivedBytes).sum())
+        .isLessThan(ROW_BYTES * 120L / 100);
+  }
+
+  @Test
+  void corruptPartIsFetchedFromPeer() {
+    TestGroup group = new TestGroup(3, 50);
+    group.founder.disk.buildsNoSnapshots = true;
+    Invitation invitation = group.founder.createInvitation();
+    group.founder.writeRows("large", 1, 300_000);
+    group.waitUntilQuiet();
+    group.founder.powerOff();
+    TestMachine host = group.hosts.get(0);
+    ByteString key = createLastPartKey(host);
+    host.disk.corruptRecord(key);
+
+    TestMachine joiner = group.startJoin(invitation);
+    group.partition(List.of(joiner), group.hosts.subList(1, 3));
+
+    group.assertWithin(3_000, joiner::isWritable);
+    assertThat(joiner.disk.getRows().equals(group.founder.disk.getRows())).isTrue();
+    assertThat(new RecordStore(host.disk).isReadable(key)).isTrue();
+  }
+
+  @Test
+  void snapshotReplacesCommitWhoseOnlyCopyHasCorruptPart() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine writer = group.addMember();
+    group.partition(List.of(writer), List.of(group.founder));
+    writer.writeRows("large", 1, 3_000_000);
+    CorruptRecords.restartWithCorruptRecord(writer, createLastPartKey(writer));
+    writer.writeRow("later");
+
+    group.network.healAllLinks();
+
+    group.assertConvergence(20_000, List.of(writer, group.founder));
+    group.assertWithin(5_000, () -> writer.getStatus().replicated());
+  }
+
+  private static ByteString createLastPartKey(TestMachine machine) {
+    return RecordType.COMMIT_PART.createKey(CorruptRecords.findLastItem(machine).getHash(), 2);
+  }
+
+  private static VirtualLink limitRate(
+      TestGroup group, TestMachine sender, TestMachine receiver, int megabits) {
+    VirtualLink link = group.getLink(sender, receiver);
+    link.getBottleneck().setBytesPerSecond((long) megabits * BYTES_PER_MEGABIT);
+    return link;
+  }
+}

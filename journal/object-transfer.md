@@ -1,0 +1,28 @@
+# Fetching objects
+
+## Problem
+
+A commit, and a snapshot chunk with a large row, were single messages on one peer's ordered stream. A 4 MB commit never
+crossed a link that was reset every 12 s, and a join that made no progress *in whole messages* abandoned a healthy donor.
+Snapshots in the log, snapshots for hosts and the repair of corrupt records each had a transfer of their own.
+
+## Options
+
+| Option | Assessment |
+| --- | --- |
+| Cut large messages into parts on the wire only | No new stored format. But a part cannot be verified by itself, so it must come from one peer, and every machine still holds about four copies of a 28 MB entry while it stores or forwards it. Not built. |
+| One store of objects by hash, with reference counts | Equal chunks would be stored once. But a writer could name another commit's hashes, so every deletion would depend on a count that a damaged disk can falsify, and version 1's chunks would need a migration. Not built. |
+| **Objects in the records of their owner, verified by the owner's signed hashes** | Chosen. A request is a bitmap, a deletion needs no count, and old snapshots are sets of larger objects. |
+
+The log must stay causally closed, so later entries wait for a commit's parts. The old sender stopped its log until it had sent
+the last chunk. That cannot work if another peer supplies them, and waiting for a confirmation would cost a round trip per large commit.
+Now the sender goes on for up to 4 MiB, and the *receiver* holds those messages back.
+
+## What failed
+
+- **Pushing every commit at once.** A returning host had two sessions with each of two hosts. All four pushed a 4 MB commit, and each
+  stream had queued 1.2 MB before the cancellation arrived. At 2 Mbit/s per link, the commit had not arrived after 13 s. Now an item
+  of over 1 MiB waits one round trip for the request, and a stream queues 256 KB until its path is measured. The two links then share the
+  commit, and deliver it within 13 s and 1.2 times its bytes; one alone needs 16 s.
+- **Holding back all messages in order.** The pushed parts of a second commit waited behind that commit's own offer, for ever. The
+  directed tests passed; 19 of about 5,400 simulator seeds with `LARGE_COMMITS` did not converge.
