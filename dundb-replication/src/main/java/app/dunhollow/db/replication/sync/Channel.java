@@ -35,6 +35,7 @@ public final class Channel implements StreamListener, FetchPeer {
   private static final int MAX_RETRY_MILLIS = 300_000;
   private static final long MIN_CLOCK_JUMP_MILLIS = 60_000;
 
+  private final Executor groupExecutor;
   private final EventQueue events;
   private @Nullable PeerStream stream;
   private @Nullable SyncContext context;
@@ -55,6 +56,7 @@ public final class Channel implements StreamListener, FetchPeer {
   private volatile long reportedClockOffsetMillis = Long.MIN_VALUE / 2;
 
   Channel(Executor groupExecutor) {
+    this.groupExecutor = groupExecutor;
     events = new EventQueue(groupExecutor, () -> context == null ? 0 : context.getNowMillis());
   }
 
