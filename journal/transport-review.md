@@ -30,4 +30,8 @@ Milliseconds until `HostResolver` succeeds after an outage of 0.3 s, with one at
 | It discards queries: one shared lookup / up to four with different spellings | 5,016 / 1,021 |
 | `jdk.net.hosts.file` lacks the name: default cache / negative TTL of 0, as in the `dundb` command | 10,061 / 1,039 |
 
+The resolver now retries by itself for 4 s, after a quarter of the time that has passed, and at least 50 ms. In virtual time it succeeds
+after 312 ms with SERVFAIL. A lost query blocks a thread for 5 s, so those are repeated only at doubling times, which gives 390 ms. A name that has
+failed for 4 s gets no such retries again, because an offline phone would never stop.
+
 Another spelling does not help with that hosts file, so an app that uses one must set the TTL itself.

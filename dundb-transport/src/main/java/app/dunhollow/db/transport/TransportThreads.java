@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * stop when the last user has called {@link #release}.
  */
 public final class TransportThreads {
-  private static final int RESOLVER_THREAD_COUNT = 16;
+  private static final int RESOLVER_THREAD_COUNT = 24;
   private static final int IDLE_SECONDS = 30;
 
   /** About 1,000 handshakes, which one thread computes in well under a second. */
@@ -47,7 +47,7 @@ public final class TransportThreads {
             handshakeExecutor,
             Clock.SYSTEM,
             handshakeThreadCount * HANDSHAKE_BACKLOG_BYTES_PER_THREAD);
-    resolver = new HostResolver(resolverExecutor);
+    resolver = new HostResolver(resolverExecutor, this::scheduleTask);
   }
 
   /** Returns the process's instance. Each call needs one {@link #release}. */
@@ -80,6 +80,10 @@ public final class TransportThreads {
 
   HostResolver getResolver() {
     return resolver;
+  }
+
+  private void scheduleTask(Runnable task, long delayMillis) {
+    var unused = eventLoops.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
   }
 
   private static ExecutorService createExecutor(String name, int threadCount) {

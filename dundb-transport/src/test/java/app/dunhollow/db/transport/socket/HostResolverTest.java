@@ -3,15 +3,17 @@ package app.dunhollow.db.transport.socket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import app.dunhollow.db.core.runtime.VirtualScheduler;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HostResolverTest {
   private static final InetAddress ADDRESS = InetAddress.getLoopbackAddress();
@@ -19,20 +21,38 @@ class HostResolverTest {
   /** Like the JVM's cache of failures, but without an expiry. */
   private final Set<String> failedNames = ConcurrentHashMap.newKeySet();
 
-  private final HostResolver resolver =
-      new HostResolver(task -> new Thread(task).start(), this::lookUpHost);
-  private volatile boolean serverReachable = true;
+  private final VirtualScheduler scheduler = new VirtualScheduler();
+  private final HostResolver resolver = createResolver(Runnable::run);
+  private boolean serverReachable = true;
+  private int lookupCount;
 
   @Test
   void failureDoesNotOutlastTheOutage() {
     serverReachable = false;
     for (int attempt = 0; attempt < 5; attempt++) {
-      assertThatThrownBy(resolver.resolveHost("host.example")::join)
+      lookupCount = 0;
+      CompletableFuture<List<InetAddress>> result = resolver.resolveHost("host.example");
+      scheduler.advanceTime(5_000);
+      assertThatThrownBy(() -> result.getNow(null))
           .hasRootCauseMessage("Cannot resolve the host host.example");
     }
+    assertThat(lookupCount).as("lookups per attempt during a long outage").isEqualTo(2);
     serverReachable = true;
 
-    assertThat(resolver.resolveHost("host.example").join()).containsExactly(ADDRESS);
+    assertThat(resolver.resolveHost("host.example").getNow(null)).containsExactly(ADDRESS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 700, 2_500})
+  void lookupSucceedsShortlyAfterAnOutage(int outageMillis) {
+    serverReachable = false;
+    CompletableFuture<List<InetAddress>> result = resolver.resolveHost("host.example");
+    scheduler.advanceTime(outageMillis);
+    serverReachable = true;
+
+    scheduler.advanceTime(outageMillis / 4);
+
+    assertThat(result.getNow(null)).containsExactly(ADDRESS);
   }
 
   @Test
@@ -44,28 +64,33 @@ class HostResolverTest {
   }
 
   @Test
-  void lostQueryDelaysNoLaterAttempt() throws Exception {
-    Semaphore timeout = new Semaphore(0);
+  void lostQueryIsRepeatedBeforeItsTimeout() {
+    // A lookup that starts during the outage never returns.
     HostResolver lossy =
-        new HostResolver(
-            task -> new Thread(task).start(),
-            host -> {
-              if (host.equals("host.example")) {
-                timeout.acquireUninterruptibly();
+        createResolver(
+            lookup -> {
+              if (serverReachable) {
+                lookup.run();
               }
-              return lookUpHost(host);
             });
-    try {
-      for (CompletableFuture<List<InetAddress>> attempt :
-          List.of(lossy.resolveHost("host.example"), lossy.resolveHost("host.example"))) {
-        assertThat(attempt.get(30, TimeUnit.SECONDS)).containsExactly(ADDRESS);
-      }
-    } finally {
-      timeout.release();
-    }
+    serverReachable = false;
+    List<CompletableFuture<List<InetAddress>>> attempts =
+        List.of(lossy.resolveHost("host.example"), lossy.resolveHost("host.example"));
+    scheduler.advanceTime(300);
+    serverReachable = true;
+
+    scheduler.advanceTime(100);
+
+    attempts.forEach(attempt -> assertThat(attempt.getNow(null)).containsExactly(ADDRESS));
+  }
+
+  private HostResolver createResolver(Executor executor) {
+    return new HostResolver(
+        executor, (task, delayMillis) -> scheduler.schedule(delayMillis, task), this::lookUpHost);
   }
 
   private InetAddress[] lookUpHost(String host) throws UnknownHostException {
+    lookupCount++;
     if (!serverReachable) {
       failedNames.add(host);
     }
