@@ -122,4 +122,17 @@ So only a link with one use sets `replaceable_admitters`. While a majority of th
 one of them that restarts after the link's creation still rejects it.
 
 **That rule was reverted** (it is commit e197c556). It let a second device use a one-use link, with its member's full rights,
-and a use limit must never be exceeded. A link whose hosts have been replaced is rejected, and its creator makes a new one.
+and a use limit must never be exceeded.
+
+No takeover is safe. To the new hosts, former ones that are gone look like former ones that are cut off and have not seen the new
+list, and those may admit. A second record by the inviter has the same flaw, because a disk image of the inviter can write another.
+
+**So the list is refreshed before the record is written.** `createInvitation` with a use limit waits until the group has caught up, at most
+until 10 s after it was opened; a device that has reached no peer by then is offline. That changes no rule of the agreement
+(`StaleHostListTest`). A link that an offline device creates after a majority of its hosts was replaced is still rejected.
+
+## A data directory that is dated in the future
+
+In seed 516301, a sole host was erased under a clock that was a year fast, and afterwards rejected every limited invitation. It cannot
+tell that from a clock that is a year slow now, under which an old invitation would pass as new. So it still rejects, names the offset,
+and the operator resets the date.

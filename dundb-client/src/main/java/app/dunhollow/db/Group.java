@@ -185,7 +185,8 @@ public interface Group {
 
   /**
    * Creates an invitation. Any member can link a device; other invitations need an admin. Hosts can
-   * admit its holders while this device is offline once the status says replicated.
+   * admit its holders while this device is offline once the status says replicated. One with a use
+   * limit first waits until the group has caught up with its hosts, or has been open for 10 s.
    */
   IssuedInvitation createInvitation(InvitationOptions options);
 

@@ -231,6 +231,7 @@ final class DefaultGroup implements Group {
 
   @Override
   public IssuedInvitation createInvitation(InvitationOptions options) {
+    statusPublisher.awaitStatus(DefaultGroup::endsCaughtUpWait, membership.getSyncTimeout(options));
     return membership.createInvitation(options);
   }
 

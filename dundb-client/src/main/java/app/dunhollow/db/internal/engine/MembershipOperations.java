@@ -20,6 +20,7 @@ import app.dunhollow.db.replication.membership.MemberView;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and changes the membership of one group. A change is on disk when its method returns. */
 public final class MembershipOperations {
+  private static final long CONNECT_MILLIS = 10_000;
+
+  private final long connectDeadlineMillis;
   private final Replica replica;
   private final GroupLock lock;
   private final Machine machine;
@@ -42,6 +46,7 @@ public final class MembershipOperations {
     this.replica = replica;
     this.lock = lock;
     this.machine = machine;
+    connectDeadlineMillis = machine.environment().clock().getMonotonicMillis() + CONNECT_MILLIS;
   }
 
   /** Returns the members; the list is empty until the founding record has arrived. */
@@ -53,6 +58,20 @@ public final class MembershipOperations {
   public List<InvitationInfo> getInvitations() {
     return readMembership(
         membership -> mapList(membership.getInvitations(), MembershipOperations::toInvitationInfo));
+  }
+
+  /**
+   * Returns how long to wait for the first sync before {@link #createInvitation}. A use limit names
+   * the hosts for good, and a group that has just been opened may know only former ones.
+   */
+  public Duration getSyncTimeout(InvitationOptions options) {
+    long remainingMillis =
+        connectDeadlineMillis - machine.environment().clock().getMonotonicMillis();
+    return options.maxUses() != null
+            && remainingMillis > 0
+            && !readMembership(Membership::getHosts).isEmpty()
+        ? Duration.ofMillis(remainingMillis)
+        : Duration.ZERO;
   }
 
   public IssuedInvitation createInvitation(InvitationOptions options) {
