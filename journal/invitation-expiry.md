@@ -32,9 +32,12 @@ conclude that they had lost the count of a limited invitation.
 - The simulator found two more faults. A host with a wrong clock admitted up to one link delay late, because its readings
   lag; it now errs by 5 s towards refusing. And an invitation that named one of three present hosts never reached a
   majority, so a refusal now follows the list of hosts.
+- A drained host got no clock readings, so it forwarded a slow inviter's invitation ahead of the correction (seed 518118). Every
+  caller now gets the time.
 
 ## What remains
 
 A fast inviter's invitation lasts longer by its error. The inviter has only a lower bound of the time, so shortening
-could reject valid joins after a suspension. A sole host has nobody to outvote it.
+could reject valid joins after a suspension. A sole host has nobody to outvote it. A host that has just started knows no
+time yet, so a join can meet the invitation before its correction.
 If a majority of the hosts is fast, or was until their latest polls, an inviter extends its invitation by their error.

@@ -47,6 +47,15 @@ public sealed interface AdmissionDecision {
           true);
     }
 
+    /** The clock was fast when the disk was created or restored, or it is slow now. */
+    public static Reject forFutureLoss(long offsetMillis) {
+      return new Reject(
+          "INVITATION_EXPIRED",
+          "The machine that counts the uses of this invitation has a data directory that is dated "
+              + offsetMillis / 1_000
+              + " s ahead of its clock; ask for an invitation without a use limit");
+    }
+
     public static Reject forExhaustion(int maxUses) {
       return new Reject(
           "INVITATION_EXHAUSTED", "The invitation has no use left: maxUses=" + maxUses);

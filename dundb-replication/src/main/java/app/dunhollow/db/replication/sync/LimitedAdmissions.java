@@ -52,7 +52,11 @@ final class LimitedAdmissions {
     AdmissionRequest request = pending == null ? newRequest : pending.request();
     LimitedUse use = request.findLimitedUse();
     if (use != null && use.hasSoleAdmitter() && context.state.getRollbacks().hasLostCount(use)) {
-      return AdmissionDecision.Reject.USE_COUNT_LOST;
+      long lossMillis = context.machine.diskCreatedAtMillis();
+      long wallMillis = context.machine.environment().clock().getWallMillis();
+      return lossMillis > wallMillis
+          ? AdmissionDecision.Reject.forFutureLoss(lossMillis - wallMillis)
+          : AdmissionDecision.Reject.USE_COUNT_LOST;
     }
     if (pending == null && use != null && !recoveryWindow.allowsDecision(use.createdAtMillis())) {
       return new AdmissionDecision.Park();

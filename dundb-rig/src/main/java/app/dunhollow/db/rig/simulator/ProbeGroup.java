@@ -23,6 +23,7 @@ final class ProbeGroup {
     world.devices.forEach(SimulatedDevice::crash);
     for (SimulatedHost host : world.hosts) {
       host.setClockOffsetMillis(0);
+      host.correctDiskTime();
       host.recover();
     }
     new NetworkFaults(world).healNetwork();

@@ -53,6 +53,14 @@ final class SimulatedHost extends SimulatedMachine {
     diskCreatedAtMillis = null;
   }
 
+  /** Takes the operator's step for a data directory that was created under a fast clock. */
+  void correctDiskTime() {
+    if (diskCreatedAtMillis != null && diskCreatedAtMillis > world.scheduler.getWallMillis()) {
+      crash();
+      diskCreatedAtMillis = null;
+    }
+  }
+
   @Override
   void startProcess(Machine machine) {
     if (diskCreatedAtMillis == null) {

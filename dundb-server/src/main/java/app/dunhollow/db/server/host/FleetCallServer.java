@@ -124,7 +124,10 @@ final class FleetCallServer implements PeerNetwork.StreamAcceptor {
 
   private FleetResponse.Builder createResponse(MachineId caller, FleetRequest request) {
     HostList list = context.policy().getHostList();
-    FleetResponse.Builder response = FleetResponse.newBuilder().setListVersion(list.getVersion());
+    FleetResponse.Builder response =
+        FleetResponse.newBuilder()
+            .setListVersion(list.getVersion())
+            .setWallMillis(context.clock().getWallMillis());
     if (request.getListVersion() < list.getVersion()) {
       response.setHostList(list.toByteString());
     }
@@ -132,7 +135,6 @@ final class FleetCallServer implements PeerNetwork.StreamAcceptor {
       response.setStatus(
           HostStatus.newBuilder()
               .setInstance(context.policy().getEpoch().getId())
-              .setWallMillis(context.clock().getWallMillis())
               .setStoredGroupCount(context.storage().getGroupCount())
               .setPendingRepairCount(maintenance.getPendingRepairCount())
               .setUnderLoad(context.underLoad().getAsBoolean()));

@@ -205,8 +205,8 @@ final class FleetPeers {
       }
       return;
     }
-    if (response.getStatus().hasWallMillis()) {
-      policy.getFleetClock().recordTime(peer, response.getStatus().getWallMillis());
+    if (response.hasWallMillis()) {
+      policy.getFleetClock().recordTime(peer, response.getWallMillis());
     }
     FleetResponse last = lastResponses.put(peer, response);
     pollPeer(peer);
