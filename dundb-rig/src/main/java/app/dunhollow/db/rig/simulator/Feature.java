@@ -52,6 +52,9 @@ public enum Feature {
   /** At the end, two devices of one founder compete, and the recovery key overrides the winner. */
   OWNERSHIP(15),
 
+  /** At the end, a lost device's backup starts with a new key, and the old key is removed. */
+  RESTORED_KEYS(15),
+
   /** Until the next heal, some commits and snapshots have a format that a device does not know. */
   UNKNOWN_FORMATS(15),
 

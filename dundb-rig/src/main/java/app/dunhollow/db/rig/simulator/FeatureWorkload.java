@@ -64,6 +64,9 @@ final class FeatureWorkload {
     world
         .findChoices(Feature.OWNERSHIP)
         .ifPresent(choices -> new OwnershipCheck(world, choices, rows, credential).runScenario());
+    world
+        .findChoices(Feature.RESTORED_KEYS)
+        .ifPresent(choices -> new RestoredKeyCheck(world, choices, rows, credential).runScenario());
   }
 
   private void deleteGroup(Choices choices) {

@@ -62,6 +62,12 @@ public enum Invariant {
   /** The recovery key restores the founder's member, and outranks its devices. */
   RECOVERY_OUTRANKS,
   /**
+   * A restored device changes its key once a peer has the link, and keeps its member and writes.
+   */
+  RESTORE_KEEPS_MEMBER,
+  /** A key that is linked after the old one's removal gets nothing until an admin confirms it. */
+  LATE_LINK_NEEDS_ADMIN,
+  /**
    * The hosts of the latest list store the group; a former host erases it only after a handover.
    */
   OWNERS_STORE_GROUP,

@@ -3,7 +3,10 @@ package app.dunhollow.db.rig.simulator;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.net.PeerNetwork;
+import app.dunhollow.db.replication.DeviceKey;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.ReplicaRouter;
 import app.dunhollow.db.replication.fleet.FleetCredential;
@@ -32,6 +35,14 @@ final class SimulatedDevice extends SimulatedMachine {
   private @Nullable Machine process;
   private @Nullable Backup backup;
 
+  /** After a detected restore: a machine without groups, which stands for the device's new key. */
+  private @Nullable SimulatedDevice newKey;
+
+  /** The device whose groups answer the streams of this one. */
+  private SimulatedDevice streamOwner = this;
+
+  private record OpenKey(Identity getIdentity, PeerNetwork getNetwork) implements DeviceKey {}
+
   private SimulatedDevice(World world, String name, Identity identity, Address address) {
     super(world, name, identity, address, world.choices);
     directory = world.directory.resolve(name);
@@ -47,6 +58,13 @@ final class SimulatedDevice extends SimulatedMachine {
     device.loadDisk(contents);
     world.devices.add(device);
     return device;
+  }
+
+  /** Gives this stopped device a new key, as if it had detected a restore, and returns its id. */
+  MachineId addKey() {
+    newKey = create(world, world.generateIdentity(), Backup.createEmpty());
+    newKey.streamOwner = this;
+    return newKey.getId();
   }
 
   Optional<DeviceReplica> findReplica(SimulatedGroup group) {
@@ -101,16 +119,27 @@ final class SimulatedDevice extends SimulatedMachine {
 
   @Override
   void startProcess(Machine machine) {
-    process = machine;
+    Machine started = newKey == null ? machine : startNewKey(machine, newKey);
+    process = started;
     machine
         .network()
         .acceptStreams(
             new ReplicaRouter(
                 groupId ->
-                    findReplica(world.getGroup(groupId))
+                    streamOwner
+                        .findReplica(world.getGroup(groupId))
                         .map(DeviceReplica::getReplica)
                         .orElse(null)));
-    replicas.values().forEach(replica -> replica.openDatabase(machine));
+    replicas.values().forEach(replica -> replica.openDatabase(started));
+  }
+
+  private static Machine startNewKey(Machine machine, SimulatedDevice key) {
+    key.crash();
+    key.start();
+    return machine.withKeys(
+        List.of(
+            new OpenKey(machine.identity(), machine.network()),
+            new OpenKey(key.identity, requireNonNull(key.process).network())));
   }
 
   @Override
