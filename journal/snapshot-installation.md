@@ -80,6 +80,9 @@ such a snapshot is decoded twice. A member that ended the session at an invalid 
 of its author, so it skips the snapshot like a refused commit. The simulator then found a sibling: a device let an
 invalid snapshot of its own replace log items. It now verifies that one too, on the group's executor.
 
+Seed 613762 found that the commits after a skipped snapshot were still applied, without their predecessors inside it.
+They now wait for those, unless the snapshot's author is removed.
+
 A snapshot or commit of a later format keeps the gate closed. A modified member can thereby stop all joins [until its removal](later-formats.md); opening the
 gate instead would give a wrong answer in every honest upgrade. At first, a synced device applied the commits after an
 unknown one. The simulator then saw a transaction's row in one table while its other table did not exist. So all later

@@ -67,12 +67,7 @@ class SnapshotInstallationTest {
   void memberSkipsAnInvalidLogItemAndGetsItsCommitsFromAnotherPeer() {
     TestGroup group = new TestGroup(0, 50);
     TestMachine member = group.addMember();
-    member.powerOff();
-    group.founder.disk.buildsInvalidSnapshots = true;
-    loadRows(group);
-    TestMachine forwarder = group.startJoin(group.founder.createInvitation());
-    forwarder.disk.acceptsInvalidSnapshots = true;
-    group.assertWithin(1_000, forwarder::isWritable);
+    TestMachine forwarder = addForwarderOfInvalidSnapshot(group, member);
     group.founder.powerOff();
 
     member.start();
@@ -91,15 +86,27 @@ class SnapshotInstallationTest {
   }
 
   @Test
+  void commitsAfterAnInvalidLogItemWaitForItsCommits() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine member = group.addMember();
+    TestMachine forwarder = addForwarderOfInvalidSnapshot(group, member);
+    group.founder.powerOff();
+    forwarder.writeRow("successor");
+
+    member.start();
+    group.waitUntilQuiet();
+
+    assertThat(member.disk.getRows()).containsOnly("catalog");
+    group.founder.start();
+    group.partition(List.of(forwarder), List.of(group.founder));
+    group.assertWithin(30_000, () -> member.disk.getRows().contains("successor"));
+  }
+
+  @Test
   void laterSnapshotFromAnotherPeerClearsTheError() {
     TestGroup group = new TestGroup(0, 50);
     TestMachine member = group.addMember();
-    member.powerOff();
-    group.founder.disk.buildsInvalidSnapshots = true;
-    loadRows(group);
-    TestMachine forwarder = group.startJoin(group.founder.createInvitation());
-    forwarder.disk.acceptsInvalidSnapshots = true;
-    group.assertWithin(1_000, forwarder::isWritable);
+    TestMachine forwarder = addForwarderOfInvalidSnapshot(group, member);
     group.partition(List.of(forwarder), List.of(group.founder));
     group.founder.disk.buildsInvalidSnapshots = false;
     group.founder.writeRows("later row", 10, 10_000);
@@ -191,5 +198,16 @@ class SnapshotInstallationTest {
   private static void loadRows(TestGroup group) {
     group.founder.writeRows("row", 40, 10_000);
     group.waitUntilQuiet();
+  }
+
+  /** Stops {@code member} first, so that it lacks the commits of that snapshot. */
+  private static TestMachine addForwarderOfInvalidSnapshot(TestGroup group, TestMachine member) {
+    member.powerOff();
+    group.founder.disk.buildsInvalidSnapshots = true;
+    loadRows(group);
+    TestMachine forwarder = group.startJoin(group.founder.createInvitation());
+    forwarder.disk.acceptsInvalidSnapshots = true;
+    group.assertWithin(1_000, forwarder::isWritable);
+    return forwarder;
   }
 }

@@ -1,5 +1,7 @@
 package app.dunhollow.db.replication.sync;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.log.ChainId;
@@ -42,6 +44,7 @@ final class CommitFilter {
   private boolean quotaExceeded;
   private long refusedBytes;
   private boolean reportOwed;
+  private boolean hasSkippedCommit;
   private @Nullable Manifest invalidSnapshot;
 
   CommitFilter(SyncContext context, Channel channel) {
@@ -76,6 +79,18 @@ final class CommitFilter {
             || invalidSnapshot.getFrontier().stream().allMatch(state.getAncestry()::mayContainEntry)
         ? null
         : ReplicaError.forInvalidSnapshot(invalidSnapshot.getAuthor());
+  }
+
+  /**
+   * Returns whether to skip a commit, because it may depend on the commits of an invalid snapshot.
+   * A removed author's snapshot blocks nothing.
+   */
+  boolean skipsCommit() {
+    boolean skips =
+        findSnapshotError() != null
+            && !state.getMembership().isRemoved(requireNonNull(invalidSnapshot).getAuthor());
+    hasSkippedCommit |= skips;
+    return skips;
   }
 
   /**
@@ -136,6 +151,7 @@ final class CommitFilter {
             .anyMatch(
                 author -> membership.canVouch(author) || membership.canVouch(channel.getPeer()))
         || (invalidSnapshot != null && state.findUnknownCommits(invalidSnapshot).isEmpty())
+        || (hasSkippedCommit && !skipsCommit())
         || positionsAtRefusal.entrySet().stream()
             .anyMatch(refusal -> getLastCommitPosition(refusal.getKey()) > refusal.getValue())
         || (quotaExceeded && quotaRefusal == null)) {

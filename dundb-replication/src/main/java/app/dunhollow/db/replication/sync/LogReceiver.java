@@ -174,6 +174,7 @@ final class LogReceiver {
             entry.needsAdmin(),
             entry.getPayload().size() + entry.getPartBytes(),
             state.getMembership())
+        || filter.skipsCommit()
         || (filter.hasRefused() && !(holdsParents && holdsFirstCommit()))) {
       // The parents may be inside a refused snapshot.
       return false;
