@@ -40,7 +40,12 @@ becomes SQLite's length limit. So a costly view keeps working on short values. A
 That limit also covers whole rows and former values, so a CHECK made a row that had merged past it uneditable. Counting
 only the CHECKs of assigned columns would not allow an overwrite, or an UPDATE that names every column. So a write that
 exceeds the limit runs again without constraints, inside a savepoint. `DeferredChecks` then evaluates each constraint of
-a changed column in its own query, under its own limit. A costly trigger or default still limits the whole statement.
+a changed column in its own query, under its own limit.
+
+That second run also covers triggers and defaults. A search costs the product of two sizes, so each computed pattern of a
+trigger passes through a function that limits its size, and the other values can be large. A default counts only if the
+statement can evaluate it. Two options were not built. A lower limit only while the trigger runs still fails a trigger that
+searches the large value. Replacing SQLite's functions by checked ones cannot be undone on a connection.
 
 The catalog keeps an unsafe view or index, so devices converge, but SQLite never gets it. A merge evaluates no CHECK and
 only literal defaults. A column that is nested too deeply makes its commit invalid, because a table cannot be left out.

@@ -224,6 +224,32 @@ class LimitsTest extends TwoDeviceFixture {
   }
 
   @Test
+  void largeMergedRowStaysEditableUnderTriggersAndDefaultsThatSearch(@TempDir Path directory) {
+    first.execute(
+        "CREATE TABLE notes (id TEXT PRIMARY KEY, a, b, word, found, code DEFAULT (replace(uuid(), char(45), '')))",
+        """
+        CREATE TRIGGER search AFTER UPDATE OF word ON notes BEGIN
+          UPDATE notes SET found = json_array(
+            a LIKE '%' || NEW.word || '%' AND b NOT GLOB NEW.word || '?', instr(b, lower(NEW.word)),
+            like(NEW.word, a), a LIKE CASE WHEN 1 THEN '%' END ESCAPE '!', instr(x'00', x''), instr('1.5', 1.5),
+            a LIKE '["0%"]' ->> 0, instr(a, NULL)) WHERE id = NEW.id;
+        END""",
+        "INSERT INTO notes (id) VALUES ('a')");
+    mergeConcurrentChanges(
+        directory,
+        2,
+        index -> List.of("UPDATE notes SET " + "ab".charAt(index) + " = hex(zeroblob(8000))"));
+
+    first.execute("UPDATE notes SET word = '00'");
+
+    assertSyncedRows("SELECT found FROM notes", "[[[1,1,0,1,1,1,1,null]]]");
+    first.execute("UPDATE notes SET a = hex(zeroblob(2e6))");
+    assertThatThrownBy(() -> first.execute("UPDATE notes SET word = hex(zeroblob(20000)) || 1"))
+        .isInstanceOf(LimitExceededException.class)
+        .hasMessageContaining("pattern");
+  }
+
+  @Test
   void tableThatMergedPastTheColumnLimitShowsEveryColumn(@TempDir Path directory) {
     mergeConcurrentChanges(
         directory,

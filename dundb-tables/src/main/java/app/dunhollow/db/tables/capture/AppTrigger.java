@@ -4,6 +4,7 @@ import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.error.LimitExceededException;
 import app.dunhollow.db.error.UnsupportedSchemaException;
 import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.guard.SearchPatterns;
 import app.dunhollow.db.tables.guard.SqlGuard;
 import app.dunhollow.db.tables.guard.WriteReach;
 import app.dunhollow.db.tables.schema.Catalog;
@@ -78,8 +79,11 @@ final class AppTrigger {
           String.format(
               "CREATE TEMP TRIGGER %1$s INSTEAD OF INSERT ON %1$s WHEN %2$s BEGIN %3$s END",
               view,
-              rewriteText(definition.condition()),
-              Names.joinSql(definition.statements(), "", sql -> toStepSql(sql, checkWrite)));
+              SearchPatterns.addSizeChecks(rewriteText(definition.condition())),
+              Names.joinSql(
+                  definition.statements(),
+                  "",
+                  sql -> SearchPatterns.addSizeChecks(toStepSql(sql, checkWrite))));
       String viewSql = "CREATE TEMP VIEW " + view + " AS SELECT " + String.join(", ", parameters);
       for (String sql : List.of(viewSql, triggerSql)) {
         connection.checkCompiles(sql);

@@ -41,8 +41,9 @@ final class StatementRunner {
   }
 
   /**
-   * SQLite applies the length limit of a costly CHECK to whole rows and to former values, which a
-   * merge can make larger. A write that exceeds it runs again with {@link DeferredChecks}.
+   * SQLite applies the length limit of a costly CHECK, default or trigger to whole rows and to
+   * former values, which a merge can make larger. A write that exceeds it runs again with {@link
+   * DeferredChecks}.
    */
   StatementResult runWrite(
       ParsedStatement statement,
@@ -62,8 +63,13 @@ final class StatementRunner {
         throw e;
       }
       CheckedStatement unconstrained = new CheckedStatement(checked.sql(), maxValueBytes);
-      return store.runAtomically(
-          () -> runWithDeferredChecks(statement, unconstrained, parameters, memory));
+      return connection
+          .getPatternFunction()
+          .callWithLimit(
+              checked.maxValueBytes(),
+              () ->
+                  store.runAtomically(
+                      () -> runWithDeferredChecks(statement, unconstrained, parameters, memory)));
     }
   }
 

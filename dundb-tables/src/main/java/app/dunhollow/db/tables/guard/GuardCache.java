@@ -22,7 +22,7 @@ public final class GuardCache {
   /** See {@link SqlGuard#checkUnconstrainedStatement}. It is rarely needed, so it is not cached. */
   public static int checkUnconstrainedStatement(ParsedStatement statement, Catalog catalog) {
     return StatementCache.callWithTokenMemory(
-        statement.sql(), () -> new SqlGuard(catalog).checkUnconstrainedStatement(statement));
+        statement.sql(), () -> SqlGuard.checkUnconstrainedStatement(statement, catalog));
   }
 
   public CheckedStatement checkStatement(ParsedStatement statement, Catalog catalog) {

@@ -252,8 +252,7 @@ final class QueryEstimate {
     }
     boolean isAlias = text.getToken(index - 1).matchesAny("AS", ")");
     Cost tokenCost = isCall || isAlias ? Cost.TOKEN : estimateColumn(token.value());
-    return text.isSchema
-            && (isCall ? SqlFunctions.isSearch(token) : token.matchesAny("LIKE", "GLOB"))
+    return text.isSchema && new SearchPatterns(text).isSearch(index)
         ? tokenCost.add(estimateSearch(index))
         : tokenCost;
   }
@@ -267,25 +266,13 @@ final class QueryEstimate {
     return column;
   }
 
-  /** The pattern is the right operand of the operator at {@code index}, or the second argument. */
   private Cost estimateSearch(int index) {
-    int patternIndex = index + 1;
-    if (!text.getToken(index).matchesAny("LIKE", "GLOB")) {
-      int end = text.getLastIndex(index + 1);
-      int commaIndex = index + 2;
-      while (commaIndex < end && !text.getToken(commaIndex).matches(",")) {
-        commaIndex = text.getLastIndex(commaIndex) + 1;
-      }
-      if (commaIndex >= end) {
-        return Cost.ZERO;
-      }
-      patternIndex = commaIndex + 1;
+    int characterCount = new SearchPatterns(text).countLiteralCharacters(index);
+    if (characterCount >= 0) {
+      return Cost.ofSteps(SEARCH_STEP_WEIGHT * characterCount, 0);
     }
-    Token pattern = text.getToken(patternIndex);
-    // Before these tokens, a string is only the start of the pattern.
-    return pattern.type() == Token.Type.STRING
-            && !text.getToken(patternIndex + 1).matchesAny("|", "-", ".", "COLLATE")
-        ? Cost.ofSteps(SEARCH_STEP_WEIGHT * pattern.value().length(), 0)
+    return text.allowsRaise && guard.limitsTriggerPatterns()
+        ? Cost.ZERO
         : Cost.ofSteps(0, SEARCH_STEP_WEIGHT);
   }
 

@@ -21,7 +21,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +39,7 @@ public final class SqlGuard {
 
   private final Deque<Object> pendingKeys = new ArrayDeque<>();
   private int queryDepth;
+  private boolean unconstrained;
 
   /** The replicated view or trigger whose text is being estimated. */
   private @Nullable Definition replicatedOwner;
@@ -50,12 +50,21 @@ public final class SqlGuard {
 
   /** Throws unless {@code statement} is safe, and returns the value size up to which it is. */
   public int checkStatement(ParsedStatement statement) {
-    return estimateStatement(statement, this::estimateTable).computeMaxValueBytes();
+    return estimateStatement(statement).computeMaxValueBytes();
   }
 
-  /** Like {@link #checkStatement}, for an execution that evaluates no CHECK. */
-  public int checkUnconstrainedStatement(ParsedStatement statement) {
-    return estimateStatement(statement, this::estimateDefaults).computeMaxValueBytes();
+  /**
+   * Like {@link #checkStatement}, for an execution that evaluates no CHECK, and limits the size of
+   * its triggers' computed patterns.
+   */
+  public static int checkUnconstrainedStatement(ParsedStatement statement, Catalog catalog) {
+    SqlGuard guard = new SqlGuard(catalog);
+    guard.unconstrained = true;
+    return guard.checkStatement(statement);
+  }
+
+  boolean limitsTriggerPatterns() {
+    return unconstrained;
   }
 
   /** Like {@link #checkStatement}, for the expression {@code sql} of a definition. */
@@ -63,8 +72,7 @@ public final class SqlGuard {
     return estimateExpression(sql).computeMaxValueBytes();
   }
 
-  private Cost estimateStatement(
-      ParsedStatement statement, Function<Definition.Table, Cost> tableEstimator) {
+  private Cost estimateStatement(ParsedStatement statement) {
     pendingKeys.clear();
     queryDepth = 0;
     Cost cost = estimateText(new SqlText(statement.sql(), false)).getCost();
@@ -74,8 +82,7 @@ public final class SqlGuard {
         QueryEstimate generated = findGeneratedColumns(table.getName());
         cost =
             cost.max(
-                tableEstimator
-                    .apply(table.getDefinition())
+                estimateWrittenTable(table, reach)
                     .add(generated == null ? Cost.ZERO : generated.getCost()));
       }
       for (Definition.Trigger trigger : reach.getTriggers()) {
@@ -261,6 +268,13 @@ public final class SqlGuard {
               + "; use CREATE LOCAL "
               + replicatedOwner.kind());
     }
+  }
+
+  private Cost estimateWrittenTable(CatalogTable table, WriteReach reach) {
+    if (!unconstrained) {
+      return estimateTable(table.getDefinition());
+    }
+    return reach.evaluatesDefaults(table) ? estimateDefaults(table.getDefinition()) : Cost.ZERO;
   }
 
   private Cost estimateTable(Definition.Table table) {

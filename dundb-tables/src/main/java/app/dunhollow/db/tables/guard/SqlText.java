@@ -19,7 +19,7 @@ final class SqlText {
   /** Only a trigger's own RAISE is rewritten so that it cannot end the transaction. */
   final boolean allowsRaise;
 
-  private final List<Token> tokens = new ArrayList<>();
+  private final List<Token> tokens;
   private final int[] lastIndexes;
 
   SqlText(String sql, boolean isSchema) {
@@ -27,11 +27,13 @@ final class SqlText {
   }
 
   SqlText(String sql, boolean isSchema, boolean allowsRaise) {
+    this(readTokens(sql), isSchema, allowsRaise);
+  }
+
+  SqlText(List<Token> tokens, boolean isSchema, boolean allowsRaise) {
     this.allowsRaise = allowsRaise;
     this.isSchema = isSchema;
-    for (TokenStream stream = new TokenStream(sql); !stream.isAtEnd(); ) {
-      tokens.add(stream.next());
-    }
+    this.tokens = tokens;
     lastIndexes = new int[tokens.size()];
     Deque<Integer> openIndexes = new ArrayDeque<>();
     for (int index = 0; index < tokens.size(); index++) {
@@ -74,5 +76,13 @@ final class SqlText {
   boolean startsSubquery(int index) {
     return getToken(index).matches("(")
         && getToken(index + 1).matchesAny("SELECT", "VALUES", "WITH");
+  }
+
+  private static List<Token> readTokens(String sql) {
+    List<Token> tokens = new ArrayList<>();
+    for (TokenStream stream = new TokenStream(sql); !stream.isAtEnd(); ) {
+      tokens.add(stream.next());
+    }
+    return tokens;
   }
 }

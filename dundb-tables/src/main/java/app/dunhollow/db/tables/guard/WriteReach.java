@@ -18,14 +18,18 @@ public final class WriteReach {
   private final Catalog catalog;
   private final Set<CatalogTable> reachedTables = new HashSet<>();
   private final Set<CatalogTable> evaluatedTables = new HashSet<>();
+  private final Set<CatalogTable> defaultedTables = new HashSet<>();
   private final Deque<CatalogTable> pendingTables = new ArrayDeque<>();
   private final List<Definition.Trigger> triggers = new ArrayList<>();
   private final Set<String> writingTriggerNames = new HashSet<>();
 
+  /** OR REPLACE puts the default into a NOT NULL column, also in the statements of triggers. */
+  private boolean replacesNulls;
+
   public WriteReach(Catalog catalog, ParsedStatement write) {
     this.catalog = catalog;
     List<Relation> relations = Relation.listRelations(catalog);
-    addTable(catalog.getTable(write.table()), write.kind());
+    addWrite(catalog.getTable(write.table()), write);
     while (!pendingTables.isEmpty()) {
       CatalogTable table = pendingTables.pop();
       for (Relation relation : relations) {
@@ -33,6 +37,10 @@ public final class WriteReach {
             && (writesChildren(relation.foreignKey().onDelete())
                 || writesChildren(relation.foreignKey().onUpdate()))) {
           addTable(relation.child(), ParsedStatement.Kind.UPDATE);
+          if (relation.foreignKey().onDelete() == ForeignKey.Action.SET_DEFAULT
+              || relation.foreignKey().onUpdate() == ForeignKey.Action.SET_DEFAULT) {
+            defaultedTables.add(relation.child());
+          }
         }
       }
       for (Definition.Trigger trigger : catalog.getTriggers()) {
@@ -52,6 +60,10 @@ public final class WriteReach {
     return evaluatedTables;
   }
 
+  boolean evaluatesDefaults(CatalogTable table) {
+    return replacesNulls || defaultedTables.contains(table);
+  }
+
   List<Definition.Trigger> getTriggers() {
     return triggers;
   }
@@ -63,8 +75,16 @@ public final class WriteReach {
       CatalogTable target = statement.isQuery() ? null : catalog.findTable(statement.table());
       if (target != null) {
         writingTriggerNames.add(trigger.name());
-        addTable(target, statement.kind());
+        addWrite(target, statement);
       }
+    }
+  }
+
+  private void addWrite(CatalogTable table, ParsedStatement write) {
+    addTable(table, write.kind());
+    replacesNulls |= write.overridesConflicts();
+    if (write.kind() == ParsedStatement.Kind.INSERT) {
+      defaultedTables.add(table);
     }
   }
 

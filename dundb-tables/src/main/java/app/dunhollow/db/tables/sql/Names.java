@@ -23,6 +23,9 @@ public final class Names {
   /** The SQL function that returns a new assigned key. */
   public static final String NEXT_KEY_FUNCTION = INTERNAL_PREFIX + "next_key";
 
+  /** Returns its argument, unless that is too long for a search pattern. */
+  public static final String PATTERN_FUNCTION = INTERNAL_PREFIX + "pattern";
+
   /** The names of a table's rowid, except for those that its columns have. */
   public static final Set<String> ROWID_NAMES = Set.of("rowid", "_rowid_", "oid");
 

@@ -63,6 +63,7 @@ public final class SqlConnection implements AutoCloseable {
   private boolean rolledBack;
   private boolean written;
   private int lengthLimit;
+  private final PatternFunction patternFunction = new PatternFunction(() -> lengthLimit);
   private @Nullable Catalog loadedSchema;
   private boolean hasLargeCache;
   private boolean walMismatched;
@@ -286,6 +287,10 @@ public final class SqlConnection implements AutoCloseable {
 
   public long getMonotonicMillis() {
     return environment.clock().getMonotonicMillis();
+  }
+
+  public PatternFunction getPatternFunction() {
+    return patternFunction;
   }
 
   public GuardCache getGuardCache() {

@@ -29,6 +29,9 @@ public final class SqlErrors {
   /** Translates the failure of a statement whose text came from an application or a peer. */
   public static DunDbException translate(SQLException failure) {
     String message = getDetail(failure);
+    if (message.startsWith(PatternFunction.FAILURE)) {
+      return new LimitExceededException(message);
+    }
     return switch (getPrimaryCode(failure)) {
       case SQLITE_MISMATCH ->
           new ConstraintViolationException(
