@@ -1,4 +1,5 @@
 package app.dunhollow.db.transport.recovery;
+import app.dunhollow.db.core.id.MachineId;
 
 import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.wire.Ack;
@@ -53,9 +54,13 @@ final class CongestionController {
   /** Each wake-up costs a host as much as several packets. */
   private static final long PACING_INTERVAL_MICROS = 8_000;
 
+  private final MachineId peer;
   private final RttEstimator rtt;
   private final SharedBottlenecks bottlenecks;
   private double unmeasuredBytesPerSecond = UNMEASURED_BYTES_PER_SECOND;
+
+  /** See {@link RateHistory}. It applies until a report shows a lower rate. */
+  private double resumedBytesPerSecond;
 
   /** 0 until the path is measured. */
   private double windowBytes;
@@ -92,8 +97,9 @@ final class CongestionController {
 
   private double uplinkBytesPerSecond = UNMEASURED_BYTES_PER_SECOND;
 
-  CongestionController(RttEstimator rtt, SharedBottlenecks bottlenecks, long nowMicros) {
+  CongestionController(MachineId peer, RttEstimator rtt, SharedBottlenecks bottlenecks, long nowMicros) {
     this.bottlenecks = bottlenecks;
+    this.peer = peer;
     this.rtt = rtt;
     creditMicros = nowMicros;
     roundStartMicros = nowMicros;
@@ -109,7 +115,7 @@ final class CongestionController {
 
   double getWindowBytes() {
     return isMeasuring()
-        ? Math.max(TRAIN_BYTES, computeWindow(unmeasuredBytesPerSecond))
+        ? Math.max(TRAIN_BYTES, computeWindow(Math.max(unmeasuredBytesPerSecond, resumedBytesPerSecond)))
         : windowBytes;
   }
 
@@ -123,6 +129,14 @@ final class CongestionController {
               computeWindow(trainBytesPerSecond), windowBytes * shareCount / previousShareCount));
     }
     uplinkBytesPerSecond = bottlenecks.getUplinkBytesPerSecond();
+    if (sentBytes == 0) {
+      resumedBytesPerSecond =
+          bottlenecks.getRateHistory().getStartBytesPerSecond(peer, remoteHost, nowMicros);
+    }
+    if (isMeasuring()) {
+      resumedBytesPerSecond =
+          Math.min(resumedBytesPerSecond, bottlenecks.getShareBytesPerSecond(remoteHost));
+    }
     if (backlogged
         && creditMicros < trainEndMicros
         && nowMicros >= trainEndMicros
@@ -165,14 +179,15 @@ final class CongestionController {
     }
   }
 
-  /** Starts at the rate in {@code ack}, or at {@code shareBytesPerSecond} if that is lower. */
-  void recordTrainReport(Ack ack, double shareBytesPerSecond, long nowMicros) {
+  /** Starts at the rate in {@code ack}, or at the share of {@code remoteHost} if that is lower. */
+  void recordTrainReport(Ack ack, Object remoteHost, long nowMicros) {
     int gapCount = ack.getTrainGapCount();
     if (!acceptsReports || gapCount > trainPacketCount) {
       return;
     }
     double rate =
-        Math.min(Math.max(ack.getTrainBytesPerSecond(), MIN_WINDOW_BYTES), shareBytesPerSecond);
+        Math.min(Math.max(ack.getTrainBytesPerSecond(), MIN_WINDOW_BYTES), bottlenecks.getShareBytesPerSecond(remoteHost));
+    resumedBytesPerSecond = Math.min(resumedBytesPerSecond, rate);
     if (gapCount < TRUSTED_TRAIN_GAPS) {
       rate = presumedSlow ? Math.min(rate, UNMEASURED_BYTES_PER_SECOND / 2) : rate;
       trainEndMicros = rate > UNMEASURED_BYTES_PER_SECOND ? Long.MAX_VALUE : nowMicros;
@@ -184,6 +199,7 @@ final class CongestionController {
     setWindow(computeWindow(trainBytesPerSecond));
     reportMicros = nowMicros;
     bottlenecks.recordRate(trainBytesPerSecond);
+    bottlenecks.getRateHistory().recordRate(peer, remoteHost, trainBytesPerSecond, nowMicros);
     growth = MIN_GROWTH;
     roundStartMicros = nowMicros + rtt.getSmoothedMicros();
   }
@@ -260,7 +276,7 @@ final class CongestionController {
 
   private double getBytesPerMicro() {
     return isMeasuring()
-        ? Math.min(unmeasuredBytesPerSecond, uplinkBytesPerSecond / shareCount) / 1e6
+        ? Math.max(resumedBytesPerSecond / shareCount, Math.min(unmeasuredBytesPerSecond, uplinkBytesPerSecond / shareCount)) / 1e6
         : windowBytes / rtt.getSmoothedMicros() / shareCount;
   }
 

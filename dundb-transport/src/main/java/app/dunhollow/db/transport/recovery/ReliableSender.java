@@ -1,4 +1,5 @@
 package app.dunhollow.db.transport.recovery;
+import app.dunhollow.db.core.id.MachineId;
 
 import static java.util.Objects.requireNonNull;
 
@@ -30,6 +31,7 @@ public final class ReliableSender {
   /** Fewer consecutive losses may be random. Any greater number counts as one event. */
   private static final int MIN_OUTAGE_LOSS_COUNT = 6;
 
+  private final MachineId peer;
   private final SegmentSource source;
   private final RttEstimator rtt;
   private final SharedBottlenecks bottlenecks;
@@ -45,13 +47,14 @@ public final class ReliableSender {
   private long acknowledgedBytes;
 
   public ReliableSender(
-      SegmentSource source, RttEstimator rtt, SharedBottlenecks bottlenecks, long nowMicros) {
+      MachineId peer, SegmentSource source, RttEstimator rtt, SharedBottlenecks bottlenecks, long nowMicros) {
+    this.peer = peer;
     this.source = source;
     this.rtt = rtt;
     this.bottlenecks = bottlenecks;
     segments = new SegmentSender(source, this::countRepairs);
     losses = new LossDetector(rtt);
-    congestion = new CongestionController(rtt, bottlenecks, nowMicros);
+    congestion = new CongestionController(peer, rtt, bottlenecks, nowMicros);
     lastDataMicros = nowMicros;
   }
 
@@ -186,7 +189,7 @@ public final class ReliableSender {
     if (dataPath != null && ack.getTrainGapCount() > 0) {
       congestion.recordTrainReport(
           ack,
-          bottlenecks.getShareBytesPerSecond(dataPath.getChannel().getRemoteHost()),
+          dataPath.getChannel().getRemoteHost(),
           nowMicros);
     }
     detectLosses(false, nowMicros);
@@ -230,7 +233,7 @@ public final class ReliableSender {
   /** Forgets the rate and the delay, as after an outage. */
   public void restart(long nowMicros) {
     rtt.restart();
-    congestion = new CongestionController(rtt, bottlenecks, nowMicros);
+    congestion = new CongestionController(peer, rtt, bottlenecks, nowMicros);
     lastDataMicros = nowMicros;
     endTransfer();
   }

@@ -20,6 +20,7 @@ public final class SharedBottlenecks {
 
   private final AtomicInteger totalCount = new AtomicInteger();
   private final UplinkMeter uplinkMeter = new UplinkMeter();
+  private final RateHistory rateHistory = new RateHistory();
   private volatile boolean fastUplink;
 
   private volatile double measuredBytesPerSecond;
@@ -49,6 +50,15 @@ public final class SharedBottlenecks {
     if (!fastUplink) {
       uplinkMeter.recordDelivery(byteCount, nowMicros);
     }
+  }
+
+  /** Forgets the rates of the previous network. */
+  public void notifyNetworkChanged() {
+    rateHistory.clear();
+  }
+
+  RateHistory getRateHistory() {
+    return rateHistory;
   }
 
   void recordRate(double bytesPerSecond) {

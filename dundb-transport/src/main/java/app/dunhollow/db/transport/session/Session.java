@@ -79,7 +79,7 @@ final class Session implements PathFinder.Listener {
     streams =
         new StreamMultiplexer(
             peer, firstStreamId, context.unauthorizedBytes(), this::requestUpdate);
-    sender = new ReliableSender(streams, rtt, context.bottlenecks(), startMicros);
+    sender = new ReliableSender(peer.id(), streams, rtt, context.bottlenecks(), startMicros);
     liveness = new Liveness(context, rtt, confirmed, startMicros);
     exchange = new PacketExchange(codec, paths, streams, sender, liveness);
     timer = new DeadlineTimer(context.getEnvironment(), peer, this::update);

@@ -132,6 +132,7 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
   /** Moves every dialed session to a new socket, and repeats every dial at once. */
   public void notifyNetworkChanged() {
     context.policy().notifyNetworkChanged();
+    context.bottlenecks().notifyNetworkChanged();
     forEachPeer(sessions -> sessions.getSessions().forEach(Session::handleNetworkChange));
   }
 

@@ -65,6 +65,24 @@ class ResumptionTest {
     assertThat(fixture.download(content)).isLessThan(expectedMillis + 200);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void transferResumesAtHalfOfTheRateThatWasMeasuredAtTheSameAddress(boolean newAddress) {
+    SessionFixture fixture = TestLink.WORST.createFixture(1);
+    ByteString content = generateContent(400_000);
+    fixture.download(content);
+    fixture.scheduler.advanceTime(60_000);
+    if (newAddress) {
+      fixture.client.transport.setPublicHost("another address");
+    }
+
+    long transferMillis = fixture.download(content) - ROUND_TRIP_MILLIS;
+
+    assertThat(transferMillis > 3 * TestLink.WORST.getTransferMillis(content.size()))
+        .as("slow start: transferMillis=%d", transferMillis)
+        .isEqualTo(newAddress);
+  }
+
   private static void healAfter(SessionFixture fixture, long millis) {
     fixture.scheduler.advanceTime(millis);
     fixture.virtualNetwork.healAllLinks();
