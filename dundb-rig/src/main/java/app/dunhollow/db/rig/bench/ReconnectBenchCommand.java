@@ -61,6 +61,7 @@ final class ReconnectBenchCommand implements Callable<Integer> {
       Distribution catchUpBytes,
       Distribution emptyReconnectBytes,
       Distribution propagationExcessMillis,
+      Distribution sameAddressExcessMillis,
       Distribution addressChangeExcessMillis,
       Distribution hostCpuMillis,
       List<String> failures)
@@ -75,6 +76,7 @@ final class ReconnectBenchCommand implements Callable<Integer> {
           catchUpBytes.formatLine("catch-up bytes", 0),
           emptyReconnectBytes.formatLine("bytes with nothing missed", 0),
           propagationExcessMillis.formatLine("propagation - delay (ms)", 1),
+          sameAddressExcessMillis.formatLine("same address - 1 RTT (ms)", 1),
           addressChangeExcessMillis.formatLine("new address - 1 RTT (ms)", 1),
           hostCpuMillis.formatLine("host CPU / reconnect (ms)", 1));
     }
@@ -83,8 +85,13 @@ final class ReconnectBenchCommand implements Callable<Integer> {
   @Option(names = "--no-hosts", description = "Connects the devices through a relay instead.")
   boolean withoutHosts;
 
-  @Option(names = "--members", description = "Devices that reconnect, all at once.")
+  @Option(names = "--members", description = "Devices that reconnect.")
   int memberCount = 5;
+
+  @Option(
+      names = "--heal-interval-ms",
+      description = "Time between the ends of two members' outages, because they share the CPU.")
+  int healIntervalMillis;
 
   @Option(names = "--past-authors", description = "Devices that wrote once and then went offline.")
   int pastAuthorCount;
@@ -116,6 +123,7 @@ final class ReconnectBenchCommand implements Callable<Integer> {
   private final List<Sample> catchUps = new ArrayList<>();
   private final List<Sample> emptyReconnects = new ArrayList<>();
   private final List<Sample> propagations = new ArrayList<>();
+  private final List<Sample> exchanges = new ArrayList<>();
   private final List<Sample> addressChanges = new ArrayList<>();
 
   /** For each heal, the CPU time of all hosts per member. */
@@ -139,6 +147,7 @@ final class ReconnectBenchCommand implements Callable<Integer> {
     requireAtLeast("--missed-commits", missedCommitCount, 1);
     requireAtLeast("--rounds", roundCount, 1);
     requireAtLeast("--outage-ms", outageMillis, 0);
+    requireAtLeast("--heal-interval-ms", healIntervalMillis, 0);
     if (newAddress) {
       linkOptions.requirePacketLevel("--new-address");
     }
@@ -193,14 +202,17 @@ final class ReconnectBenchCommand implements Callable<Integer> {
 
   /** Replaces the samples by those of {@code count} new rounds. */
   private void runRounds(Setup setup, int count) {
-    List.of(catchUps, emptyReconnects, propagations, addressChanges, hostCpuMillis)
+    List.of(catchUps, emptyReconnects, propagations, exchanges, addressChanges, hostCpuMillis)
         .forEach(List::clear);
     for (int round = 0; round < count; round++) {
       catchUps.addAll(measureReconnects(setup, missedCommitCount));
       emptyReconnects.addAll(measureReconnects(setup, 0));
       propagations.addAll(measurePropagation(setup));
       if (linkOptions.isPacketLevel()) {
-        addressChanges.addAll(measureAddressChanges(setup));
+        exchanges.addAll(measureExchange(setup));
+        // The members are not told of their new addresses.
+        setup.network().resetLinks(setup.getMachines()::contains);
+        addressChanges.addAll(measureExchange(setup));
       }
     }
   }
@@ -209,7 +221,10 @@ final class ReconnectBenchCommand implements Callable<Integer> {
   private List<Sample> measureReconnects(Setup setup, int commitCount) {
     String groupId = setup.group().getGroupId();
     Set<EmulatedMachine> machines = setup.getMachines();
-    Cancellable partition = setup.network().isolateMachines(machines);
+    List<Cancellable> cuts =
+        setup.members().stream()
+            .map(member -> setup.network().isolateMachines(Set.of(member.machine())))
+            .toList();
     if (newAddress || !linkOptions.isPacketLevel()) {
       setup.network().resetLinks(machines::contains);
     }
@@ -222,13 +237,14 @@ final class ReconnectBenchCommand implements Callable<Integer> {
     Tasks.sleepUntil(healNanos);
     CpuMeter hostCpu = new CpuMeter(setup.hosts());
     hostCpu.start();
-    machines.forEach(EmulatedMachine::resetCounters);
-    long startNanos = System.nanoTime();
-    partition.cancel();
+    long firstHealNanos = System.nanoTime();
     List<Sample> samples =
         Tasks.mapInParallel(
             memberCount,
-            index -> measureCatchUp(setup.group(), setup.members().get(index), startNanos));
+            index -> {
+              Tasks.sleepUntil(firstHealNanos + index * 1_000_000L * healIntervalMillis);
+              return measureCatchUp(setup.group(), setup.members().get(index), cuts.get(index));
+            });
     // The hosts have yet to receive the members' confirmations.
     Tasks.sleep(Duration.ofMillis(linkOptions.getProfile().delay().maxMillis() + 100L));
     hostCpu.stop();
@@ -245,8 +261,11 @@ final class ReconnectBenchCommand implements Callable<Integer> {
     }
   }
 
-  private static Sample measureCatchUp(NotesGroup group, EmulatedDevice member, long startNanos) {
+  private static Sample measureCatchUp(NotesGroup group, EmulatedDevice member, Cancellable cut) {
     EmulatedMachine machine = member.machine();
+    machine.resetCounters();
+    long startNanos = System.nanoTime();
+    cut.cancel();
     double seconds = group.awaitAllCommits(member, startNanos);
     pollCaughtUp(member, group.getGroupId(), true);
     return new Sample(
@@ -255,12 +274,8 @@ final class ReconnectBenchCommand implements Callable<Integer> {
         machine.getSentByteCount() + machine.getReceivedByteCount());
   }
 
-  /**
-   * Changes each member's address without telling it. Each then writes, and is timed until it has
-   * the writes of all, which takes one round trip without the change.
-   */
-  private List<Sample> measureAddressChanges(Setup setup) {
-    setup.network().resetLinks(setup.getMachines()::contains);
+  /** Every device writes, and each member is timed until it has the writes of all. */
+  private List<Sample> measureExchange(Setup setup) {
     long startNanos = System.nanoTime();
     setup.group().writeNote(setup.writer(), random);
     Tasks.runInParallel(setup.members(), member -> setup.group().writeNote(member, random));
@@ -290,7 +305,7 @@ final class ReconnectBenchCommand implements Callable<Integer> {
 
   private ReconnectReport createReport(Setup setup) {
     List<String> failures = new ArrayList<>();
-    if (Stream.of(catchUps, propagations, addressChanges)
+    if (Stream.of(catchUps, propagations, exchanges, addressChanges)
         .flatMap(List::stream)
         .anyMatch(sample -> Double.isInfinite(sample.seconds()))) {
       failures.add("A commit did not reach a connected member before the timeout");
@@ -313,6 +328,7 @@ final class ReconnectBenchCommand implements Callable<Integer> {
         Distribution.of(catchUps, sample -> (double) sample.byteCount()),
         Distribution.of(emptyReconnects, sample -> (double) sample.byteCount()),
         Distribution.of(propagations, Sample::getExcessMillis),
+        Distribution.of(exchanges, Sample::getExcessMillis),
         Distribution.of(addressChanges, Sample::getExcessMillis),
         Distribution.of(hostCpuMillis, Double::doubleValue),
         failures);

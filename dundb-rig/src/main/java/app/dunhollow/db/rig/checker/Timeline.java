@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The latencies in a history, as points in time. */
 record Timeline(List<Point> writes, List<Point> joins, List<Point> heals) {
@@ -29,18 +30,21 @@ record Timeline(List<Point> writes, List<Point> joins, List<Point> heals) {
             .map(Event.Write::call)
             .filter(Call::hasSucceeded)
             .toList();
+    Map<Member, List<Call>> callsByMember =
+        Stream.concat(
+                history.streamEvents(Event.Found.class).map(Event.Found::call),
+                acknowledgements.stream())
+            .collect(Collectors.groupingBy(Member::of));
     return new Timeline(
         acknowledgements.stream()
             .map(call -> Point.between(call.startMicros(), call.endMicros()))
             .toList(),
-        measureJoins(history, acknowledgements),
-        measureHeals(history));
+        measureJoins(history, callsByMember),
+        measureHeals(history, callsByMember));
   }
 
   /** Times each join until its first acknowledgement, which may follow a pause of the load. */
-  private static List<Point> measureJoins(History history, List<Call> acknowledgements) {
-    Map<Member, List<Call>> callsByMember =
-        acknowledgements.stream().collect(Collectors.groupingBy(Member::of));
+  private static List<Point> measureJoins(History history, Map<Member, List<Call>> callsByMember) {
     return history
         .streamEvents(Event.Join.class)
         .map(Event.Join::call)
@@ -54,8 +58,11 @@ record Timeline(List<Point> writes, List<Point> joins, List<Point> heals) {
         .toList();
   }
 
-  /** Times each heal until the last probe that saw a member's commit count change. */
-  private static List<Point> measureHeals(History history) {
+  /**
+   * Times each heal until the last probe that saw a member's commit count change. As in the
+   * checker, a device that is still joining at the heal is not a member.
+   */
+  private static List<Point> measureHeals(History history, Map<Member, List<Call>> callsByMember) {
     NavigableMap<Long, Long> endByHeal = new TreeMap<>();
     history
         .streamEvents(Event.Heal.class)
@@ -65,7 +72,9 @@ record Timeline(List<Point> writes, List<Point> joins, List<Point> heals) {
       Event.Probe previous = previousProbes.put(Member.of(probe.call()), probe);
       Long healMicros = endByHeal.floorKey(probe.call().startMicros());
       if (healMicros != null
-          && (previous == null || previous.commitCount() != probe.commitCount())) {
+          && (previous == null || previous.commitCount() != probe.commitCount())
+          && callsByMember.getOrDefault(Member.of(probe.call()), List.of()).stream()
+              .anyMatch(write -> history.isOnDisk(write, healMicros))) {
         endByHeal.merge(healMicros, probe.call().endMicros(), Math::max);
       }
     }

@@ -1,6 +1,6 @@
 package app.dunhollow.db.transport.recovery;
-import app.dunhollow.db.core.id.MachineId;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.wire.Ack;
 import app.dunhollow.db.transport.wire.Packet;
@@ -97,7 +97,8 @@ final class CongestionController {
 
   private double uplinkBytesPerSecond = UNMEASURED_BYTES_PER_SECOND;
 
-  CongestionController(MachineId peer, RttEstimator rtt, SharedBottlenecks bottlenecks, long nowMicros) {
+  CongestionController(
+      MachineId peer, RttEstimator rtt, SharedBottlenecks bottlenecks, long nowMicros) {
     this.bottlenecks = bottlenecks;
     this.peer = peer;
     this.rtt = rtt;
@@ -115,7 +116,8 @@ final class CongestionController {
 
   double getWindowBytes() {
     return isMeasuring()
-        ? Math.max(TRAIN_BYTES, computeWindow(Math.max(unmeasuredBytesPerSecond, resumedBytesPerSecond)))
+        ? Math.max(
+            TRAIN_BYTES, computeWindow(Math.max(unmeasuredBytesPerSecond, resumedBytesPerSecond)))
         : windowBytes;
   }
 
@@ -186,7 +188,9 @@ final class CongestionController {
       return;
     }
     double rate =
-        Math.min(Math.max(ack.getTrainBytesPerSecond(), MIN_WINDOW_BYTES), bottlenecks.getShareBytesPerSecond(remoteHost));
+        Math.min(
+            Math.max(ack.getTrainBytesPerSecond(), MIN_WINDOW_BYTES),
+            bottlenecks.getShareBytesPerSecond(remoteHost));
     resumedBytesPerSecond = Math.min(resumedBytesPerSecond, rate);
     if (gapCount < TRUSTED_TRAIN_GAPS) {
       rate = presumedSlow ? Math.min(rate, UNMEASURED_BYTES_PER_SECOND / 2) : rate;
@@ -276,7 +280,10 @@ final class CongestionController {
 
   private double getBytesPerMicro() {
     return isMeasuring()
-        ? Math.max(resumedBytesPerSecond / shareCount, Math.min(unmeasuredBytesPerSecond, uplinkBytesPerSecond / shareCount)) / 1e6
+        ? Math.max(
+                resumedBytesPerSecond / shareCount,
+                Math.min(unmeasuredBytesPerSecond, uplinkBytesPerSecond / shareCount))
+            / 1e6
         : windowBytes / rtt.getSmoothedMicros() / shareCount;
   }
 

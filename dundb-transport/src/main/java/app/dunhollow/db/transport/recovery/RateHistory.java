@@ -29,7 +29,9 @@ final class RateHistory {
   /** Returns 0 if {@code peer} has no recent measurement at {@code remoteHost}. */
   synchronized double getStartBytesPerSecond(MachineId peer, Object remoteHost, long nowMicros) {
     Entry entry = entries.get(peer);
-    return entry != null && nowMicros < entry.expiryMicros() && entry.remoteHost().equals(remoteHost)
+    return entry != null
+            && nowMicros < entry.expiryMicros()
+            && entry.remoteHost().equals(remoteHost)
         ? entry.bytesPerSecond() / 2
         : 0;
   }

@@ -1,8 +1,8 @@
 package app.dunhollow.db.transport.recovery;
-import app.dunhollow.db.core.id.MachineId;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.transport.path.NetworkPath;
 import app.dunhollow.db.transport.wire.Ack;
@@ -47,7 +47,11 @@ public final class ReliableSender {
   private long acknowledgedBytes;
 
   public ReliableSender(
-      MachineId peer, SegmentSource source, RttEstimator rtt, SharedBottlenecks bottlenecks, long nowMicros) {
+      MachineId peer,
+      SegmentSource source,
+      RttEstimator rtt,
+      SharedBottlenecks bottlenecks,
+      long nowMicros) {
     this.peer = peer;
     this.source = source;
     this.rtt = rtt;
@@ -187,10 +191,7 @@ public final class ReliableSender {
       }
     }
     if (dataPath != null && ack.getTrainGapCount() > 0) {
-      congestion.recordTrainReport(
-          ack,
-          dataPath.getChannel().getRemoteHost(),
-          nowMicros);
+      congestion.recordTrainReport(ack, dataPath.getChannel().getRemoteHost(), nowMicros);
     }
     detectLosses(false, nowMicros);
     losses.restartWait(nowMicros);
