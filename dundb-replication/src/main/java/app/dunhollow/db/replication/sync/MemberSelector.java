@@ -92,7 +92,8 @@ final class MemberSelector {
     }
     List<Candidate> selected = Candidate.listOf(listLikelyUpstreams(upstream), DialPriority.NORMAL);
     searchPostponed = canAwaitSearchOfOthers();
-    if (searchPostponed && upstream != null) {
+    if (searchPostponed
+        && (upstream != null || context.state.getMembership().getHosts().isEmpty())) {
       searchEndMillis.clear();
       return selected;
     }
@@ -128,8 +129,9 @@ final class MemberSelector {
 
   /**
    * A member whose log differs is not idle or was in another tree, so it dials this device.
-   * Otherwise each idle group would answer every short outage with a dial to every member. A device
-   * that finds no upstream still dials its sample, because the members below a host dial nobody.
+   * Otherwise each idle group would answer every short outage with a dial to every member. In a
+   * hosted group, a device that finds no upstream still dials its sample, because the members below
+   * a host dial nobody.
    */
   private boolean canAwaitSearchOfOthers() {
     return context.holdings.wasIdleAt(context.getNowMillis())
