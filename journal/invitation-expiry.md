@@ -33,7 +33,7 @@ conclude that they had lost the count of a limited invitation.
   lag; it now errs by 5 s towards refusing. And an invitation that named one of three present hosts never reached a
   majority, so a refusal now follows the list of hosts.
 - A drained host got no clock readings, so it forwarded a slow inviter's invitation ahead of the correction (seed 518118). Every
-  caller now gets the time.
+  caller now gets the time. The last readings of replaced hosts stayed in the median for good (seed 603274).
 
 ## What remains
 

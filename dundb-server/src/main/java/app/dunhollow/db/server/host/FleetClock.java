@@ -2,6 +2,7 @@ package app.dunhollow.db.server.host;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Clock;
+import app.dunhollow.db.replication.fleet.HostList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -9,7 +10,10 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The median of the clocks of this host and of those that have answered its polls. Thread-safe. */
+/**
+ * The median of the clocks of this host and of the listed hosts that have answered its polls.
+ * Thread-safe.
+ */
 final class FleetClock {
   /** Clocks within this distance agree. It covers the delay of a poll's response. */
   private static final long TOLERANCE_MILLIS = 5_000;
@@ -25,8 +29,9 @@ final class FleetClock {
     this.clock = clock;
   }
 
-  synchronized void recordTime(MachineId peer, long wallMillis) {
+  synchronized void recordTime(MachineId peer, long wallMillis, HostList hostList) {
     peerOffsets.put(peer, wallMillis - clock.getMonotonicMillis());
+    peerOffsets.keySet().removeIf(host -> !hostList.containsHost(host));
     List<Long> offsets = new ArrayList<>(peerOffsets.values());
     offsets.add(getOwnOffsetMillis());
     Collections.sort(offsets);

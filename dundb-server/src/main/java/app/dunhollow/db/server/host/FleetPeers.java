@@ -206,7 +206,7 @@ final class FleetPeers {
       return;
     }
     if (response.hasWallMillis()) {
-      policy.getFleetClock().recordTime(peer, response.getWallMillis());
+      policy.getFleetClock().recordTime(peer, response.getWallMillis(), policy.getHostList());
     }
     FleetResponse last = lastResponses.put(peer, response);
     pollPeer(peer);

@@ -138,6 +138,42 @@ class InvitationExpiryTest {
     fleet.waitUntil(() -> joiner.replica.getStatus().state() == JoinState.REJECTED);
   }
 
+  @Test
+  void slowInviterGetsTheTimeFromADrainedHost() {
+    VirtualHost drained = fleet.createHost("drained");
+    HostList oldList = HostList.create(fleet.operator, 1, List.of(drained.entry), List.of());
+    fleet.signHostList(hosts);
+    drained.start();
+    fleet.sendHostList(fleet.operator, fleet.hostList, hosts.get(0));
+    fleet.scheduler.advanceTime(15_000);
+    VirtualDevice inviter =
+        VirtualDevice.found(fleet, fleet.credential.withHostList(oldList), "first");
+    inviter.clock.offsetMillis = -HOUR_MILLIS;
+    inviter.createInvitation(FIFTEEN_MINUTES);
+    hosts.forEach(host -> fleet.network.cutLinks(inviter.transport, host.transport));
+
+    fleet.scheduler.advanceTime(1_000);
+
+    assertThat(inviter.replica.getMembership().getInvitations())
+        .hasSize(2)
+        .allMatch(invitation -> invitation.expiresAtMillis() > fleet.scheduler.getWallMillis());
+  }
+
+  @Test
+  void clocksOfReplacedHostsDoNotCount() {
+    hosts.forEach(host -> host.clock.offsetMillis = -HOUR_MILLIS);
+    founder.createInvitation(new InvitationOptions(Role.WRITER, MINUTE_MILLIS, 0, false));
+    stopFounder();
+    fleet.scheduler.advanceTime(15_000);
+    List<VirtualHost> added = List.of(fleet.createHost("host-3"), fleet.createHost("host-4"));
+    fleet.signHostList(List.of(hosts.get(0), added.get(0), added.get(1)));
+    added.forEach(VirtualHost::start);
+    fleet.sendHostList(fleet.operator, fleet.hostList, hosts.get(0));
+    fleet.scheduler.advanceTime(MINUTE_MILLIS);
+
+    assertJoinExpires();
+  }
+
   private void stopFounder() {
     founder.awaitReplicated();
     fleet.scheduler.advanceTime(1_000);
