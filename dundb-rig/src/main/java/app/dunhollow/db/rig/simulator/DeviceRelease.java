@@ -10,6 +10,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Random;
@@ -22,6 +23,9 @@ final class DeviceRelease {
 
   /** The writes whose successors this device showed before it could read their format. */
   final Set<Write> overtakenWrites = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** A release can read the format that it writes. */
+  final Set<ByteString> ownInvalidHeaders = new HashSet<>();
 
   private final SimulatedDevice device;
 
@@ -89,7 +93,7 @@ final class DeviceRelease {
   }
 
   private ByteString convertHeader(ByteString header) {
-    return isUnknown(header)
+    return !ownInvalidHeaders.contains(header) && isUnknown(header)
         ? HeaderChunk.newBuilder().setFormatVersion(UNKNOWN_FORMAT).build().toByteString()
         : header;
   }

@@ -24,9 +24,12 @@ record InvalidSnapshotSource(SnapshotSource source, Random random, SimulatedDevi
   public ByteString writeChunks(Consumer<ByteString> sink) {
     device.world.trace.logEvent(device + " builds an invalid snapshot");
     device.world.trace.countState(RareState.INVALID_SNAPSHOT_BUILT);
-    return random.nextBoolean()
-        ? source.writeChunks(chunk -> {})
-        : changeDigest(source.writeChunks(sink));
+    ByteString header =
+        random.nextBoolean()
+            ? source.writeChunks(chunk -> {})
+            : changeDigest(source.writeChunks(sink));
+    device.release.ownInvalidHeaders.add(header);
+    return header;
   }
 
   @Override

@@ -39,7 +39,9 @@ final class QuiescenceCheck {
               .flatMap(group -> group.getDevices().stream())
               .filter(QuiescenceCheck::mustFinishJoin)
               .toList();
-      if (addedCommits == 0
+      // A dial that is still within the promised time causes neither commits nor messages.
+      if (elapsedMillis >= HealBudget.PROMISED_MILLIS
+          && addedCommits == 0
           && addedBytes == 0
           && joiners.isEmpty()
           && interruptionCount == world.trace.getCount(RareState.SESSION_INTERRUPTED)) {
