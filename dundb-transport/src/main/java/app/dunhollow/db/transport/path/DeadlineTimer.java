@@ -8,6 +8,8 @@ import app.dunhollow.db.core.runtime.Environment;
  * task may run early and must request its next time itself. Callers hold the lock.
  */
 public final class DeadlineTimer {
+  private static final long RESOLUTION_MICROS = 1_000;
+
   private final Environment environment;
   private final Object lock;
   private final Runnable task;
@@ -37,6 +39,14 @@ public final class DeadlineTimer {
         environment
             .scheduler()
             .schedule(Math.max(0, delayMillis), () -> runTask(expectedGeneration));
+  }
+
+  /** Also postpones the task, because an obsolete deadline would wake a thread. */
+  public void moveTo(long timeMicros) {
+    if (timeMicros - RESOLUTION_MICROS > deadlineMicros) {
+      cancel();
+    }
+    runAt(timeMicros);
   }
 
   public void cancel() {

@@ -261,10 +261,7 @@ final class Session implements PathFinder.Listener {
       dueMicros = Math.min(dueMicros, exchange.sendPayloads(updateTask, nowMicros));
     }
     dueMicros = Math.min(dueMicros, Math.min(ackMicros, sender.getDueMicros()));
-    if (!context.policy().isForeground()) {
-      timer.cancel(); // An obsolete deadline would wake the device.
-    }
-    timer.runAt(
+    timer.moveTo(
         sender.getOverdueMicros() > nowMicros
             ? Math.min(dueMicros, sender.getOverdueMicros())
             : dueMicros);
