@@ -9,6 +9,7 @@ import app.dunhollow.db.server.command.ServerCommand;
 import app.dunhollow.db.server.fleet.FleetFiles;
 import app.dunhollow.db.server.host.Host;
 import app.dunhollow.db.server.host.HostOptions;
+import app.dunhollow.db.server.host.LinuxSegmentationOffload;
 import app.dunhollow.db.server.metrics.MetricsServer;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.nio.file.Path;
@@ -64,6 +65,7 @@ public final class HostCommand extends ServerCommand {
             listenAddress == null ? null : Address.parse(listenAddress),
             proxy.getUri());
     SignatureCache.setSlotCount(SIGNATURE_CACHE_SLOT_COUNT);
+    LinuxSegmentationOffload.installInBackground();
     Host host = closeOnStop(new Host(options));
     var unused = host.whenFailed().thenAccept(this::stopWithFailure);
     String addresses = "listen=" + host.getListenAddress().getServerUri().getAuthority();

@@ -124,6 +124,10 @@ public final class HostList {
     return body.getVersion();
   }
 
+  public int getHostCount() {
+    return body.getHostsCount();
+  }
+
   public List<FleetHost> getHosts() {
     return body.getHostsList().stream().map(HostList::decodeHost).collect(toList());
   }

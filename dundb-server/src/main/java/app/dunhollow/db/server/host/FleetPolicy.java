@@ -157,7 +157,7 @@ final class FleetPolicy implements HostPolicy {
 
   @Override
   public @Nullable Long findClockOffsetMillis() {
-    return hostList.getHosts().size() == 1 ? Long.valueOf(0) : fleetClock.findOffsetMillis();
+    return hostList.getHostCount() == 1 ? Long.valueOf(0) : fleetClock.findOffsetMillis();
   }
 
   @Override

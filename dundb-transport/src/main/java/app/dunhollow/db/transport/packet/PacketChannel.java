@@ -1,5 +1,7 @@
 package app.dunhollow.db.transport.packet;
 
+import java.util.List;
+
 /**
  * An unauthenticated route for packets to one remote socket. Equal channels lead to the same one.
  * Methods are thread-safe and never block, and no listener is called from within one of them.
@@ -16,6 +18,11 @@ public interface PacketChannel {
 
   /** Queues or discards {@code packet}, which the caller must not modify afterward. */
   void sendPacket(byte[] packet);
+
+  /** Like {@link #sendPacket} for each of {@code packets}, possibly with fewer system calls. */
+  default void sendPackets(List<byte[]> packets) {
+    packets.forEach(this::sendPacket);
+  }
 
   /** Returns whether TCP carries the packets all the way, and so controls their rate. */
   boolean isReliable();

@@ -17,6 +17,11 @@ public final class AckTracker {
 
   private static final int PACKETS_PER_ACK = 16;
 
+  /** Within a paced transfer. Each acknowledgement wakes the sender; see journal/host-cpu.md. */
+  static final long PACED_DELAY_MICROS = 18_000;
+
+  private static final int PACED_PACKETS_PER_ACK = 48;
+
   /** The sender waits for the train's rate, so several acknowledgements carry it. */
   private static final int TRAIN_PACKETS_PER_ACK = 8;
 
@@ -53,16 +58,20 @@ public final class AckTracker {
     return rangesByStart.higherKey(number) == null;
   }
 
-  /** Records a packet that is not a duplicate. */
-  public void recordPacket(long number, Packet packet, int packetBytes, long nowMicros) {
+  /** Records a packet that is not a duplicate; {@code overUdp} unless a TCP leg has carried it. */
+  public void recordPacket(
+      long number, Packet packet, int packetBytes, boolean overUdp, long nowMicros) {
     addNumber(number);
     limitRanges(packet.getDrained() ? MAX_IDLE_RANGES : MAX_RANGES);
     trainMeter.recordPacket(number, packet.getTrain(), packetBytes, nowMicros);
     if (packet.getPing() || packet.getSegmentsCount() > 0 || packet.hasRepair()) {
       timedPacket = number;
       timedMicros = nowMicros;
-      boolean due = ++pendingCount >= (packet.getTrain() ? TRAIN_PACKETS_PER_ACK : PACKETS_PER_ACK);
-      dueMicros = Math.min(dueMicros, due ? nowMicros : nowMicros + MAX_DELAY_MICROS);
+      boolean paced = overUdp && packet.getMore() && !packet.getTrain();
+      int unpacedCount = packet.getTrain() ? TRAIN_PACKETS_PER_ACK : PACKETS_PER_ACK;
+      boolean due = ++pendingCount >= (paced ? PACED_PACKETS_PER_ACK : unpacedCount);
+      long delayMicros = paced ? PACED_DELAY_MICROS : MAX_DELAY_MICROS;
+      dueMicros = Math.min(dueMicros, due ? nowMicros : nowMicros + delayMicros);
     }
   }
 

@@ -51,8 +51,10 @@ final class CongestionController {
   private static final double HEAVY_LOSS_RATE = 0.08;
   private static final double LOSS_SAMPLE_WEIGHT = 1.0 / 64;
 
-  /** Each wake-up costs a host as much as several packets. */
-  private static final long PACING_INTERVAL_MICROS = 8_000;
+  /**
+   * Exceeds the interval between acknowledgements, so that each releases a burst without a timer.
+   */
+  private static final long PACING_INTERVAL_MICROS = AckTracker.PACED_DELAY_MICROS * 4 / 3;
 
   private final MachineId peer;
   private final RttEstimator rtt;

@@ -76,7 +76,12 @@ final class PacketExchange {
       return; // Like a lost packet.
     }
     boolean newest = acks.isNewest(decoded.number());
-    acks.recordPacket(decoded.number(), packet, byteCount, nowMicros - channel.getQueueMicros());
+    acks.recordPacket(
+        decoded.number(),
+        packet,
+        byteCount,
+        !channel.isSourceValidated(),
+        nowMicros - channel.getQueueMicros());
     long previousToken = path.isActive() ? path.getToken() : 0;
     paths.recordPacket(channel, decoded.number(), packet, byteCount);
     boolean acknowledges =
@@ -108,13 +113,15 @@ final class PacketExchange {
    */
   long sendPayloads(Runnable onWritable, long nowMicros) {
     // A burst is encrypted first, so that a slow processor does not look like a slow network.
-    List<Runnable> burst = new ArrayList<>();
+    List<byte[]> burst = new ArrayList<>();
     long dueMicros = encodePayloads(burst, onWritable, nowMicros);
-    burst.forEach(Runnable::run);
+    if (!burst.isEmpty()) {
+      paths.getActivePaths().get(0).getChannel().sendPackets(burst);
+    }
     return dueMicros;
   }
 
-  private long encodePayloads(List<Runnable> burst, Runnable onWritable, long nowMicros) {
+  private long encodePayloads(List<byte[]> burst, Runnable onWritable, long nowMicros) {
     long dueMicros =
         paths.getActivePaths().size() > 1 ? sender.repeatDelayedPackets(nowMicros) : Long.MAX_VALUE;
     boolean followsPayload = false;
@@ -138,10 +145,10 @@ final class PacketExchange {
         addAck(packet, nowMicros);
       }
       byte[] encoded = encodePacket(path, packet, true, nowMicros);
-      if (path.isReliable()) {
+      if (path.isReliable() || paths.getActivePaths().size() > 1) {
         path.sendPacket(encoded);
       } else if (path.chargeBytes(encoded.length)) {
-        burst.add(() -> path.getChannel().sendPacket(encoded));
+        burst.add(encoded);
       }
       followsPayload = true;
     }

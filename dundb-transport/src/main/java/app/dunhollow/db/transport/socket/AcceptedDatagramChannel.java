@@ -1,25 +1,20 @@
 package app.dunhollow.db.transport.socket;
 
 import app.dunhollow.db.transport.packet.PacketChannel;
-import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
-import java.nio.channels.DatagramChannel;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.List;
 
 /** One remote address of a listening UDP socket. */
-record AcceptedDatagramChannel(DatagramReader reader, InetSocketAddress address)
+record AcceptedDatagramChannel(DatagramWriter writer, InetSocketAddress address)
     implements PacketChannel {
-  private static final Logger LOG = LoggerFactory.getLogger(AcceptedDatagramChannel.class);
-
   @Override
   public void sendPacket(byte[] packet) {
-    try {
-      ((DatagramChannel) reader.selectableChannel()).send(ByteBuffer.wrap(packet), address);
-    } catch (IOException e) {
-      LOG.debug("Discarded a datagram: address={}", address, e);
-    }
+    writer.sendPackets(address, List.of(packet));
+  }
+
+  @Override
+  public void sendPackets(List<byte[]> packets) {
+    writer.sendPackets(address, packets);
   }
 
   @Override
@@ -34,7 +29,7 @@ record AcceptedDatagramChannel(DatagramReader reader, InetSocketAddress address)
 
   @Override
   public long getQueueMicros() {
-    return reader.getQueueMicros();
+    return DatagramReader.getQueueMicros();
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -37,23 +38,29 @@ final class DatagramReader extends NioSelectableChannelIoHandle<DatagramChannel>
   private static final ThreadLocal<ByteBuffer> BUFFER =
       ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(1_500));
 
+  /** When the datagram that a thread is handling was read. */
+  private static final ThreadLocal<Long> READ_NANOS = ThreadLocal.withInitial(System::nanoTime);
+
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Datagram(InetSocketAddress source, byte[] packet, long readNanos) {}
 
   private final Queue<Datagram> datagrams = new ArrayDeque<>(2);
   private final EventLoop loop;
+  private final DatagramDispatcher dispatcher;
   private final BiConsumer<InetSocketAddress, byte[]> onPacket;
   private final Consumer<IOException> onFailure;
   private @Nullable IoRegistration registration;
-  private long readNanos;
 
+  /** {@code onPacket} runs on one of {@code otherLoops} while {@code loop} has a backlog. */
   DatagramReader(
       DatagramChannel socket,
       EventLoop loop,
+      List<EventLoop> otherLoops,
       BiConsumer<InetSocketAddress, byte[]> onPacket,
       Consumer<IOException> onFailure) {
     super(socket);
     this.loop = loop;
+    dispatcher = new DatagramDispatcher(otherLoops);
     this.onPacket = onPacket;
     this.onFailure = onFailure;
   }
@@ -85,8 +92,8 @@ final class DatagramReader extends NioSelectableChannelIoHandle<DatagramChannel>
     }
   }
 
-  long getQueueMicros() {
-    return TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - readNanos);
+  static long getQueueMicros() {
+    return TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - READ_NANOS.get());
   }
 
   /** Reads ahead of the listener, so that a slow one does not look like a slow network. */
@@ -98,17 +105,23 @@ final class DatagramReader extends NioSelectableChannelIoHandle<DatagramChannel>
     } catch (IOException e) {
       failure = e;
     }
-    for (Datagram datagram = datagrams.poll(); datagram != null; datagram = datagrams.poll()) {
-      readNanos = datagram.readNanos();
-      try {
-        onPacket.accept(datagram.source(), datagram.packet());
-      } catch (RuntimeException e) {
-        // The event loop would sleep for a second.
-        LOG.error("Cannot handle a datagram", e);
-      }
+    int batchSize = datagrams.size();
+    while (!datagrams.isEmpty()) {
+      Datagram datagram = datagrams.remove();
+      dispatcher.dispatchDatagram(datagram.source(), batchSize, () -> handleDatagram(datagram));
     }
     if (failure != null) {
       onFailure.accept(failure);
+    }
+  }
+
+  private void handleDatagram(Datagram datagram) {
+    READ_NANOS.set(datagram.readNanos());
+    try {
+      onPacket.accept(datagram.source(), datagram.packet());
+    } catch (RuntimeException e) {
+      // The event loop would sleep for a second.
+      LOG.error("Cannot handle a datagram", e);
     }
   }
 

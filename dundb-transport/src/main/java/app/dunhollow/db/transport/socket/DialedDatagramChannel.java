@@ -12,6 +12,7 @@ import java.net.PortUnreachableException;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.UnsupportedAddressTypeException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A UDP socket of its own, connected so that the kernel reports a closed port. */
@@ -41,7 +42,11 @@ final class DialedDatagramChannel implements PacketChannel {
       DatagramChannel opened = DatagramChannel.open();
       reader =
           new DatagramReader(
-              opened, loop, (source, packet) -> receivePacket(packet, onAnswer), this::abort);
+              opened,
+              loop,
+              List.of(),
+              (source, packet) -> receivePacket(packet, onAnswer),
+              this::abort);
       DatagramReader.configureSocket(opened);
       socket = opened.connect(address);
       reader.startReading();
@@ -84,7 +89,7 @@ final class DialedDatagramChannel implements PacketChannel {
 
   @Override
   public long getQueueMicros() {
-    return reader == null ? 0 : reader.getQueueMicros();
+    return DatagramReader.getQueueMicros();
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -23,6 +24,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectableChannel;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
@@ -44,6 +46,7 @@ public final class SocketServer implements AutoCloseable {
   private final ChannelGroup sockets;
   private final ListeningChannel serverChannel;
   private final DatagramReader datagrams;
+  private final DatagramWriter writer;
   private final Address address;
 
   /**
@@ -95,10 +98,15 @@ public final class SocketServer implements AutoCloseable {
                 });
     Binding binding = bindPort(listenAddress, socketAddress, bootstrap);
     serverChannel = binding.stream();
+    List<EventLoop> otherLoops = new ArrayList<>();
+    loops.forEach(loop -> otherLoops.add((EventLoop) loop));
+    otherLoops.remove(serverChannel.eventLoop());
+    writer = new DatagramWriter(binding.datagram());
     datagrams =
         new DatagramReader(
             binding.datagram(),
             serverChannel.eventLoop(),
+            otherLoops,
             (source, packet) -> listener.onPacket(getChannel(source), packet),
             failure ->
                 LOG.debug("Cannot read a datagram: listenAddress={}", listenAddress, failure));
@@ -150,12 +158,13 @@ public final class SocketServer implements AutoCloseable {
   public void close() {
     serverChannel.close().awaitUninterruptibly();
     sockets.close().awaitUninterruptibly();
+    writer.close();
     serverChannel.eventLoop().submit(datagrams::close).awaitUninterruptibly();
     serverChannel.awaitPortRelease(datagrams.selectableChannel());
   }
 
   private PacketChannel getChannel(InetSocketAddress source) {
-    return new AcceptedDatagramChannel(datagrams, source);
+    return new AcceptedDatagramChannel(writer, source);
   }
 
   /** With port 0, the port that TCP gets may be in use for UDP, so that takes several attempts. */

@@ -1,0 +1,67 @@
+package app.dunhollow.db.transport.socket;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
+import java.util.List;
+import java.util.concurrent.locks.StampedLock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes to a listening UDP socket, from any thread. */
+final class DatagramWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(DatagramWriter.class);
+
+  static volatile SegmentationOffload offload = (socket, target, packets) -> false;
+
+  /** After the close, the socket's descriptor may belong to another one. */
+  private final StampedLock closeLock = new StampedLock();
+
+  private final DatagramChannel socket;
+
+  DatagramWriter(DatagramChannel socket) {
+    this.socket = socket;
+  }
+
+  void sendPackets(InetSocketAddress target, List<byte[]> packets) {
+    long stamp = closeLock.tryReadLock();
+    if (stamp == 0) {
+      return;
+    }
+    try {
+      for (int startIndex = 0; startIndex < packets.size(); ) {
+        List<byte[]> batch = packets.subList(startIndex, findBatchEnd(packets, startIndex));
+        if (!offload.trySend(socket, target, batch)) {
+          for (byte[] packet : batch) {
+            socket.send(ByteBuffer.wrap(packet), target);
+          }
+        }
+        startIndex += batch.size();
+      }
+    } catch (IOException e) {
+      LOG.debug("Discarded datagrams: address={}", target, e);
+    } finally {
+      closeLock.unlockRead(stamp);
+    }
+  }
+
+  /** Waits for the running sends, and discards all later ones. Call it before the socket closes. */
+  synchronized void close() {
+    if (!closeLock.isWriteLocked()) {
+      long unused = closeLock.writeLock();
+    }
+  }
+
+  private static int findBatchEnd(List<byte[]> packets, int startIndex) {
+    int limitIndex = Math.min(packets.size(), startIndex + SegmentationOffload.MAX_PACKET_COUNT);
+    int packetBytes = packets.get(startIndex).length;
+    int endIndex = startIndex + 1;
+    while (endIndex < limitIndex
+        && packets.get(endIndex - 1).length == packetBytes
+        && packets.get(endIndex).length <= packetBytes) {
+      endIndex++;
+    }
+    return endIndex;
+  }
+}
