@@ -3,7 +3,6 @@ package app.dunhollow.db.cli.user;
 import app.dunhollow.db.Device;
 import app.dunhollow.db.cli.ApiUrlFile;
 import app.dunhollow.db.error.InvalidRequestException;
-import app.dunhollow.db.server.command.HttpThreads;
 import app.dunhollow.db.server.command.NetworkOptions;
 import app.dunhollow.db.server.node.ApiClient;
 import app.dunhollow.db.server.node.ApiServer;
@@ -65,8 +64,7 @@ final class DeviceSession implements AutoCloseable {
     Device device = network.createBuilder(dataDirectory, 0).open();
     ApiToken token = ApiToken.generate();
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    ApiServer server =
-        new ApiServer(address, HttpThreads.createEventLoops(), token, Map.of("", device));
+    ApiServer server = new ApiServer(address, token, Map.of("", device));
     return new DeviceSession(server.getLocalUrl(), token, new EmbeddedNode(device, server));
   }
 

@@ -7,7 +7,6 @@ import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.rig.cluster.ParentWatchdog;
 import app.dunhollow.db.rig.network.packet.NetworkNamespace;
 import app.dunhollow.db.server.command.HttpOption;
-import app.dunhollow.db.server.command.HttpThreads;
 import app.dunhollow.db.server.command.NetworkOptions;
 import app.dunhollow.db.server.command.ServerCommand;
 import app.dunhollow.db.server.node.ApiServer;
@@ -93,12 +92,7 @@ public final class DevicesCommand extends ServerCommand {
                   .callInside(() -> PrivateEventLoops.openResource(builder::open)));
     }
     ApiServer server =
-        closeOnStop(
-            new ApiServer(
-                address,
-                HttpThreads.createEventLoops(),
-                ApiToken.loadOrCreate(dataDirectory),
-                devicesByPrefix));
+        closeOnStop(new ApiServer(address, ApiToken.loadOrCreate(dataDirectory), devicesByPrefix));
     return "http=" + server.getAddress() + " devices=" + deviceCount;
   }
 }

@@ -1,7 +1,6 @@
 package app.dunhollow.db.rig.sqlbench;
 
 import app.dunhollow.db.rig.cluster.DeviceClient;
-import app.dunhollow.db.server.command.HttpThreads;
 import app.dunhollow.db.server.node.ApiServer;
 import app.dunhollow.db.server.node.ApiToken;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -23,7 +22,6 @@ final class HttpTarget extends JavaTarget {
     server =
         new ApiServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            HttpThreads.createEventLoops(),
             token,
             Map.of("", getDevice()));
     client = new DeviceClient("http://" + server.getAddress(), token.getSecret());

@@ -4,16 +4,34 @@ import app.dunhollow.db.Device;
 import app.dunhollow.db.Group;
 import app.dunhollow.db.server.node.http.HttpServer;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
 
 /** The HTTP API of one or more devices: a thin layer over {@link Device} and {@link Group}. */
 public final class ApiServer implements AutoCloseable {
+  public static final int NETWORK_THREAD_COUNT = 2;
+  public static final String NETWORK_THREAD_NAME = "dundb-http";
+
   private final WorkerPools pools = new WorkerPools();
   private final HttpServer server;
   private final ApiToken token;
+
+  /** Uses Netty's plain event loops, which wake once a second. */
+  public ApiServer(InetSocketAddress address, ApiToken token, Map<String, Device> devicesByPrefix) {
+    this(
+        address,
+        new MultiThreadIoEventLoopGroup(
+            NETWORK_THREAD_COUNT,
+            new DefaultThreadFactory(NETWORK_THREAD_NAME, true),
+            NioIoHandler.newFactory()),
+        token,
+        devicesByPrefix);
+  }
 
   /**
    * Starts to serve at {@code address}, whose port may be 0.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.Device;
 import app.dunhollow.db.Group;
-import app.dunhollow.db.server.command.HttpThreads;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -62,7 +61,6 @@ abstract class ApiFixture {
     server =
         new ApiServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            HttpThreads.createEventLoops(),
             new ApiToken(TOKEN),
             Map.of("", founder, SECOND, second));
     group = founder.createGroup("test", List.of(NOTES_TABLE));
