@@ -103,6 +103,28 @@ class SnapshotInstallationTest {
   }
 
   @Test
+  void anotherWriterSuppliesTheCommitsThatTheUpstreamCannot() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine member = group.addMember();
+    TestMachine admin = group.addMember(group.founder, Role.ADMIN);
+    member.powerOff();
+    admin.disk.buildsInvalidSnapshots = true;
+    loadRows(group);
+    group.founder.restartWith(new TestDisk());
+    group.founder.disk.acceptsInvalidSnapshots = true;
+    group.founder.replica.join(admin.createInvitation());
+    group.assertWithin(10_000, group.founder::isWritable);
+    member.start();
+    group.partition(List.of(member), List.of(admin));
+    group.waitUntilQuiet();
+    assertThat(member.getStatus().lastError().code()).isEqualTo("INVALID_SNAPSHOT");
+
+    group.network.healAllLinks();
+
+    group.assertConvergence(30_000, List.of(admin, member));
+  }
+
+  @Test
   void laterSnapshotFromAnotherPeerClearsTheError() {
     TestGroup group = new TestGroup(0, 50);
     TestMachine member = group.addMember();

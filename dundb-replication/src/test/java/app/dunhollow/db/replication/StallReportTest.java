@@ -137,4 +137,21 @@ class StallReportTest {
     assertThat(device.getStatus().lastError().code()).isEqualTo(expectedCode);
     assertThat(device.getStatus().lastError().message()).contains(expectedText);
   }
+
+  @Test
+  void donorWithoutTheInvitationParksADeviceThatIsAlreadyAMember() {
+    TestGroup group = new TestGroup(1, 50);
+    TestMachine member = group.addMember();
+    group.network.isolateMachine(group.founder.transport);
+    member.restartWith(new TestDisk());
+
+    member.replica.join(group.founder.createInvitation());
+    group.waitUntilQuiet();
+    group.waitUntilQuiet();
+
+    assertThat(member.disk.getRows()).isEmpty();
+    assertThat(member.getStatus().lastError().message()).contains("lacks the invitation's record");
+    group.network.healAllLinks();
+    group.assertWithin(10_000, member::isWritable);
+  }
 }
