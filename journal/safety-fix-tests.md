@@ -25,6 +25,7 @@ tests of `dundb-tables` use `GroupDatabase`, and `ModifiedPeerTest` has to forge
 | No commit from a refused peer before the founder's first (27677) | `FormerWriterTest.noCommitIsVisibleWithoutTheFoundersFirst` |
 | The gate waits for an unreadable item (11063) | `UnreadableItemTest.gateWaitsForACommitThatIsCorruptWhenItsKeyArrives` |
 | The gate counts the inviter's commits (2251) | `JoinTest.donorThatHoldsTheInvitationAheadOfItsCommitsDoesNotOpenTheGate` |
+| A donor without the invitation parks a member (1092) | `StallReportTest.donorWithoutTheInvitationParksADeviceThatIsAlreadyAMember` |
 | A device with several grants gets keys directly (771) | `KeyRotationTest.backupFromBeforeASecondInvitationGetsTheNewKey` |
 | So does one that presents another invitation (947) | `KeyRotationTest.erasedMemberThatPresentsAnOlderInvitationGetsTheNewKey` |
 | A device that a removed admin admitted is told (1143) | `RemovalTest.deviceThatARemovedAdminAdmittedIsTold` |
@@ -103,6 +104,7 @@ tests of `dundb-tables` use `GroupDatabase`, and `ModifiedPeerTest` has to forge
 | --- | --- |
 | An `Error` discards the unflushed changes | `LogRecoveryTest.commitThatExhaustsTheHeapIsReceivedAgain` |
 | `forget` requires that the hosts hold forwarded writes | `HostedGroupTest.memberCannotForgetAnotherMembersWriteThatTheHostsLack` |
+| A host's failed write is fatal | `RocksDbEngineTest.ioErrorIsFatalBecauseLaterCommitsFailToo` |
 | Import refuses text that is not UTF-8 | `ImportExportTest.importRefusesTextThatIsNotUtf8` |
 | `syncOnce` waits for unsent commits after `leave` | `MemberManagementTest.syncAfterADepartureWaitsForTheUnsentWrites` |
 | An index has at most 30 terms | `SchemaEvolutionTest.indexWhoseEntriesCouldFailAMergeIsRefused` |
@@ -116,12 +118,13 @@ tests of `dundb-tables` use `GroupDatabase`, and `ModifiedPeerTest` has to forge
 
 ## What failed
 
-| Fix | Why no test fails without it |
-| --- | --- |
-| Accepted commits bypass an upstream that is a reader (1370) | `acceptedCommitBypassesAnUpstreamThatIsAReader` passes either way, in three variants. The commit has another route, which was not identified. |
-| Adjacent corrupt entries are repaired in log order (6156) | `adjacentCorruptCommitsAreFetchedAgain` also passes in reverse order. |
+Three fixes had no test that failed without them, because later mechanisms prevent the same faults.
 
-A donor's parking of a member whose invitation it lacks (1092), and a host's exit after a failed fsync, were not disabled.
+| Fix | Result |
+| --- | --- |
+| A rebuilding reader sends nothing (2251) | Deleted. The gate counts the inviter's commits, which has its test above. |
+| Accepted commits bypass an upstream that is a reader (1370) | Readers now rank last, and passive sessions carry a backlog after a reconnect. `acceptedCommitBypassesAnUpstreamThatIsAReader` fails without all three. The rule also serves an upstream with an invalid snapshot: `anotherWriterSuppliesTheCommitsThatTheUpstreamCannot` fails without it and the passive route. |
+| Adjacent corrupt entries are repaired in log order (6156) | Requests are now repeated, so the order only saves time. `adjacentCorruptCommitsAreFetchedAgain` checks the outcome. |
 
 - The existing test for seed 1752 passed without its fix: it ended before the recovery had begun. It now continues.
 - The first test for seed 6024 passed without its fix too. The fault shows only in that a later write never arrives.

@@ -65,7 +65,7 @@ Only the last option was built.
 | --- | --- |
 | Install a snapshot of the other device | Either device can be the wrong one, and a merge cannot remove a row or change a value of equal version. |
 | Erase the log, and sync again | The peer can send the same snapshot, and `replicated` does not prove that it still has the entries. A write in between precedes its own dependencies in the log. |
-| Follow the parent hashes with `RepairRequest` | One round trip per commit. |
+| Follow the parent hashes with requests for single entries | One round trip per commit. |
 | **Download the commits beside the log, and then exchange them for the snapshot** | Chosen. Nothing changes until the last one is stored. The exchange is the [rewrite](late-entries.md#a-reader-that-holds-a-refused-commit) that a reader uses. |
 
 The correct device downloads too, once, since its log then has no snapshot. Both thereby store commits with values that
@@ -81,6 +81,7 @@ the other digests stopped at the host, so a wrong author of the next snapshot ne
 | Append the placeholder before the replay | The replay marked it as unapplied, so the device truncated its log and never sent its rows. | Append it afterward. |
 | Verify the schema after the vocabulary's scan | Simulator seed 188: that scan failed first, without a report of damage. | Verify it first. |
 | Drop the temporary triggers after the replacement | Seed 400397: SQLite lists a trigger whose table is gone, but cannot drop it. | A change of `temp_store` discards the whole temporary schema. |
+| Reload one second after a failure | Seed 516678: a flush that was already queued reloaded the damaged file before its rebuild. | The failure drops that flush. |
 
 ## Lost files and a full disk
 
