@@ -7,6 +7,7 @@ import app.dunhollow.db.transport.noise.Handshaker;
 import app.dunhollow.db.transport.packet.Failures;
 import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.path.ChannelSearch;
+import app.dunhollow.db.transport.path.DeadlineTimer;
 import app.dunhollow.db.transport.recovery.RttEstimator;
 import app.dunhollow.db.transport.stream.MultiplexedStream;
 import app.dunhollow.db.transport.stream.PeerContext;
@@ -40,6 +41,9 @@ final class Dial implements ChannelSearch.Owner {
 
   private static final int MAX_CANCELLED_STREAM_COUNT = 256;
 
+  /** Lets a datagram reach the responder first, despite jitter and its choice of threads. */
+  private static final long CONNECTION_DELAY_MICROS = 20_000;
+
   private record PendingStream(
       MultiplexedStream stream,
       DialPriority priority,
@@ -57,6 +61,8 @@ final class Dial implements ChannelSearch.Owner {
   private final List<Long> cancelledIds = new ArrayList<>();
 
   private final Map<PacketChannel, Long> firstProbeMicros = new WeakHashMap<>();
+  private final Set<PacketChannel> delayedConnections = new LinkedHashSet<>(0);
+  private final DeadlineTimer connectionTimer;
   private final long startMicros;
   private @Nullable InitiationWriter writer;
   private long nextStreamId = 1;
@@ -67,6 +73,8 @@ final class Dial implements ChannelSearch.Owner {
     this.peer = peer;
     this.onEnd = onEnd;
     startMicros = context.getNowMicros();
+    connectionTimer =
+        new DeadlineTimer(context.getEnvironment(), peer, this::probeDelayedConnections);
     search =
         new ChannelSearch(peer, context.policy(), context.network().getDialer(peer.id()), this);
   }
@@ -103,8 +111,43 @@ final class Dial implements ChannelSearch.Owner {
     onEnd.accept(null);
   }
 
+  /**
+   * The kernel repeats the SYNs of an outage, so a connection can open before the next datagram is
+   * due. The responder answers on the first path, and a backlog would then pay for slow start.
+   */
   @Override
   public void sendProbe(PacketChannel channel) {
+    PacketChannel datagrams =
+        channel.isSourceValidated() && !search.isFirstRound() && getPriority() == DialPriority.HIGH
+            ? findCheaperDatagramChannel(channel)
+            : null;
+    if (datagrams == null) {
+      sendFlight(channel);
+      return;
+    }
+    if (delayedConnections.isEmpty()) {
+      sendFlight(datagrams);
+    }
+    delayedConnections.add(channel);
+    connectionTimer.runAfter(CONNECTION_DELAY_MICROS);
+  }
+
+  private @Nullable PacketChannel findCheaperDatagramChannel(PacketChannel connection) {
+    return search.listOpenChannels().stream()
+        .filter(other -> !other.isSourceValidated() && other.getCost() < connection.getCost())
+        .reduce((earlier, later) -> later)
+        .orElse(null);
+  }
+
+  private void probeDelayedConnections() {
+    if (!streamsById.isEmpty()) {
+      delayedConnections.retainAll(search.listOpenChannels());
+      delayedConnections.forEach(this::sendFlight);
+    }
+    delayedConnections.clear();
+  }
+
+  private void sendFlight(PacketChannel channel) {
     try {
       if (writer == null) {
         writer =

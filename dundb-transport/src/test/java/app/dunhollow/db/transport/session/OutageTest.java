@@ -3,6 +3,7 @@ package app.dunhollow.db.transport.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.net.DialPriority;
+import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.virtual.VirtualLink;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,6 +72,25 @@ class OutageTest extends SlowLinkFixture {
     scheduler.advanceTime(delayMillis + 500);
     assertThat(server.transport.getSocketCount() - initialSocketCount >= 10)
         .isEqualTo(expectsParallelConnections);
+  }
+
+  @Test
+  void backlogUsesUdpAlthoughASynIsTheFirstPacketAfterTheOutage() {
+    virtualNetwork.setDefaultDelayMillis(50);
+    RecordedStream redialed = redialDuringOutage(10_000);
+    VirtualLink uplink = getLink(client, server);
+    uplink.blockDatagramsAfter(0);
+    virtualNetwork.healAllLinks();
+    long initialDialCount = client.transport.getDialCount();
+    waitUntil(() -> client.transport.getDialCount() > initialDialCount, 10_000);
+    scheduler.advanceTime(10);
+    uplink.blockDatagramsAfter(Long.MAX_VALUE);
+    List<PacketChannel> arrivalChannels = new ArrayList<>();
+    client.packets.firewall = arrivalChannels::add;
+
+    waitUntil(() -> redialed.receivedBytes == BACKLOG_BYTES, 200);
+
+    assertThat(arrivalChannels).noneMatch(PacketChannel::isReliable);
   }
 
   @Test
