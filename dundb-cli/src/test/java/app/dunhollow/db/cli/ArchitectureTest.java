@@ -2,6 +2,7 @@ package app.dunhollow.db.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -60,6 +61,15 @@ class ArchitectureTest {
         "java.sql..",
         "java.nio.file..",
         "java.nio.channels..");
+  }
+
+  @Test
+  void packagesOfReplicationHaveNoCycle() {
+    slices()
+        .matching(ROOT + ".(**)")
+        .should()
+        .beFreeOfCycles()
+        .check(CLASSES.that(JavaClass.Predicates.resideInAnyPackage(toPatterns("replication"))));
   }
 
   @Test

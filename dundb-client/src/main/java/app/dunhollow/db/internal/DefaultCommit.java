@@ -7,7 +7,7 @@ import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.error.PermissionDeniedException;
 import app.dunhollow.db.internal.engine.CommitReceipt;
 import app.dunhollow.db.internal.events.StatusPublisher;
-import app.dunhollow.db.replication.Replica;
+import app.dunhollow.db.replication.engine.Replica;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

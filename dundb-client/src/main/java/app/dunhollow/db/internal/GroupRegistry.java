@@ -13,7 +13,7 @@ import app.dunhollow.db.internal.engine.GroupEngine;
 import app.dunhollow.db.internal.events.CallbackExecutors;
 import app.dunhollow.db.internal.files.GroupFiles;
 import app.dunhollow.db.replication.Machine;
-import app.dunhollow.db.replication.Replica;
+import app.dunhollow.db.replication.engine.Replica;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.membership.Founding;

@@ -13,7 +13,7 @@ import app.dunhollow.db.internal.engine.EngineListener;
 import app.dunhollow.db.internal.engine.GroupEngine;
 import app.dunhollow.db.internal.files.GroupFiles;
 import app.dunhollow.db.replication.Machine;
-import app.dunhollow.db.replication.ReplicaRouter;
+import app.dunhollow.db.replication.engine.ReplicaRouter;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.tables.storage.SqlErrors;

@@ -24,7 +24,7 @@ public interface HostPolicy {
   /**
    * Returns whether the group is not marked as unsettled, had an equal digest on all of {@code
    * otherHosts}, and those have been reachable without a restart since then. When that ends for a
-   * loaded group, the host calls {@link Replica#refreshHostPolicy}.
+   * loaded group, the host calls {@code Replica.refreshHostPolicy}.
    */
   default boolean isSettled(GroupId groupId, List<Endpoint> otherHosts) {
     return false;

@@ -4,7 +4,7 @@ import app.dunhollow.db.core.id.MachineId;
 import java.util.List;
 
 /**
- * The outcome of {@link Replica#syncWithHosts}.
+ * The outcome of {@code Replica.syncWithHosts}.
  *
  * @param hosts the group's present hosts; empty if the group is not stored here or failed to load
  * @param confirmedHosts the other hosts that have stored all that this host held at the request

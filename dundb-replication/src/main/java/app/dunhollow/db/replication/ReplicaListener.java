@@ -6,6 +6,6 @@ public interface ReplicaListener {
 
   default void onMembershipChanged() {}
 
-  /** A host's replica has no stream and no pending work; see {@link Replica#closeIfIdle}. */
+  /** A host's replica has no stream and no pending work; see {@code Replica.closeIfIdle}. */
   default void onIdle() {}
 }

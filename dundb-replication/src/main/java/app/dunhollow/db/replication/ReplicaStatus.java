@@ -32,7 +32,7 @@ public record ReplicaStatus(
   }
 
   /** Returns the status after {@code error} has closed all streams. */
-  ReplicaStatus withFailure(ReplicaError error) {
+  public ReplicaStatus withFailure(ReplicaError error) {
     return new ReplicaStatus(
         state,
         memberId,

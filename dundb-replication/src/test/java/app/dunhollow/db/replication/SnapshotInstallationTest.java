@@ -2,6 +2,7 @@ package app.dunhollow.db.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.replication.engine.Replica;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.store.RecordType;

@@ -6,6 +6,8 @@ import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.PeerNetwork;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.replication.engine.Replica;
+import app.dunhollow.db.replication.engine.ReplicaRouter;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.invitation.InvitationOptions;

@@ -9,7 +9,7 @@ import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.ConfirmedClock;
 import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.LocalCommit;
-import app.dunhollow.db.replication.Replica;
+import app.dunhollow.db.replication.engine.Replica;
 import app.dunhollow.db.tables.GroupDatabase;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.capture.ImportedRows;

@@ -14,7 +14,7 @@ import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.error.NotYetSyncedException;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.JoinState;
-import app.dunhollow.db.replication.Replica;
+import app.dunhollow.db.replication.engine.Replica;
 import app.dunhollow.db.tables.GroupDatabase;
 import app.dunhollow.db.tables.merge.TableChanges;
 import app.dunhollow.db.tables.merge.TableConflict;

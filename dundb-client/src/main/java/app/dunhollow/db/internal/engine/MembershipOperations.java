@@ -13,7 +13,7 @@ import app.dunhollow.db.error.NotYetSyncedException;
 import app.dunhollow.db.internal.Arguments;
 import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.Machine;
-import app.dunhollow.db.replication.Replica;
+import app.dunhollow.db.replication.engine.Replica;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.membership.InvitationView;
 import app.dunhollow.db.replication.membership.MemberView;

@@ -4,7 +4,7 @@ import app.dunhollow.db.error.BusyException;
 import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.error.StorageException;
-import app.dunhollow.db.replication.Replica;
+import app.dunhollow.db.replication.engine.Replica;
 import app.dunhollow.db.tables.GroupDatabase;
 import app.dunhollow.db.tables.storage.SearchIndexes;
 import java.util.HashSet;

@@ -14,7 +14,7 @@ import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.Machine;
-import app.dunhollow.db.replication.ReplicaRouter;
+import app.dunhollow.db.replication.engine.ReplicaRouter;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.MembershipEditor;

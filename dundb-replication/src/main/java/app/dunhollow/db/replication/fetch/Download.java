@@ -3,7 +3,7 @@ package app.dunhollow.db.replication.fetch;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.runtime.Cancellable;
-import app.dunhollow.db.replication.channel.Deadlines;
+import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.objects.ObjectSet;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -30,10 +30,10 @@ final class Download {
    * A working source keeps what it was asked for, and the nearest one gets the rest. What no
    * working source has is requested from all others.
    */
-  void assignObjects(Deadlines deadlines) {
-    long nowMillis = deadlines.getNowMillis();
+  void assignObjects(EventLoop loop) {
+    long nowMillis = loop.getNowMillis();
     BitSet missing = objects.listMissing();
-    sources.forEach(source -> source.updateProgress(missing, deadlines));
+    sources.forEach(source -> source.updateProgress(missing, loop));
     List<Source> working = new ArrayList<>(sources);
     working.removeIf(Source::isStalled);
     BitSet unassigned = limitToWindow(missing);
@@ -55,7 +55,7 @@ final class Download {
     for (Source source : sources) {
       BitSet share = shares.getOrDefault(source, new BitSet());
       share.or(unassigned);
-      source.setRequested(share, deadlines);
+      source.setRequested(share, loop);
     }
   }
 

@@ -2,7 +2,8 @@ package app.dunhollow.db.replication.fetch;
 
 import static java.util.Objects.requireNonNull;
 
-import app.dunhollow.db.replication.channel.Deadlines;
+import app.dunhollow.db.replication.channel.Channel;
+import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.objects.ObjectSet;
 import app.dunhollow.db.replication.proto.ObjectPurpose;
@@ -35,15 +36,15 @@ public final class FetchScheduler {
     default void onFailure() {}
   }
 
-  private final Deadlines deadlines;
+  private final EventLoop loop;
   private final Map<ObjectSetId, Download> downloads = new LinkedHashMap<>(0);
 
-  public FetchScheduler(Deadlines deadlines) {
-    this.deadlines = deadlines;
+  public FetchScheduler(EventLoop loop) {
+    this.loop = loop;
   }
 
   /** Tells {@code peer} that this machine needs nothing more of the set {@code id}. */
-  public static void declineOffer(FetchPeer peer, ObjectSetId id, ObjectPurpose purpose) {
+  public static void declineOffer(Channel peer, ObjectSetId id, ObjectPurpose purpose) {
     peer.sendMessage(
         SyncMessage.newBuilder()
             .setObjectRequest(
@@ -58,7 +59,7 @@ public final class FetchScheduler {
    */
   public void addSource(
       ObjectSet objects,
-      FetchPeer peer,
+      Channel peer,
       ObjectPurpose purpose,
       int pushedCount,
       boolean urgent,
@@ -74,19 +75,18 @@ public final class FetchScheduler {
     download.windowBytes =
         Math.max(download.windowBytes, urgent ? Long.MAX_VALUE : BACKGROUND_WINDOW_BYTES);
     download.sources.add(
-        new Source(
-            download.objects, peer, purpose, pushedCount, listener, deadlines.getNowMillis()));
+        new Source(download.objects, peer, purpose, pushedCount, listener, loop.getNowMillis()));
     finishIfDone(download);
   }
 
-  public boolean isSource(FetchPeer peer, ObjectSetId id) {
+  public boolean isSource(Channel peer, ObjectSetId id) {
     Download download = downloads.get(id);
     return download != null
         && download.sources.stream().anyMatch(source -> source.peer.equals(peer));
   }
 
   /** Ignores an object that arrives after its download has ended. */
-  public void handleReply(FetchPeer peer, ObjectReply reply) {
+  public void handleReply(Channel peer, ObjectReply reply) {
     if (!isSource(peer, reply.getSet())) {
       return;
     }
@@ -109,7 +109,7 @@ public final class FetchScheduler {
   }
 
   /** Tells {@code peer} to send no more of the set {@code id}. */
-  public void cancelSource(FetchPeer peer, ObjectSetId id, ObjectPurpose purpose) {
+  public void cancelSource(Channel peer, ObjectSetId id, ObjectPurpose purpose) {
     Download download = downloads.get(id);
     Predicate<Source> filter = source -> source.peer.equals(peer) && source.purpose == purpose;
     if (download != null) {
@@ -119,7 +119,7 @@ public final class FetchScheduler {
   }
 
   /** Ends the downloads of which {@code peer} is the only source. Their objects stay on disk. */
-  public void removePeer(FetchPeer peer) {
+  public void removePeer(Channel peer) {
     List.copyOf(downloads.values())
         .forEach(download -> removeSources(download, source -> source.peer.equals(peer)));
   }
@@ -128,7 +128,7 @@ public final class FetchScheduler {
   public void sendRequests() {
     for (Download download : List.copyOf(downloads.values())) {
       if (!finishIfDone(download)) {
-        download.assignObjects(deadlines);
+        download.assignObjects(loop);
       }
     }
   }

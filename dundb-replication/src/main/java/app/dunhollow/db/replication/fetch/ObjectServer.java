@@ -3,6 +3,7 @@ package app.dunhollow.db.replication.fetch;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.objects.ObjectSet;
 import app.dunhollow.db.replication.proto.ObjectPurpose;
 import app.dunhollow.db.replication.proto.ObjectReply;
@@ -41,13 +42,13 @@ public final class ObjectServer {
     }
   }
 
-  private final FetchPeer peer;
+  private final Channel peer;
   private final Function<ObjectSetId, @Nullable ObjectSet> findObjects;
   private final Consumer<CorruptRecordException> onCorruption;
   private final Map<TransferKey, Transfer> transfers = new LinkedHashMap<>(0);
 
   public ObjectServer(
-      FetchPeer peer,
+      Channel peer,
       Function<ObjectSetId, @Nullable ObjectSet> findObjects,
       Consumer<CorruptRecordException> onCorruption) {
     this.peer = peer;

@@ -1,6 +1,7 @@
 package app.dunhollow.db.replication.fetch;
 
-import app.dunhollow.db.replication.channel.Deadlines;
+import app.dunhollow.db.replication.channel.Channel;
+import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.objects.ObjectSet;
 import app.dunhollow.db.replication.proto.ObjectPurpose;
 import app.dunhollow.db.replication.proto.ObjectRequest;
@@ -18,7 +19,7 @@ final class Source {
   /** Half of a smaller backlog may already wait in the peer's stream. */
   private static final long MIN_BACKLOG_BYTES = 512 * 1024;
 
-  final FetchPeer peer;
+  final Channel peer;
   final ObjectPurpose purpose;
   final FetchScheduler.Listener listener;
 
@@ -39,7 +40,7 @@ final class Source {
 
   Source(
       ObjectSet objects,
-      FetchPeer peer,
+      Channel peer,
       ObjectPurpose purpose,
       int pushedCount,
       FetchScheduler.Listener listener,
@@ -77,17 +78,17 @@ final class Source {
   }
 
   /** Forgets the requests outside of {@code missing}, and detects a stall. */
-  void updateProgress(BitSet missing, Deadlines deadlines) {
+  void updateProgress(BitSet missing, EventLoop loop) {
     requested.and(missing);
     long previousBytes = arrivedBytes;
     arrivedBytes = peer.getStream().getArrivedBytes();
     if (arrivedBytes > previousBytes) {
-      progressMillis = deadlines.getNowMillis();
+      progressMillis = loop.getNowMillis();
     }
     stalled |=
         !stalled
             && !Bitmaps.subtract(requested, unavailable).isEmpty()
-            && deadlines.isDue(getStallMillis());
+            && loop.isDue(getStallMillis());
   }
 
   /** Returns whether the requested objects take so long that {@code helper} should deliver some. */
@@ -102,15 +103,15 @@ final class Source {
   }
 
   /** Tells the peer the difference between {@code indexes} and the present request. */
-  void setRequested(BitSet indexes, Deadlines deadlines) {
+  void setRequested(BitSet indexes, EventLoop loop) {
     if (indexes.equals(requested)) {
       return;
     }
     if (Bitmaps.subtract(requested, unavailable).isEmpty()) {
-      progressMillis = deadlines.getNowMillis();
+      progressMillis = loop.getNowMillis();
       busyMillis = progressMillis;
       deliveredBytes = 0;
-      deadlines.runAgainBy(getStallMillis());
+      loop.runAgainBy(getStallMillis());
     }
     peer.sendMessage(
         SyncMessage.newBuilder()

@@ -62,7 +62,7 @@ public record IssuedInvitation(
     }
     // An inviter that cannot serve a joiner delegates the admission. Only hosts can share a use
     // count.
-    if (selfAddresses.isEmpty() || !membership.canVouch(self)) {
+    if (selfAddresses.isEmpty() || !membership.isTrustedForwarder(self)) {
       fallbacks.stream()
           .limit(options.maxUses() > 0 ? 1 : MAX_FALLBACK_COUNT)
           .forEach(writer -> terms.addAdmitters(writer.id().bytes()));
@@ -115,7 +115,7 @@ public record IssuedInvitation(
             member ->
                 member.devices().stream()
                     .filter(device -> !member.unconfirmedDevices().contains(device)))
-        .filter(device -> !device.equals(self) && membership.canVouch(device))
+        .filter(device -> !device.equals(self) && membership.isTrustedForwarder(device))
         .map(device -> requireNonNull(membership.getDevice(device)))
         .filter(writer -> !writer.addresses().isEmpty())
         .limit(MAX_FALLBACK_COUNT)

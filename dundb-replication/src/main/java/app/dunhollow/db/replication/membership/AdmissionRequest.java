@@ -204,7 +204,8 @@ public final class AdmissionRequest {
     return admitters.stream()
             .filter(
                 admitter ->
-                    membership.canVouch(admitter) || admitter.equals(invitation.source.author))
+                    membership.isTrustedForwarder(admitter)
+                        || admitter.equals(invitation.source.author))
             .count()
         > admitters.size() / 2;
   }

@@ -153,7 +153,8 @@ public final class KeyAccess {
     if (graph.reportedDistributors.entrySet().stream()
         .anyMatch(
             report ->
-                report.getValue().contains(distributor) && membership.canVouch(report.getKey()))) {
+                report.getValue().contains(distributor)
+                    && membership.isTrustedForwarder(report.getKey()))) {
       return false;
     }
     Set<ByteString> recipients = new HashSet<>();

@@ -120,7 +120,8 @@ public final class Membership {
    * the entry before it learned of that.
    */
   public boolean acceptsCommit(MachineId author, boolean needsAdmin, MachineId forwarder) {
-    return couldCommit(author, needsAdmin) && (canVouch(author) || canVouch(forwarder));
+    return couldCommit(author, needsAdmin)
+        && (isTrustedForwarder(author) || isTrustedForwarder(forwarder));
   }
 
   /** Returns whether {@code author} has ever been granted the role that a commit needs. */
@@ -136,7 +137,7 @@ public final class Membership {
   }
 
   /** Returns whether {@code machine} is a host or a present writer or admin. */
-  public boolean canVouch(MachineId machine) {
+  public boolean isTrustedForwarder(MachineId machine) {
     return isWriter(machine) || isHost(machine);
   }
 
@@ -187,6 +188,26 @@ public final class Membership {
   public @Nullable MachineId getRecoveryKey() {
     InvitationGrant key = getResolution().findRecoveryKey();
     return key == null ? null : key.publicKey;
+  }
+
+  /**
+   * Returns whether {@code peer} is a member or a present or former host, and so may read the log.
+   */
+  public boolean isTrusted(MachineId peer) {
+    return getRole(peer) != null || hasBeenHost(peer);
+  }
+
+  public List<Endpoint> listOtherHosts(MachineId self) {
+    List<Endpoint> hosts = new ArrayList<>(getHosts());
+    hosts.removeIf(host -> host.id().equals(self));
+    return hosts;
+  }
+
+  /** Returns the devices that have an address, except {@code self}. */
+  public List<Endpoint> listDialableDevices(MachineId self) {
+    List<Endpoint> devices = new ArrayList<>(getDevices());
+    devices.removeIf(device -> device.addresses().isEmpty() || device.id().equals(self));
+    return devices;
   }
 
   public boolean isHost(MachineId machine) {

@@ -122,6 +122,29 @@ public final class ReplicaState {
     return machine;
   }
 
+  public MachineId getSelf() {
+    return machine.identity().getId();
+  }
+
+  public boolean isHost() {
+    return tables == null;
+  }
+
+  /** Returns whether this machine may send its log to others. A joiner may not. */
+  public boolean canSync() {
+    return isHost() ? hasFounding() : gate.isSynced();
+  }
+
+  /** Returns whether this machine is a writer whose tables hold exactly the items of its log. */
+  public boolean canBuildSnapshot() {
+    return applier != null && applier.hasAppliedLog() && getMembership().isWriter(getSelf());
+  }
+
+  /** Like {@link Membership#isTrusted}; false before the founding record. */
+  public boolean isTrusted(MachineId peer) {
+    return membership != null && membership.isTrusted(peer);
+  }
+
   /** Selects another key of the device. The caller commits at once, and then reloads this state. */
   public void switchKey(MachineId id) {
     // A load signs the staged commits again, which must be with their author's key.

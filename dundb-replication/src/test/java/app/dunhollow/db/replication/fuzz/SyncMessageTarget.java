@@ -15,8 +15,8 @@ import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.CommitOffer;
 import app.dunhollow.db.replication.proto.CommitsRefused;
-import app.dunhollow.db.replication.proto.Holdings;
 import app.dunhollow.db.replication.proto.JoinRequest;
+import app.dunhollow.db.replication.proto.LogSummary;
 import app.dunhollow.db.replication.proto.MembershipProof;
 import app.dunhollow.db.replication.proto.ObjectRequest;
 import app.dunhollow.db.replication.proto.ObjectSetId;
@@ -192,7 +192,7 @@ final class SyncMessageTarget implements FuzzTarget {
             JoinRequest.newBuilder()
                 .setProof(redeemed.createJoinProof(joiner.identity.getId()))
                 .addAddresses("tcp://joiner:1")
-                .setHoldings(Holdings.newBuilder().setComplete(true)))
+                .setSummary(LogSummary.newBuilder().setComplete(true)))
         .build();
   }
 

@@ -257,7 +257,7 @@ class MembershipPropertyTest {
   private void checkRemovedDevicesLackNewKeys() {
     Membership membership = group.founder.membership;
     for (ControlReplica writer : devices) {
-      if (membership.canVouch(writer.getId())) {
+      if (membership.isTrustedForwarder(writer.getId())) {
         ByteString keyId = writer.prepareEncryptionKey();
         usedKeyIds.add(keyId);
         syncEverything();

@@ -3,15 +3,15 @@ package app.dunhollow.db.replication.membership;
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.core.net.StreamListener;
-import app.dunhollow.db.replication.ReplicaRouter;
 import app.dunhollow.db.replication.TestGroup;
 import app.dunhollow.db.replication.TestMachine;
+import app.dunhollow.db.replication.channel.OpeningMessage;
+import app.dunhollow.db.replication.engine.ReplicaRouter;
 import app.dunhollow.db.replication.log.RefusedInputException;
-import app.dunhollow.db.replication.proto.Holdings;
+import app.dunhollow.db.replication.proto.LogSummary;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.proto.SessionState;
 import app.dunhollow.db.replication.proto.SyncMessage;
-import app.dunhollow.db.replication.sync.OpeningMessage;
 import app.dunhollow.db.transport.session.SessionNetwork;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -59,7 +59,7 @@ public final class ModifiedPeer implements StreamListener {
         .setState(
             SessionState.newBuilder()
                 .setRoute(Route.newBuilder().setNeeded(true).setActive(true))
-                .setHoldings(Holdings.newBuilder().setComplete(true)))
+                .setSummary(LogSummary.newBuilder().setComplete(true)))
         .build();
   }
 

@@ -3,7 +3,7 @@ package app.dunhollow.db.rig.simulator;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.MachineId;
-import app.dunhollow.db.replication.Replica;
+import app.dunhollow.db.replication.engine.Replica;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.invitation.InvitationOptions;

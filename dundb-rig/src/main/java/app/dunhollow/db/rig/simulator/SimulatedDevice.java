@@ -8,7 +8,7 @@ import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.PeerNetwork;
 import app.dunhollow.db.replication.DeviceKey;
 import app.dunhollow.db.replication.Machine;
-import app.dunhollow.db.replication.ReplicaRouter;
+import app.dunhollow.db.replication.engine.ReplicaRouter;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.membership.Founding;
 import java.nio.file.Path;

@@ -8,13 +8,13 @@ import app.dunhollow.db.core.net.PeerNetwork;
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.core.runtime.Cancellable;
-import app.dunhollow.db.replication.ReplicaRouter;
+import app.dunhollow.db.replication.channel.OpeningMessage;
+import app.dunhollow.db.replication.engine.ReplicaRouter;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.SessionState;
 import app.dunhollow.db.replication.proto.SyncMessage;
-import app.dunhollow.db.replication.sync.OpeningMessage;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -138,14 +138,14 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
         + formatFlag("needed", state.getRoute().getNeeded())
         + formatFlag("active", state.getRoute().getActive())
         + formatCount("unreachable", state.getRoute().getUnreachableHostsCount())
-        + formatFlag("cursor", state.getHoldings().hasCursor())
-        + formatFlag("complete", state.getHoldings().getComplete())
-        + formatFlag("hash", state.getHoldings().hasFrontierHash())
+        + formatFlag("cursor", state.getSummary().hasCursor())
+        + formatFlag("complete", state.getSummary().getComplete())
+        + formatFlag("hash", state.getSummary().hasFrontierHash())
         + formatFlag("mismatch", state.getHashMismatch())
         + formatFlag("limit=" + state.getReceiveLimit(), state.hasReceiveLimit())
-        + formatFlag("restart", state.getHoldings().getRestart())
-        + formatCount("tips", state.getHoldings().getTipsCount())
-        + formatCount("unproved", state.getHoldings().getUnprovedCount());
+        + formatFlag("restart", state.getSummary().getRestart())
+        + formatCount("tips", state.getSummary().getTipsCount())
+        + formatCount("unproved", state.getSummary().getUnprovedCount());
   }
 
   private String describeWrites(Batch batch) {

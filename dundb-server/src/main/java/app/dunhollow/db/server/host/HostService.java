@@ -5,7 +5,7 @@ import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.core.runtime.SerialExecutor;
 import app.dunhollow.db.replication.Machine;
-import app.dunhollow.db.replication.ReplicaRouter;
+import app.dunhollow.db.replication.engine.ReplicaRouter;
 import app.dunhollow.db.replication.fleet.HostList;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.MeterRegistry;

@@ -1,0 +1,372 @@
+package app.dunhollow.db.replication.channel;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.PeerStream;
+import app.dunhollow.db.core.net.StreamListener;
+import app.dunhollow.db.core.runtime.Clock;
+import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.proto.Refusal;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.state.ReplicaState;
+import app.dunhollow.db.replication.store.CorruptRecordException;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Connects one stream to a group's executor. Outgoing messages wait until the log is on disk, so
+ * that no peer learns of an entry that a power failure could remove.
+ */
+public final class Channel implements StreamListener {
+  private static final Logger LOG = LoggerFactory.getLogger(Channel.class);
+  public static final int REFUSAL_RETRY_MILLIS = 5_000;
+
+  private static final long MIN_CLOCK_JUMP_MILLIS = 60_000;
+
+  private final Executor groupExecutor;
+  private final EventQueue events;
+  private @Nullable PeerStream stream;
+  private @Nullable ChannelTable table;
+  private @Nullable ChannelHandler handler;
+  private final List<ByteString> heldMessages = new ArrayList<>();
+  private @Nullable Refusal refusal;
+  private @Nullable ExchangeTracker exchanges;
+  private boolean connected;
+  private @Nullable String dialFailure;
+  private boolean closed;
+  private boolean closedByPeer;
+  private boolean suspected;
+  private boolean confirmed;
+  private long receivedBytes;
+  private @Nullable Long peerClockOffsetMillis;
+
+  /** The wall time minus the monotonic time when this side last reported its clock. */
+  private volatile long reportedClockOffsetMillis = Long.MIN_VALUE / 2;
+
+  Channel(Executor groupExecutor) {
+    this.groupExecutor = groupExecutor;
+    events = new EventQueue(groupExecutor, () -> table == null ? 0 : getNowMillis());
+  }
+
+  /** Creates the listener of a stream that is then passed to {@link #attach}. */
+  public static Channel createUnattached(Executor groupExecutor) {
+    return new Channel(groupExecutor);
+  }
+
+  /**
+   * Creates a listener that ignores every event, for a stream that has been answered and closed.
+   */
+  public static StreamListener createIgnoringListener() {
+    return new Channel(Runnable::run);
+  }
+
+  /** Opens the stream. {@code openingMessage} is called on any thread. */
+  void dial(ChannelTable newTable, Candidate peer, Supplier<SyncMessage> openingMessage) {
+    GroupId groupId = newTable.getState().getGroupId();
+    Clock clock = newTable.getState().getMachine().environment().clock();
+    Supplier<SyncMessage> message =
+        newTable.getState().isTrusted(peer.endpoint().id())
+            ? () -> addWallTime(openingMessage.get(), clock)
+            : openingMessage;
+    ExchangeTracker tracker = ExchangeTracker.forDial(newTable);
+    exchanges = tracker;
+    attach(
+        newTable,
+        newTable
+            .getState()
+            .getMachine()
+            .network()
+            .openStream(
+                peer.endpoint(),
+                peer.priority(),
+                () -> OpeningMessage.encode(groupId, tracker.addRequest(message.get())),
+                this));
+  }
+
+  public void attach(ChannelTable newTable, PeerStream newStream) {
+    table = newTable;
+    stream = newStream;
+    exchanges = exchanges == null ? new ExchangeTracker(newTable) : exchanges;
+    newTable.add(this);
+  }
+
+  public void setHandler(ChannelHandler newHandler) {
+    handler = newHandler;
+  }
+
+  public PeerStream getStream() {
+    return requireNonNull(stream);
+  }
+
+  public ExchangeTracker getExchanges() {
+    return requireNonNull(exchanges);
+  }
+
+  public MachineId getPeer() {
+    return getStream().getPeer();
+  }
+
+  public boolean isConnected() {
+    return connected && !closed;
+  }
+
+  public boolean hasDialFailed() {
+    return dialFailure != null && !connected;
+  }
+
+  /** Returns why a dial has not connected. */
+  public String getDialFailure() {
+    return dialFailure == null ? "no response" : dialFailure;
+  }
+
+  public boolean isClosed() {
+    return closed;
+  }
+
+  /** Returns whether both directions are known to work at present. */
+  public boolean isBidirectional() {
+    return (connected || confirmed) && !suspected;
+  }
+
+  /** Returns whether this is the transfer of a join whose other end has stopped answering. */
+  public boolean isSuspected() {
+    return suspected;
+  }
+
+  public boolean wasClosedByPeer() {
+    return closedByPeer;
+  }
+
+  public long getReceivedBytes() {
+    return receivedBytes;
+  }
+
+  /** Returns a lower bound of the peer's wall time, or null if it has reported none. */
+  public @Nullable Long findPeerWallMillis() {
+    return peerClockOffsetMillis == null ? null : peerClockOffsetMillis + getNowMillis();
+  }
+
+  /** Returns the refusal, by either side, that ended this channel. */
+  public @Nullable Refusal getRefusal() {
+    return refusal;
+  }
+
+  public void sendMessage(SyncMessage.Builder message) {
+    Clock clock = getState().getMachine().environment().clock();
+    boolean hasClockJumped =
+        Math.abs(clock.getWallMillis() - clock.getMonotonicMillis() - reportedClockOffsetMillis)
+            >= MIN_CLOCK_JUMP_MILLIS;
+    ByteString bytes =
+        (hasClockJumped && getState().isTrusted(getPeer())
+                ? addWallTime(message.build(), clock)
+                : message.build())
+            .toByteString();
+    if (heldMessages.isEmpty() && getState().getLog().isDurable()) {
+      getStream().sendMessage(bytes);
+      return;
+    }
+    if (heldMessages.isEmpty()) {
+      getTable().addHeldMessages(this);
+    }
+    heldMessages.add(bytes);
+  }
+
+  void releaseHeldMessages() {
+    heldMessages.forEach(getStream()::sendMessage);
+    heldMessages.clear();
+  }
+
+  public void refuse(Refusal.Builder reason) {
+    refusal = reason.build();
+    getStream().sendMessage(SyncMessage.newBuilder().setRefusal(refusal).build().toByteString());
+    close();
+  }
+
+  public void close() {
+    if (closed) {
+      return;
+    }
+    abort();
+    getTable().remove(this);
+    if (handler != null) {
+      handler.handleClose();
+    }
+  }
+
+  /** Closes the stream without notifying the handler. */
+  public void abort() {
+    closed = true;
+    getStream().close();
+  }
+
+  public void dispatchMessage(ByteString bytes) {
+    receivedBytes += bytes.size();
+    runGuarded(
+        () -> {
+          SyncMessage message = RefusedInputException.parseInput(SyncMessage.parser(), bytes);
+          if (LOG.isTraceEnabled()) {
+            LOG.trace(
+                "Received millis={} self={} peer={} channel={} kind={} bytes={}",
+                getNowMillis(),
+                getState().getSelf(),
+                getPeer(),
+                hashCode(),
+                message.getKindCase(),
+                bytes.size());
+          }
+          if (message.hasWallMillis()) {
+            peerClockOffsetMillis = message.getWallMillis() - getNowMillis();
+            getState().getMachine().confirmedClock().recordPeerTime(message.getWallMillis());
+          }
+          getExchanges().handleMessage(message);
+          if (message.hasRefusal()) {
+            recordRefusal(message.getRefusal());
+            close();
+          } else {
+            requireNonNull(handler).handleMessage(message);
+          }
+        });
+  }
+
+  /** Like {@link #runGuarded}, for an action that another channel's event or a task causes. */
+  public void runIfOpen(Runnable action) {
+    if (!closed) {
+      runGuarded(action);
+    }
+  }
+
+  /** Runs {@code action} in a later task, by {@link #runIfOpen}. */
+  public void queueTask(Runnable action) {
+    groupExecutor.execute(() -> runIfOpen(action));
+  }
+
+  /** Runs {@code action}, and limits the effect of bad input or a bad record to this channel. */
+  public void runGuarded(Runnable action) {
+    try {
+      action.run();
+    } catch (RefusedInputException e) {
+      LOG.info(
+          "Refused input: peer={}, code={}, reason={}", getPeer(), e.getCode(), e.getMessage());
+      Refusal.Builder reason =
+          Refusal.newBuilder()
+              .setCode(e.getCode())
+              .setMessage(e.getMessage())
+              .setRetryAfterMillis(REFUSAL_RETRY_MILLIS);
+      recordRefusal(reason.build());
+      refuse(reason);
+    } catch (CorruptRecordException e) {
+      close();
+      getTable().getListener().onCorruption(e);
+    }
+  }
+
+  @Override
+  public void onConnected() {
+    queueEvent(
+        () -> {
+          connected = true;
+          getTable().getLoop().markTopologyChanged();
+        });
+  }
+
+  @Override
+  public void onConfirmed() {
+    queueEvent(
+        () -> {
+          confirmed = true;
+          getTable().getLoop().markTopologyChanged();
+        });
+  }
+
+  @Override
+  public void onDialFailed(String reason) {
+    queueEvent(
+        () -> {
+          dialFailure = reason;
+          getTable().getLoop().markTopologyChanged();
+        });
+  }
+
+  @Override
+  public void onMessage(ByteString message) {
+    queueEvent(
+        () -> {
+          dispatchMessage(message);
+          getStream().releaseBytes(message.size());
+        });
+  }
+
+  @Override
+  public void onSuspicionChanged(boolean newSuspected) {
+    queueEvent(
+        () -> {
+          suspected = newSuspected;
+          getTable().getLoop().markTopologyChanged();
+          if (suspected && !requireNonNull(handler).outlastsOutage()) {
+            close();
+          }
+        });
+  }
+
+  @Override
+  public void onWritable() {
+    // The pass that follows every event resumes the sender.
+    queueEvent(() -> {});
+  }
+
+  @Override
+  public void onClose(String reason) {
+    queueEvent(
+        () -> {
+          closedByPeer = reason.equals(CLOSED_BY_PEER);
+          LOG.debug("Stream closed: peer={}, reason={}", getPeer(), reason);
+          close();
+        });
+  }
+
+  private SyncMessage addWallTime(SyncMessage message, Clock clock) {
+    long wallMillis = clock.getWallMillis();
+    reportedClockOffsetMillis = wallMillis - clock.getMonotonicMillis();
+    return message.toBuilder().setWallMillis(wallMillis).build();
+  }
+
+  private void recordRefusal(Refusal reason) {
+    refusal = reason;
+    if (connected || getState().isTrusted(getPeer())) {
+      getTable().recordRefusal(getPeer(), reason);
+    }
+  }
+
+  private void queueEvent(Runnable event) {
+    events.addEvent(
+        () -> {
+          if (table == null || closed) {
+            return;
+          }
+          table.getListener().beforeEvent();
+          if (!closed) {
+            event.run();
+          }
+        });
+  }
+
+  private long getNowMillis() {
+    return getState().getMachine().environment().clock().getMonotonicMillis();
+  }
+
+  private ReplicaState getState() {
+    return getTable().getState();
+  }
+
+  private ChannelTable getTable() {
+    return requireNonNull(table);
+  }
+}

@@ -1,0 +1,117 @@
+package app.dunhollow.db.replication.channel;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.proto.Refusal;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.state.ReplicaState;
+import app.dunhollow.db.replication.store.CorruptRecordException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** The open channels of one group. */
+public final class ChannelTable {
+  private static final int MAX_RETRY_MILLIS = 300_000;
+
+  /** Receives the events that concern the whole group. */
+  public interface Listener {
+    /** Runs before each event of a channel, and may close it. */
+    default void beforeEvent() {}
+
+    /** {@code failure} has ended a channel. */
+    void onCorruption(CorruptRecordException failure);
+  }
+
+  private final ReplicaState state;
+  private final EventLoop loop;
+  private final DialBackoff backoff;
+  private final LastError lastError;
+  private final Listener listener;
+  private final Set<Channel> openChannels = new LinkedHashSet<>();
+  private final List<Channel> channelsWithHeldMessages = new ArrayList<>();
+  private volatile long exchangeNumber;
+
+  public ChannelTable(
+      ReplicaState state,
+      EventLoop loop,
+      DialBackoff backoff,
+      LastError lastError,
+      Listener listener) {
+    this.state = state;
+    this.loop = loop;
+    this.backoff = backoff;
+    this.lastError = lastError;
+    this.listener = listener;
+  }
+
+  /** Opens a stream. {@code openingMessage} is called on any thread. */
+  public Channel dial(
+      ChannelHandler handler, Candidate peer, Supplier<SyncMessage> openingMessage) {
+    Channel channel = new Channel(loop);
+    channel.setHandler(handler);
+    channel.dial(this, peer, openingMessage);
+    return channel;
+  }
+
+  public Set<Channel> getOpen() {
+    return Collections.unmodifiableSet(openChannels);
+  }
+
+  /** Returns the latest number from {@code Replica.requestExchange}. Any thread. */
+  public long getExchangeNumber() {
+    return exchangeNumber;
+  }
+
+  public void setExchangeNumber(long number) {
+    exchangeNumber = number;
+  }
+
+  /** Sends the messages that waited until the log was durable. */
+  public void releaseHeldMessages() {
+    channelsWithHeldMessages.forEach(Channel::releaseHeldMessages);
+    channelsWithHeldMessages.clear();
+  }
+
+  public void closeAll() {
+    List.copyOf(openChannels).forEach(Channel::close);
+  }
+
+  /** Closes all streams without notifying their handlers. */
+  public void abortAll() {
+    openChannels.forEach(Channel::abort);
+  }
+
+  ReplicaState getState() {
+    return state;
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  Listener getListener() {
+    return listener;
+  }
+
+  void add(Channel channel) {
+    openChannels.add(channel);
+  }
+
+  void remove(Channel channel) {
+    openChannels.remove(channel);
+    loop.markTopologyChanged();
+  }
+
+  void addHeldMessages(Channel channel) {
+    channelsWithHeldMessages.add(channel);
+  }
+
+  void recordRefusal(MachineId peer, Refusal reason) {
+    lastError.set(new ReplicaError(reason.getCode(), reason.getMessage()));
+    backoff.postponeDial(peer, Math.min(reason.getRetryAfterMillis(), MAX_RETRY_MILLIS));
+  }
+}

@@ -1,0 +1,77 @@
+package app.dunhollow.db.replication.channel;
+
+import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.core.runtime.Environment;
+import java.util.concurrent.Executor;
+
+/**
+ * The executor and the only timer of a group. Every task is followed by a commit and a pass of the
+ * engine. Each pass asks again for every deadline that it still needs, so none is ever cancelled.
+ */
+public final class EventLoop implements Executor {
+  private final Environment environment;
+  private final Executor executor;
+  private boolean topologyChanged = true;
+  private Cancellable timer = () -> {};
+  private long timerMillis = Long.MAX_VALUE;
+
+  public EventLoop(Environment environment, Executor executor) {
+    this.environment = environment;
+    this.executor = executor;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    executor.execute(task);
+  }
+
+  /** Makes the next pass update the topology, and retry the parked requests. */
+  public void markTopologyChanged() {
+    topologyChanged = true;
+  }
+
+  public void markTopologyChangedIf(boolean changed) {
+    topologyChanged |= changed;
+  }
+
+  public boolean hasTopologyChanged() {
+    return topologyChanged;
+  }
+
+  public void markTopologyUpdated() {
+    topologyChanged = false;
+  }
+
+  public long getNowMillis() {
+    return environment.clock().getMonotonicMillis();
+  }
+
+  /** Returns whether {@code deadlineMillis} has passed; if not, the engine runs again by then. */
+  public boolean isDue(long deadlineMillis) {
+    runAgainBy(deadlineMillis);
+    return deadlineMillis <= getNowMillis();
+  }
+
+  /** Has no effect if {@code deadlineMillis} has passed. */
+  public void runAgainBy(long deadlineMillis) {
+    long nowMillis = getNowMillis();
+    if (deadlineMillis > nowMillis && deadlineMillis < timerMillis) {
+      cancelTimer();
+      timerMillis = deadlineMillis;
+      timer =
+          environment
+              .scheduler()
+              .schedule(deadlineMillis - nowMillis, () -> executor.execute(this::handleTimer));
+    }
+  }
+
+  public void cancelTimer() {
+    timer.cancel();
+    timerMillis = Long.MAX_VALUE;
+  }
+
+  private void handleTimer() {
+    cancelTimer();
+    markTopologyChanged();
+  }
+}

@@ -1,0 +1,403 @@
+package app.dunhollow.db.replication.engine;
+
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.net.PeerStream;
+import app.dunhollow.db.core.net.StreamListener;
+import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.core.runtime.SerialExecutor;
+import app.dunhollow.db.core.state.ReplicatedState;
+import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.replication.HostPolicy;
+import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.ReplicaListener;
+import app.dunhollow.db.replication.ReplicaStatus;
+import app.dunhollow.db.replication.channel.Channel;
+import app.dunhollow.db.replication.channel.OpeningMessage;
+import app.dunhollow.db.replication.state.ReplicaState;
+import app.dunhollow.db.replication.store.CorruptRecordException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the events of a {@link Replica}, and commits each batch of them to the store. It loads the
+ * {@link SyncEngine} on demand, and replaces it after a storage failure. The methods that {@link
+ * Replica} forwards are documented there.
+ */
+final class CommitLoop {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+  private static final long RELOAD_DELAY_MILLIS = 1_000;
+
+  private final Machine machine;
+  private final GroupId groupId;
+  private final GroupStore store;
+  private final @Nullable ReplicatedState tables;
+  private final @Nullable HostPolicy hostPolicy;
+  private final ReplicaListener listener;
+  private final SerialExecutor executor;
+
+  /** Accepted streams that are queued for the executor; negative once the replica is closed. */
+  private final AtomicInteger queuedStreamCount = new AtomicInteger();
+
+  private final AtomicLong exchangeNumber = new AtomicLong();
+  private volatile ReplicaStatus status = ReplicaStatus.INITIAL;
+  private volatile Machine selectedMachine;
+  private @Nullable SyncEngine engine;
+  private @Nullable CompletableFuture<Void> nextFlush;
+  private @Nullable CompletableFuture<Void> revocationsSent;
+  private @Nullable ReplicaError storageError;
+
+  /** Set until the changes that an Error interrupted are discarded, which can fail in turn. */
+  private @Nullable Error pendingError;
+
+  private Cancellable reloadTimer = () -> {};
+  private boolean flushQueued;
+  private long publishedMembershipVersion;
+
+  CommitLoop(
+      Machine machine,
+      GroupId groupId,
+      GroupStore store,
+      @Nullable ReplicatedState tables,
+      @Nullable HostPolicy hostPolicy,
+      ReplicaListener listener) {
+    this.machine = machine;
+    selectedMachine = machine;
+    this.groupId = groupId;
+    this.store = store;
+    this.tables = tables;
+    this.hostPolicy = hostPolicy;
+    this.listener = listener;
+    this.executor = new SerialExecutor(machine.environment().scheduler());
+  }
+
+  SerialExecutor getExecutor() {
+    return executor;
+  }
+
+  Machine getMachine() {
+    return selectedMachine;
+  }
+
+  ReplicaStatus getStatus() {
+    return status;
+  }
+
+  void open() {
+    if (getEngine() instanceof HostEngine host) {
+      host.requestSync();
+    }
+    flush();
+  }
+
+  long requestExchange() {
+    long number = exchangeNumber.incrementAndGet();
+    queueEvent(() -> {});
+    return number;
+  }
+
+  CompletableFuture<Void> whenFlushed() {
+    if (nextFlush == null) {
+      nextFlush = new CompletableFuture<>();
+    }
+    queueFlush();
+    return nextFlush;
+  }
+
+  void flush() {
+    SyncEngine currentEngine = loadEngine();
+    try {
+      currentEngine.channels.setExchangeNumber(exchangeNumber.get());
+      currentEngine.prepareCommit();
+      ReplicaState state = currentEngine.getState();
+      if (state.getStore().hasChanges()
+          || store.hasUncommittedRows()
+          || !state.getUnsignedCommits().isEmpty()) {
+        state.getUnsignedCommits().commitLog();
+      }
+    } catch (RuntimeException e) {
+      throw discardUnflushed(e);
+    } catch (Error e) {
+      throw discardAfterError(e);
+    }
+    CompletableFuture<Void> flushed = nextFlush;
+    nextFlush = null;
+    // The changes are durable, so a failure from here on must not reach the writers.
+    try {
+      publishChanges(currentEngine);
+    } catch (StorageException | CorruptRecordException e) {
+      discardUnflushed(e);
+    } catch (Error e) {
+      throw discardAfterError(e);
+    } finally {
+      if (flushed != null) {
+        flushed.complete(null);
+      }
+    }
+  }
+
+  RuntimeException discardUnflushed(RuntimeException cause) {
+    RuntimeException failure =
+        cause instanceof CorruptRecordException
+            ? StorageException.forFailure(cause.getMessage() + ", groupId=" + groupId, cause)
+            : cause;
+    LOG.warn(
+        "Reloading the group after a failure: groupId={}, cause={}", groupId, failure.toString());
+    stopEngine(failure);
+    if (failure instanceof StorageException storageFailure) {
+      storageError = new ReplicaError(storageFailure.getCode().name(), storageFailure.getMessage());
+      publishStatus(status.withFailure(storageError));
+    }
+    // A flush that is already queued would reload the store before its repair.
+    flushQueued = false;
+    reloadTimer.cancel();
+    reloadTimer = executor.schedule(RELOAD_DELAY_MILLIS, this::queueFlush);
+    store.rollback();
+    pendingError = null;
+    return failure;
+  }
+
+  void replaceStore(Runnable replacement) {
+    try {
+      if (engine != null) {
+        flush();
+      }
+      store.rollback();
+    } catch (StorageException e) {
+      LOG.warn(
+          "The store fails before its replacement: groupId={}, cause={}", groupId, e.getMessage());
+    }
+    try {
+      stopEngine(
+          StorageException.forFailure("The store is being replaced: groupId=" + groupId, null));
+      replacement.run();
+      storageError = null;
+      open();
+    } catch (RuntimeException e) {
+      throw discardUnflushed(e);
+    }
+  }
+
+  /** Calls {@code change}, which must leave the engine consistent unless it throws an Error. */
+  <T> T changeEngine(Function<SyncEngine, T> change) {
+    try {
+      return change.apply(getEngine());
+    } catch (Error e) {
+      throw discardAfterError(e);
+    }
+  }
+
+  CompletableFuture<Void> whenRevocationsSent() {
+    CompletableFuture<Void> sent =
+        revocationsSent == null ? new CompletableFuture<>() : revocationsSent;
+    revocationsSent = sent;
+    flush();
+    return sent;
+  }
+
+  boolean closeIfIdle() {
+    if ((engine != null && !engine.isIdle())
+        || !queuedStreamCount.compareAndSet(0, Integer.MIN_VALUE)) {
+      return isClosed();
+    }
+    close();
+    return true;
+  }
+
+  void close() {
+    if (engine != null && !isClosed()) {
+      engine.saveProgress();
+      runGuarded(this::flush);
+    }
+    queuedStreamCount.set(Integer.MIN_VALUE / 2);
+    stopEngine(createClosedException());
+  }
+
+  /** Returns the listener of {@code stream}, or null if the replica is closed. Any thread. */
+  @Nullable StreamListener acceptStream(PeerStream stream, OpeningMessage opening) {
+    if (queuedStreamCount.getAndUpdate(count -> count < 0 ? count : count + 1) < 0) {
+      return null;
+    }
+    Channel channel = Channel.createUnattached(this::queueEvent);
+    executor.execute(
+        () -> {
+          queuedStreamCount.decrementAndGet();
+          runEvent(() -> getEngine().acceptStream(channel, stream, opening));
+          if (engine == null) {
+            stream.close();
+          }
+        });
+    return channel;
+  }
+
+  boolean isLoaded() {
+    return engine != null;
+  }
+
+  /** Returns the engine with a log that has every local commit. */
+  SyncEngine getEngine() {
+    SyncEngine loaded = loadEngine();
+    appendStagedCommits();
+    return loaded;
+  }
+
+  /** Returns the engine, whose log may lack the staged local commits. */
+  SyncEngine loadEngine() {
+    if (isClosed()) {
+      throw createClosedException();
+    }
+    if (pendingError != null) {
+      discardAfterError(pendingError);
+    }
+    if (engine == null) {
+      try {
+        ReplicaState state = new ReplicaState(machine, groupId, store, tables);
+        selectedMachine = state.getMachine();
+        engine =
+            hostPolicy == null
+                ? new DeviceEngine(state, this::queueEvent)
+                : new HostEngine(state, hostPolicy, this::queueEvent);
+      } catch (CorruptRecordException e) {
+        throw StorageException.forDamage(e.getMessage() + ", groupId=" + groupId, e);
+      }
+      publishedMembershipVersion = 0;
+      if (storageError != null) {
+        engine.lastError.set(storageError);
+      }
+    }
+    return engine;
+  }
+
+  private void appendStagedCommits() {
+    if (engine != null) {
+      engine.getState().getUnsignedCommits().appendEntries();
+    }
+  }
+
+  private void publishChanges(SyncEngine currentEngine) {
+    ReplicaState state = currentEngine.getState();
+    if (state.hasSwitchedKey()) {
+      currentEngine.close();
+      engine = null;
+      open();
+      return;
+    }
+    if (state.getEraser().isErasureDue() || state.getDetachedItems().isTruncationDue()) {
+      currentEngine.close();
+      if (state.getEraser().isErasureDue()) {
+        state.getEraser().eraseCommits();
+      } else {
+        state.getDetachedItems().truncateLog();
+      }
+      engine = null;
+      open();
+      return;
+    }
+    long membershipVersion = currentEngine.getState().getMembershipVersion();
+    publishStatus(currentEngine.finishCommit());
+    if (membershipVersion != publishedMembershipVersion && currentEngine.getState().hasFounding()) {
+      publishedMembershipVersion = membershipVersion;
+      listener.onMembershipChanged();
+    }
+    if (revocationsSent != null && !currentEngine.progress.hasUnsentRevocation()) {
+      revocationsSent.complete(null);
+      revocationsSent = null;
+    }
+    if (currentEngine.needsAnotherPass()) {
+      queueFlush();
+    } else if (hostPolicy != null && currentEngine.isIdle()) {
+      listener.onIdle();
+    }
+  }
+
+  private void publishStatus(ReplicaStatus newStatus) {
+    if (!newStatus.equals(status)) {
+      status = newStatus;
+      listener.onStatusChanged(newStatus);
+    }
+  }
+
+  private void queueEvent(Runnable event) {
+    executor.execute(() -> runEvent(event));
+  }
+
+  /** Runs {@code event}, and queues the flush of its changes. */
+  void runEvent(Runnable event) {
+    runGuarded(
+        () -> {
+          appendStagedCommits();
+          event.run();
+        });
+    if (engine != null) {
+      queueFlush();
+    }
+  }
+
+  /** The flush runs after the events that are already queued, so they share one fsync. */
+  private void queueFlush() {
+    if (!flushQueued) {
+      flushQueued = true;
+      executor.execute(
+          () -> {
+            if (flushQueued) {
+              flushQueued = false;
+              runGuarded(this::flush);
+            }
+          });
+    }
+  }
+
+  private void runGuarded(Runnable action) {
+    if (isClosed()) {
+      return;
+    }
+    boolean wasLoaded = engine != null;
+    try {
+      action.run();
+    } catch (RuntimeException e) {
+      boolean alreadyDiscarded = wasLoaded && engine == null;
+      RuntimeException failure = alreadyDiscarded ? e : discardUnflushed(e);
+      if (!(failure instanceof StorageException)) {
+        throw failure;
+      }
+    } catch (Error e) {
+      throw wasLoaded && engine == null ? e : discardAfterError(e);
+    }
+  }
+
+  /**
+   * An Error, such as OutOfMemoryError, can end a change at any point. Committing its first part
+   * would record an entry as stored without its content or its rows.
+   */
+  private Error discardAfterError(Error error) {
+    pendingError = error;
+    discardUnflushed(StorageException.forFailure("A change was not stored: " + error, error));
+    return error;
+  }
+
+  private void stopEngine(RuntimeException failure) {
+    if (engine != null) {
+      engine.close();
+      engine = null;
+    }
+    CompletableFuture<Void> flushed = nextFlush;
+    nextFlush = null;
+    if (flushed != null) {
+      flushed.completeExceptionally(failure);
+    }
+  }
+
+  private boolean isClosed() {
+    return queuedStreamCount.get() < 0;
+  }
+
+  private IllegalStateException createClosedException() {
+    return new IllegalStateException("The group is closed: groupId=" + groupId);
+  }
+}

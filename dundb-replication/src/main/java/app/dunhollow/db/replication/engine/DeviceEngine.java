@@ -1,0 +1,160 @@
+package app.dunhollow.db.replication.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.replication.ReplicaStatus;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.join.Joiner;
+import app.dunhollow.db.replication.join.ReinstatementProbe;
+import app.dunhollow.db.replication.maintenance.InvitationCloser;
+import app.dunhollow.db.replication.maintenance.KeySwitch;
+import app.dunhollow.db.replication.maintenance.MemberMaintenance;
+import app.dunhollow.db.replication.proto.GateRecord;
+import app.dunhollow.db.replication.state.OverwriteTracker;
+import app.dunhollow.db.replication.state.ReplicaState;
+import app.dunhollow.db.replication.topology.DeviceTopology;
+import app.dunhollow.db.replication.topology.ReliefPeriod;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** The engine of a device. The phase of its gate selects a joiner, a topology or a probe. */
+final class DeviceEngine extends SyncEngine {
+  private final ReliefPeriod relief;
+  private final MemberMaintenance maintenance;
+  private final OverwriteTracker overwrites;
+  private final @Nullable KeySwitch keySwitch;
+  private GateRecord.Phase phase = GateRecord.Phase.NONE;
+  private @Nullable Joiner joiner;
+  private @Nullable DeviceTopology topology;
+  private @Nullable ReinstatementProbe reinstatementProbe;
+
+  DeviceEngine(ReplicaState state, Executor executor) {
+    super(state, null, executor);
+    relief = new ReliefPeriod(state, loop);
+    maintenance =
+        new MemberMaintenance(
+            state, loop, redemption, new InvitationCloser(state, loop, sessions, expiryClock));
+    overwrites = requireNonNull(state.getOverwrites());
+    keySwitch = KeySwitch.createIfNeeded(state, progress);
+  }
+
+  /** Replaces any earlier join, and every session, by a join with {@code invitation}. */
+  void beginJoin(Invitation invitation) {
+    if (keySwitch != null) {
+      keySwitch.switchForJoin();
+    }
+    state.beginJoin(invitation);
+    phase = GateRecord.Phase.NONE;
+  }
+
+  /** See {@link KeySwitch#switchIfLinked}. */
+  void switchToLinkedKey() {
+    if (keySwitch != null) {
+      keySwitch.switchIfLinked();
+    }
+  }
+
+  /** See {@link Replica#rotateKey}. */
+  void rotateKey() {
+    maintenance.rotateKey();
+  }
+
+  @Override
+  void prepareCommit() {
+    if (keySwitch != null) {
+      keySwitch.update();
+    }
+    expiryClock.correctNewInvitations();
+    applyLogChanges();
+    maintenance.appendDueRecords();
+    limitedAdmissions.proposeClaims();
+    if (joiner != null
+        && phase == GateRecord.Phase.JOINING
+        && state.getGate().getPhase() == phase) {
+      joiner.openGateIfComplete();
+      if (state.getGate().isSynced()) {
+        redemption.completeJoin();
+      }
+      statusReporter.updateJoinBytes();
+    }
+    overwrites.prepareCommit();
+    saveProgressIfDue();
+  }
+
+  @Override
+  ReplicaStatus finishCommit() {
+    channels.releaseHeldMessages();
+    overwrites.updatePosition();
+    if (phase != state.getGate().getPhase()) {
+      enterPhase(state.getGate().getPhase());
+    }
+    if (joiner != null) {
+      joiner.updateAttempts();
+    }
+    if (reinstatementProbe != null) {
+      reinstatementProbe.update();
+    }
+    boolean retryParked = updateDonor();
+    if (topology != null && state.canSync()) {
+      summarizer.detectChanges();
+      topology.detectChanges();
+      updatePeers(topology::update);
+      sendLog(progress.getUnreplicatedEnd());
+      snapshotScheduler.update();
+    }
+    return finishPass(joiner, retryParked);
+  }
+
+  @Override
+  void handleMembershipChange() {
+    if (state.getGate().isSynced()) {
+      maintenance.update();
+    }
+  }
+
+  @Override
+  void saveProgress() {
+    super.saveProgress();
+    overwrites.saveRecord();
+  }
+
+  @Override
+  void close() {
+    super.close();
+    maintenance.stop();
+  }
+
+  private void enterPhase(GateRecord.Phase newPhase) {
+    phase = newPhase;
+    if (joiner != null) {
+      joiner.closeAttempts();
+    }
+    if (newPhase != GateRecord.Phase.SYNCED) {
+      channels.closeAll();
+      maintenance.stop();
+      statusReporter.setConnectedPeerCount(0);
+    }
+    joiner =
+        newPhase == GateRecord.Phase.JOINING
+            ? new Joiner(
+                state,
+                loop,
+                channels,
+                backoff,
+                lastError,
+                this::startSession,
+                summarizer,
+                expiryClock,
+                relief)
+            : null;
+    reinstatementProbe =
+        newPhase == GateRecord.Phase.REMOVED ? new ReinstatementProbe(state, loop, channels) : null;
+    topology =
+        newPhase == GateRecord.Phase.SYNCED
+            ? new DeviceTopology(
+                state, loop, sessions, dials, progress, summarizer, repair, sources, relief, dialer)
+            : null;
+    reviewMembership();
+    loop.markTopologyChanged();
+  }
+}

@@ -1,0 +1,112 @@
+package app.dunhollow.db.replication.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.HostPolicy;
+import app.dunhollow.db.replication.HostSyncResult;
+import app.dunhollow.db.replication.ReplicaStatus;
+import app.dunhollow.db.replication.state.ReplicaState;
+import app.dunhollow.db.replication.store.CorruptRecordException;
+import app.dunhollow.db.replication.topology.HostSync;
+import app.dunhollow.db.replication.topology.HostTopology;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+
+/** The engine of a host: it serves devices, and keeps the group's other hosts up to date. */
+final class HostEngine extends SyncEngine {
+  private final HostPolicy policy;
+  private final HostTopology topology;
+
+  HostEngine(ReplicaState state, HostPolicy policy, Executor executor) {
+    super(state, policy, executor);
+    this.policy = policy;
+    topology =
+        new HostTopology(
+            state,
+            loop,
+            backoff,
+            sessions,
+            dials,
+            progress,
+            repair,
+            dialer,
+            policy,
+            requireNonNull(catchUp),
+            () -> !parkedRequests.isEmpty(),
+            limitedAdmissions::isActive);
+  }
+
+  /** Syncs the group with its other hosts once. */
+  void requestSync() {
+    topology.requestSync();
+    loop.markTopologyChanged();
+  }
+
+  /** See {@link Replica#syncWithHosts}. */
+  void syncWithHosts(
+      Predicate<MachineId> targets,
+      List<ByteString> corruptKeys,
+      CompletableFuture<HostSyncResult> result) {
+    if (!state.hasFounding()) {
+      result.complete(HostSyncResult.FAILED);
+      return;
+    }
+    topology.addSync(new HostSync(state, loop, channels, sessions, repair, targets, result));
+    corruptKeys.forEach(key -> repair.scheduleRepair(new CorruptRecordException(key)));
+  }
+
+  @Override
+  public void beforeEvent() {
+    requireNonNull(catchUp).detectPause();
+  }
+
+  @Override
+  void prepareCommit() {
+    beforeEvent();
+    applyLogChanges();
+    limitedAdmissions.proposeClaims();
+    saveProgressIfDue();
+  }
+
+  @Override
+  ReplicaStatus finishCommit() {
+    channels.releaseHeldMessages();
+    boolean retryParked = updateDonor();
+    if (state.canSync()) {
+      summarizer.detectChanges();
+      topology.detectChanges();
+      updatePeers(topology::update);
+      long majorityPosition = topology.getMajorityPosition();
+      sessions.forEach(
+          session -> session.getConfirmations().recordMajorityPosition(majorityPosition));
+      sendLog(topology.getAwaitedPosition());
+      snapshotScheduler.update();
+      topology.completeSyncs();
+    }
+    return finishPass(null, retryParked);
+  }
+
+  @Override
+  void handleMembershipChange() {
+    ByteString record = state.getMembership().createHostListRecord(policy.getHostList());
+    // No peer would accept the record from a drained host that this log does not name yet.
+    if (record != null && state.getMembership().acceptsRecord(state.getSelf(), record)) {
+      state.appendControl(record);
+    }
+  }
+
+  @Override
+  boolean isIdle() {
+    return super.isIdle() && !topology.isSyncPending();
+  }
+
+  @Override
+  void close() {
+    super.close();
+    topology.abortSyncs();
+  }
+}

@@ -1,0 +1,49 @@
+package app.dunhollow.db.replication.engine;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.ConnectedPeer;
+import app.dunhollow.db.replication.channel.Channel;
+import app.dunhollow.db.replication.channel.ChannelTable;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.proto.GateRecord;
+import app.dunhollow.db.replication.session.Session;
+import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.state.ReplicaState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Describes the connected peers of a replica, and changes nothing. */
+final class PeerListing {
+  private PeerListing() {}
+
+  /** Returns the trusted peers, or a joiner's connected donors, in the order of their ids. */
+  static List<ConnectedPeer> listPeers(
+      ReplicaState state, ChannelTable channels, SessionTable sessions) {
+    boolean joining = state.getGate().getPhase() == GateRecord.Phase.JOINING;
+    Map<MachineId, Boolean> activeByPeer = new TreeMap<>();
+    for (Channel channel : channels.getOpen()) {
+      if (joining && channel.isConnected()) {
+        activeByPeer.put(channel.getPeer(), false);
+      }
+    }
+    for (Session session : sessions) {
+      if (joining || session.isTrusted()) {
+        activeByPeer.merge(session.getPeer(), session.isActive(), Boolean::logicalOr);
+      }
+    }
+    List<ConnectedPeer> peers = new ArrayList<>();
+    activeByPeer.forEach((peer, active) -> peers.add(describePeer(state, peer, active)));
+    return peers;
+  }
+
+  private static ConnectedPeer describePeer(ReplicaState state, MachineId peer, boolean active) {
+    if (!state.hasFounding()) {
+      return new ConnectedPeer(peer, null, false, active);
+    }
+    Membership membership = state.getMembership();
+    return new ConnectedPeer(
+        peer, membership.getMemberId(peer), membership.hasBeenHost(peer), active);
+  }
+}

@@ -1,0 +1,317 @@
+package app.dunhollow.db.replication.engine;
+
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.PeerStream;
+import app.dunhollow.db.core.net.StreamListener;
+import app.dunhollow.db.core.runtime.SerialExecutor;
+import app.dunhollow.db.core.state.ReplicatedState;
+import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.error.NotYetSyncedException;
+import app.dunhollow.db.replication.ConnectedPeer;
+import app.dunhollow.db.replication.HostPolicy;
+import app.dunhollow.db.replication.HostSyncResult;
+import app.dunhollow.db.replication.LocalCommit;
+import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.ReplicaListener;
+import app.dunhollow.db.replication.ReplicaStatus;
+import app.dunhollow.db.replication.channel.OpeningMessage;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.keys.KeyRing;
+import app.dunhollow.db.replication.membership.Founding;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.membership.MembershipEditor;
+import app.dunhollow.db.replication.state.Gate;
+import app.dunhollow.db.replication.state.ReplicaState;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group on one machine: a single-threaded state machine that owns no thread.
+ *
+ * <p>{@link #getExecutor} and {@link #getStatus} may be called from any thread. All other methods
+ * require ownership of the executor, as a task or through {@link SerialExecutor#acquire}.
+ *
+ * <p>Changes collect in memory, and {@link #flush} makes them durable in one store commit. If the
+ * store fails, the replica discards its memory, closes its streams and reloads what is on disk.
+ */
+public final class Replica {
+
+  private final GroupId groupId;
+  private final CommitLoop loop;
+
+  private Replica(
+      Machine machine,
+      GroupId groupId,
+      GroupStore store,
+      @Nullable ReplicatedState tables,
+      @Nullable HostPolicy hostPolicy,
+      ReplicaListener listener) {
+
+    this.groupId = groupId;
+    loop = new CommitLoop(machine, groupId, store, tables, hostPolicy, listener);
+  }
+
+  /** Creates a device's replica without any I/O. */
+  public static Replica forDevice(
+      Machine machine,
+      GroupId groupId,
+      GroupStore store,
+      ReplicatedState tables,
+      ReplicaListener listener) {
+    return new Replica(machine, groupId, store, tables, null, listener);
+  }
+
+  /** Creates a host's replica without any I/O. Its first stream loads it. */
+  public static Replica forHost(
+      Machine machine,
+      GroupId groupId,
+      GroupStore store,
+      HostPolicy policy,
+      ReplicaListener listener) {
+    return new Replica(machine, groupId, store, null, policy, listener);
+  }
+
+  public SerialExecutor getExecutor() {
+    return loop.getExecutor();
+  }
+
+  /** Returns the machine under its key in this group, which changes after a restore. Any thread. */
+  public Machine getMachine() {
+    return loop.getMachine();
+  }
+
+  /** Returns the id of {@link #getMachine}. */
+  public MachineId getId() {
+    return getMachine().identity().getId();
+  }
+
+  public ReplicaStatus getStatus() {
+    return loop.getStatus();
+  }
+
+  /**
+   * Asks the peers for the present end of their logs. Any thread.
+   *
+   * @return the argument for {@link ReplicaStatus#isCaughtUpSince}
+   */
+  public long requestExchange() {
+    return loop.requestExchange();
+  }
+
+  /** Loads the stored state and starts to sync. A host syncs with the group's other hosts once. */
+  public void open() {
+    loop.open();
+  }
+
+  /**
+   * On a host: stores the log on those other reachable hosts that are {@code targets}, and fetches
+   * the records at {@code corruptKeys} from them where that is possible.
+   */
+  public CompletableFuture<HostSyncResult> syncWithHosts(
+      Predicate<MachineId> targets, List<ByteString> corruptKeys) {
+    CompletableFuture<HostSyncResult> result = new CompletableFuture<>();
+    loop.runEvent(
+        () -> ((HostEngine) loop.getEngine()).syncWithHosts(targets, corruptKeys, result));
+    if (!loop.isLoaded()) {
+      result.complete(HostSyncResult.FAILED);
+    }
+    return result;
+  }
+
+  /** On a host: acts on a change of the {@link HostPolicy}. */
+  public void refreshHostPolicy() {
+    if (loop.isLoaded()) {
+      loop.runEvent(loop.getEngine()::reviewMembership);
+    }
+  }
+
+  /** Returns a digest of the frontier, including the entries that are about to be committed. */
+  public ByteString computeFrontierDigest() {
+    return loop.getEngine().getState().getAncestry().computeFrontierDigest();
+  }
+
+  /** Stores a new group: its founding record, its first commit and that commit's rows, at once. */
+  public void found(Founding founding, ByteString firstPayload) {
+    ReplicaState state = loop.getEngine().getState();
+    if (state.hasFounding()
+        || !founding.getGroupId().equals(groupId)
+        || !founding.getFounder().equals(getId())) {
+      throw new IllegalStateException(
+          "Only its founder can found a group, once: groupId=" + groupId);
+    }
+    state.storeFounding(founding);
+    state.appendCommit(firstPayload, true);
+    state.getGate().markSynced();
+    flush();
+  }
+
+  /**
+   * Stores and starts a join. No effect on a join with the same invitation. On a member, applies a
+   * recovery key, and throws if another invitation grants more than the member has.
+   */
+  public void join(Invitation invitation) {
+    Gate gate = loop.getEngine().getState().getGate();
+    boolean member = gate.isSynced() && getMembership().getRole(getId()) != null;
+    if (member && invitation.isRecoveryKeyOf(getMembership())) {
+      recoverAdmin(invitation);
+    } else if (member) {
+      loop.getEngine().redemption.redeemInvitation(invitation);
+    } else if (!gate.isJoiningWith(invitation)) {
+      getDeviceEngine().beginJoin(invitation);
+    }
+    flush();
+  }
+
+  /** Throws unless the gate is open and this device is a writer. */
+  public void checkWritable() {
+    createPermissions().checkCommit(false);
+  }
+
+  /** Appends a commit. It is not durable, and must not be acknowledged, until the next flush. */
+  public LocalCommit appendCommit(ByteString payload, boolean needsAdmin) {
+    createPermissions().checkCommit(needsAdmin);
+    return loop.getEngine().getState().appendCommit(payload, needsAdmin);
+  }
+
+  /**
+   * Like {@link #appendCommit} for a commit that needs no admin, but the next flush may sign it
+   * during its fsync. So the result is available only after that flush.
+   */
+  public Supplier<LocalCommit> stageCommit(ByteString payload) {
+    createPermissions().checkCommit(false);
+    return loop.loadEngine().getState().getUnsignedCommits().stageCommit(payload);
+  }
+
+  /** Appends a control record. It is not durable until the next flush. */
+  public LocalCommit appendControl(ByteString record) {
+    createPermissions().checkMember();
+    return loop.changeEngine(
+        engine -> {
+          LocalCommit appended = engine.getState().appendControl(record);
+          engine.getState().rotateKeyEarly();
+          return appended;
+        });
+  }
+
+  /** Removes {@code device}, durably. A restored device removes its old key under the new one. */
+  public void removeDevice(MachineId device) {
+    if (device.equals(getId())) {
+      switchToLinkedKey();
+    }
+    appendControl(new MembershipEditor(getMembership(), getId()).createDeviceRemoval(device));
+    flush();
+  }
+
+  /** Applies {@code recoveryKey}, durably. A restored device does so under its new key. */
+  public void recoverAdmin(Invitation recoveryKey) {
+    if (recoveryKey.isRecoveryKeyOf(getMembership())) {
+      switchToLinkedKey();
+    }
+    appendControl(recoveryKey.createRecoveryRecord(getMembership(), getId()));
+    flush();
+  }
+
+  /**
+   * Appends a content key that no expired or used-up invitation can derive. Needs an admin. It is
+   * not durable until the next flush.
+   */
+  public void rotateKey() {
+    createPermissions().checkMember();
+    new MembershipEditor(getMembership(), getId()).checkAdmin("Rotating the key");
+    loop.changeEngine(
+        engine -> {
+          getDeviceEngine().rotateKey();
+          return engine;
+        });
+  }
+
+  /** Queues a flush, and returns the outcome of the one that covers all changes so far. */
+  public CompletableFuture<Void> whenFlushed() {
+    return loop.whenFlushed();
+  }
+
+  /** Makes all changes durable, or discards all of them and throws. */
+  public void flush() {
+    loop.flush();
+  }
+
+  /**
+   * Discards every change since the last flush, fails their writers, and reloads from the store.
+   * Call it when {@code cause} may have rolled back the store's open transaction.
+   *
+   * @return the exception with which the writers fail
+   */
+  public RuntimeException discardUnflushed(RuntimeException cause) {
+    return loop.discardUnflushed(cause);
+  }
+
+  /**
+   * Ends all streams, runs {@code replacement}, which may change the whole store, and loads the
+   * result. Pending changes are committed first if the store allows it.
+   */
+  public void replaceStore(Runnable replacement) {
+    loop.replaceStore(replacement);
+  }
+
+  /** Returns the membership; throws {@link NotYetSyncedException} before the founding record. */
+  public Membership getMembership() {
+    return loop.getEngine().getState().getMembership();
+  }
+
+  public List<ConnectedPeer> listPeers() {
+    return loop.isLoaded() ? loop.getEngine().listPeers() : List.of();
+  }
+
+  public KeyRing getKeyRing() {
+    return loop.getEngine().getState().getKeyRing();
+  }
+
+  /**
+   * Completes when another machine, if the group has one, has stored this device's revocations of
+   * any kind, or its deletion of the group.
+   */
+  public CompletableFuture<Void> whenRevocationsSent() {
+    return loop.whenRevocationsSent();
+  }
+
+  /**
+   * Returns whether a commit of this device has no copy that would survive the device's removal.
+   */
+  public boolean hasUnvouchedCommit() {
+    return loop.getEngine().progress.hasUnvouchedCommit();
+  }
+
+  /** Closes the replica if it has no stream and no pending work. */
+  public boolean closeIfIdle() {
+    return loop.closeIfIdle();
+  }
+
+  /** Commits what is pending and ends all streams. The caller then closes the store. */
+  public void close() {
+    loop.close();
+  }
+
+  /** Returns the listener of {@code stream}, or null if the replica is closed. Any thread. */
+  @Nullable StreamListener acceptStream(PeerStream stream, OpeningMessage opening) {
+    return loop.acceptStream(stream, opening);
+  }
+
+  private DeviceEngine getDeviceEngine() {
+    return (DeviceEngine) loop.getEngine();
+  }
+
+  private void switchToLinkedKey() {
+    createPermissions().checkMember();
+    getDeviceEngine().switchToLinkedKey();
+    flush();
+  }
+
+  private WritePermissions createPermissions() {
+    return new WritePermissions(loop.loadEngine().getState(), getId(), getStatus().state());
+  }
+}

@@ -1,0 +1,426 @@
+package app.dunhollow.db.replication.engine;
+
+import app.dunhollow.db.core.net.PeerStream;
+import app.dunhollow.db.replication.ConnectedPeer;
+import app.dunhollow.db.replication.HostPolicy;
+import app.dunhollow.db.replication.ReplicaStatus;
+import app.dunhollow.db.replication.channel.Channel;
+import app.dunhollow.db.replication.channel.ChannelTable;
+import app.dunhollow.db.replication.channel.DialBackoff;
+import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.channel.LastError;
+import app.dunhollow.db.replication.channel.OpeningMessage;
+import app.dunhollow.db.replication.fetch.FetchScheduler;
+import app.dunhollow.db.replication.fetch.ObjectServer;
+import app.dunhollow.db.replication.fetch.OfferSender;
+import app.dunhollow.db.replication.fetch.OrderedMessages;
+import app.dunhollow.db.replication.fetch.RecordRepair;
+import app.dunhollow.db.replication.join.Donor;
+import app.dunhollow.db.replication.join.FanOutPacer;
+import app.dunhollow.db.replication.join.IncomingHandshake;
+import app.dunhollow.db.replication.join.Joiner;
+import app.dunhollow.db.replication.join.LimitedAdmissions;
+import app.dunhollow.db.replication.join.MemberRedemption;
+import app.dunhollow.db.replication.maintenance.DeletionStateMachine;
+import app.dunhollow.db.replication.maintenance.DigestComparison;
+import app.dunhollow.db.replication.maintenance.HistoryTransfer;
+import app.dunhollow.db.replication.maintenance.LostItemRecovery;
+import app.dunhollow.db.replication.maintenance.SnapshotScheduler;
+import app.dunhollow.db.replication.proto.Refusal;
+import app.dunhollow.db.replication.proto.Route;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.session.BacklogSources;
+import app.dunhollow.db.replication.session.CommitFilter;
+import app.dunhollow.db.replication.session.Confirmations;
+import app.dunhollow.db.replication.session.DialTable;
+import app.dunhollow.db.replication.session.ExpiryClock;
+import app.dunhollow.db.replication.session.HiddenAncestors;
+import app.dunhollow.db.replication.session.HostQuota;
+import app.dunhollow.db.replication.session.LogReceiver;
+import app.dunhollow.db.replication.session.LogSender;
+import app.dunhollow.db.replication.session.LogSummarizer;
+import app.dunhollow.db.replication.session.OutgoingHandshake;
+import app.dunhollow.db.replication.session.Progress;
+import app.dunhollow.db.replication.session.RefusedItems;
+import app.dunhollow.db.replication.session.SendPolicy;
+import app.dunhollow.db.replication.session.Session;
+import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.session.SnapshotDemand;
+import app.dunhollow.db.replication.session.SnapshotReceiver;
+import app.dunhollow.db.replication.session.StateExchange;
+import app.dunhollow.db.replication.state.ObjectLookup;
+import app.dunhollow.db.replication.state.ReplicaState;
+import app.dunhollow.db.replication.store.CorruptRecordException;
+import app.dunhollow.db.replication.topology.Dialer;
+import app.dunhollow.db.replication.topology.HostCatchUp;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The network side of one replica. It constructs the other parts, and gives each only the parts
+ * that it uses.
+ *
+ * <p>Events only change state. After each batch of events, the replica calls {@link
+ * #prepareCommit}, commits the store once, and calls {@link #finishCommit}, which derives all
+ * dials, sends and timers from the durable state.
+ */
+abstract class SyncEngine implements ChannelTable.Listener {
+  private static final long PROGRESS_SAVE_DELAY_MILLIS = 1_000;
+
+  final ReplicaState state;
+  final EventLoop loop;
+  final LastError lastError = new LastError();
+  final DialBackoff backoff;
+  final ChannelTable channels;
+  final SessionTable sessions;
+  final DialTable dials = new DialTable();
+  final Dialer dialer;
+
+  /** Requests that this machine cannot serve yet, oldest first. */
+  final Set<IncomingHandshake> parkedRequests = new LinkedHashSet<>();
+
+  final Progress progress;
+  final LogSummarizer summarizer;
+  final RecordRepair repair;
+  final BacklogSources sources;
+  final ExpiryClock expiryClock;
+  final LimitedAdmissions limitedAdmissions;
+  final MemberRedemption redemption;
+  final SnapshotScheduler snapshotScheduler;
+  final StatusReporter statusReporter;
+
+  /** Null on a device. */
+  final @Nullable HostCatchUp catchUp;
+
+  private final FetchScheduler fetchScheduler;
+  private final HostQuota quota;
+  private final SnapshotDemand snapshotDemand;
+  private final HiddenAncestors hiddenAncestors;
+  private final DigestComparison digests;
+  private final HistoryTransfer history;
+
+  private final LostItemRecovery recovery;
+  private final DeletionStateMachine deletion;
+  private final FanOutPacer pacer;
+  private final Donor donor;
+  private long membershipVersion;
+  private long progressSaveMillis = Long.MAX_VALUE;
+
+  /** {@code executor} is the group's, and runs the commit sequence after its tasks. */
+  SyncEngine(ReplicaState state, @Nullable HostPolicy hostPolicy, Executor executor) {
+    this.state = state;
+    loop = new EventLoop(state.getMachine().environment(), executor);
+    backoff = new DialBackoff(loop);
+    channels = new ChannelTable(state, loop, backoff, lastError, this);
+    sessions = new SessionTable(state);
+    progress = new Progress(state.getSelf(), state);
+    summarizer = new LogSummarizer(state, progress, state.getMachine().environment().clock());
+    dialer =
+        new Dialer(
+            state,
+            loop,
+            channels,
+            backoff,
+            sessions,
+            dials,
+            this::startSession,
+            progress,
+            summarizer);
+    fetchScheduler = new FetchScheduler(loop);
+    repair = new RecordRepair(state, loop, fetchScheduler);
+    quota = new HostQuota(state, hostPolicy);
+    sources = new BacklogSources(state, loop, sessions, dials);
+    expiryClock = new ExpiryClock(state, loop, hostPolicy, progress);
+    snapshotDemand = new SnapshotDemand(state, loop, sessions, expiryClock);
+    hiddenAncestors = new HiddenAncestors(state, sessions);
+    digests = new DigestComparison(state, loop, sessions);
+    history = new HistoryTransfer(state, sessions, repair);
+    snapshotScheduler =
+        new SnapshotScheduler(state, loop, sessions, snapshotDemand, hiddenAncestors, digests);
+    recovery = new LostItemRecovery(state, loop, snapshotScheduler);
+    deletion = new DeletionStateMachine(state, loop, progress);
+    limitedAdmissions = new LimitedAdmissions(state, loop, sessions);
+    redemption = new MemberRedemption(state);
+    catchUp =
+        hostPolicy == null
+            ? null
+            : new HostCatchUp(state, loop, channels, sessions, dials, hostPolicy);
+    pacer = new FanOutPacer(state, loop);
+    donor =
+        new Donor(
+            state,
+            loop,
+            hostPolicy,
+            sessions,
+            this::startSession,
+            expiryClock,
+            snapshotDemand,
+            limitedAdmissions,
+            catchUp,
+            pacer);
+    statusReporter =
+        new StatusReporter(
+            state, loop, channels, lastError, sessions, dials, progress, digests, redemption);
+  }
+
+  /** Makes the changes that belong in the same commit as the latest events. */
+  abstract void prepareCommit();
+
+  /** Acts on the committed state, and returns the replica's status. */
+  abstract ReplicaStatus finishCommit();
+
+  /** Runs before the commit that holds a change of the membership. */
+  abstract void handleMembershipChange();
+
+  @Override
+  public void onCorruption(CorruptRecordException failure) {
+    repair.scheduleRepair(failure);
+  }
+
+  ReplicaState getState() {
+    return state;
+  }
+
+  List<ConnectedPeer> listPeers() {
+    return PeerListing.listPeers(state, channels, sessions);
+  }
+
+  void acceptStream(Channel channel, PeerStream stream, OpeningMessage opening) {
+    beforeEvent();
+    channel.attach(channels, stream);
+    // A restored device answers for all of its keys, and so can reach itself.
+    if (!state.getMachine().keys().isEmpty() && channel.getPeer().equals(state.getSelf())) {
+      channel.close();
+      return;
+    }
+    if (opening.version() != OpeningMessage.PROTOCOL_VERSION) {
+      channel.refuse(
+          Refusal.newBuilder()
+              .setCode("UNSUPPORTED_VERSION")
+              .setMessage(
+                  "Sync protocol version "
+                      + opening.version()
+                      + " is not supported, expected "
+                      + OpeningMessage.PROTOCOL_VERSION));
+      return;
+    }
+    channel.setHandler(
+        new IncomingHandshake(
+            state,
+            loop,
+            sessions,
+            this::startSession,
+            quota,
+            catchUp,
+            parkedRequests,
+            channel,
+            donor));
+    channel.dispatchMessage(opening.message());
+  }
+
+  /** Returns whether {@link #finishCommit} left work for another commit. */
+  boolean needsAnotherPass() {
+    return state.getStore().hasChanges()
+        || hasMembershipChanged()
+        || (loop.hasTopologyChanged() && state.canSync());
+  }
+
+  /** Returns whether nothing would be lost or delayed if the replica were unloaded. */
+  boolean isIdle() {
+    return channels.getOpen().isEmpty() && !needsAnotherPass();
+  }
+
+  /** Buffers the cursors and confirmations that are otherwise saved after a delay. */
+  void saveProgress() {
+    progress.saveRecords();
+    progressSaveMillis = Long.MAX_VALUE;
+  }
+
+  /** Ends all streams and timers without touching the store. */
+  void close() {
+    channels.abortAll();
+    loop.cancelTimer();
+    snapshotScheduler.close();
+  }
+
+  /** Makes the next commit act as if the membership had changed. */
+  final void reviewMembership() {
+    membershipVersion = 0;
+  }
+
+  /** The part of {@link #prepareCommit} that derives further changes from new log items. */
+  final void applyLogChanges() {
+    if (hasMembershipChanged()) {
+      membershipVersion = state.getMembershipVersion();
+      loop.markTopologyChanged();
+      state.reviewRevocations();
+      state.retryUnapplied();
+      handleMembershipChange();
+    }
+    state.applyWaitingCommits();
+    deletion.updateStage();
+    state.getRewrite().update();
+    loop.markTopologyChangedIf(state.getDetachedItems().reattachItems());
+  }
+
+  /** Joining a commit shortly before the deadline saves an fsync. */
+  final void saveProgressIfDue() {
+    long advanceMillis = state.getStore().hasChanges() ? PROGRESS_SAVE_DELAY_MILLIS / 2 : 0;
+    if (progressSaveMillis <= loop.getNowMillis() + advanceMillis) {
+      saveProgress();
+    }
+  }
+
+  /** Runs {@code updateTopology} if its inputs have changed, and chooses the sources. */
+  final void updatePeers(Runnable updateTopology) {
+    if (loop.hasTopologyChanged()) {
+      loop.markTopologyUpdated();
+      sessions.forEach(Session::updateTrust);
+      updateTopology.run();
+      statusReporter.setConnectedPeerCount(sessions.indexUsable().size());
+    }
+    dials.getHandshakes().forEach(OutgoingHandshake::refreshOpeningMessage);
+    sources.update();
+  }
+
+  /** Sends what is due, and asks for the confirmation of {@code awaitedPosition}. */
+  final void sendLog(long awaitedPosition) {
+    boolean holdFanOut = !pacer.tryRelease();
+    int confirmingDevices = state.isHost() ? 0 : pacer.getMaxConfirmingPeers();
+    for (Session session : sessions) {
+      boolean confirms = session.isPeerHost() || confirmingDevices > 0;
+      confirmingDevices -= session.isActive() ? 1 : 0;
+      try {
+        session.sendPending(confirms ? awaitedPosition : 0, holdFanOut);
+      } catch (CorruptRecordException e) {
+        // The sender stays at the corrupt record, and continues when a peer has replaced it.
+        repair.scheduleRepair(e);
+      }
+    }
+  }
+
+  /** The end of {@link #finishCommit}. */
+  final ReplicaStatus finishPass(@Nullable Joiner joiner, boolean retryParked) {
+    sessions.forEach(Session::sendObjects);
+    repair.sendRequests(sessions::listChannels, recovery::recoverRecords);
+    fetchScheduler.sendRequests();
+    history.update();
+    limitedAdmissions.sendMessages();
+    ReplicaStatus status = statusReporter.createStatus(joiner);
+    if (progress.hasUnsavedRecords()) {
+      progressSaveMillis =
+          Math.min(progressSaveMillis, loop.getNowMillis() + PROGRESS_SAVE_DELAY_MILLIS);
+      if (channels.getOpen().isEmpty() || loop.isDue(progressSaveMillis)) {
+        saveProgress();
+      }
+    }
+    // Last, because an admission appends to the log, which the steps above require to be durable.
+    if (retryParked && state.canSync()) {
+      List.copyOf(parkedRequests).forEach(IncomingHandshake::retryParkedRequest);
+    }
+    return status;
+  }
+
+  /** Returns whether a parked request may succeed now. Call it before {@link #updatePeers}. */
+  final boolean updateDonor() {
+    return donor.removeEndedTransfers() || loop.hasTopologyChanged();
+  }
+
+  final Session startSession(Channel channel, Route route, Route peerRoute) {
+    Session.Sending sending = createSending(channel);
+    Session.Receiving receiving = createReceiving(channel, sending.log());
+    Session session =
+        new Session(
+            state,
+            loop,
+            sessions,
+            progress,
+            fetchScheduler,
+            sources,
+            channel,
+            sending,
+            receiving,
+            owner ->
+                new StateExchange(
+                    state,
+                    loop,
+                    sessions,
+                    dials,
+                    progress,
+                    summarizer,
+                    quota,
+                    sources,
+                    expiryClock,
+                    owner,
+                    receiving.log(),
+                    route,
+                    peerRoute),
+            this::handleGroupMessage);
+    if (sessions.isEmpty()) {
+      sources.recordReconnect();
+    }
+    sessions.add(session);
+    loop.markTopologyChanged();
+    return session;
+  }
+
+  private Session.Sending createSending(Channel channel) {
+    Confirmations confirmations =
+        new Confirmations(state, loop, progress, snapshotDemand, channel.getPeer());
+    ObjectServer server =
+        new ObjectServer(channel, id -> ObjectLookup.findById(state, id), repair::scheduleRepair);
+    OfferSender offers = new OfferSender(channel, server);
+    LogSender sender =
+        new LogSender(
+            state, loop, sessions, snapshotDemand, hiddenAncestors, channel, confirmations, offers);
+    return new Session.Sending(
+        sender,
+        new SendPolicy(state, loop, sessions, dials, progress, sender),
+        offers,
+        server,
+        confirmations,
+        new RefusedItems(state, loop, lastError, sessions, channel.getPeer()));
+  }
+
+  private Session.Receiving createReceiving(Channel channel, LogSender sender) {
+    OrderedMessages messages = new OrderedMessages(channel, fetchScheduler);
+    CommitFilter filter = new CommitFilter(state, loop, summarizer, quota, channel);
+    SnapshotReceiver snapshots =
+        new SnapshotReceiver(
+            state,
+            progress,
+            fetchScheduler,
+            quota,
+            snapshotDemand,
+            channel,
+            sender,
+            filter,
+            messages);
+    return new Session.Receiving(
+        messages,
+        new LogReceiver(state, sessions, progress, channel, sender, snapshots, filter, messages),
+        snapshots,
+        filter);
+  }
+
+  private void handleGroupMessage(Session session, SyncMessage message) {
+    switch (message.getKindCase()) {
+      case ANCESTOR_QUERY -> hiddenAncestors.handleQuery(session, message.getAncestorQuery());
+      case DIGESTS -> digests.handleAnnouncement(session, message.getDigests());
+      case HISTORY_REQUEST -> history.answerRequest(session, message.getHistoryRequest());
+      case HISTORY_REPLY -> history.handleReply(session, message.getHistoryReply());
+      case USE_LIMIT ->
+          limitedAdmissions.handleMessage(session.getChannel(), message.getUseLimit());
+      default -> {
+        // A repeated handshake message, or a kind from a later release.
+      }
+    }
+  }
+
+  private boolean hasMembershipChanged() {
+    return state.hasFounding() && membershipVersion != state.getMembershipVersion();
+  }
+}

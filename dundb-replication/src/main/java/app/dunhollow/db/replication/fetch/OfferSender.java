@@ -1,0 +1,108 @@
+package app.dunhollow.db.replication.fetch;
+
+import app.dunhollow.db.replication.channel.Channel;
+import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.membership.wire.KeyShares;
+import app.dunhollow.db.replication.objects.StoredObjects;
+import app.dunhollow.db.replication.proto.CommitOffer;
+import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.ObjectPurpose;
+import app.dunhollow.db.replication.proto.PartialDownload;
+import app.dunhollow.db.replication.proto.SnapshotOffer;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.snapshot.StoredSnapshot;
+import java.util.List;
+
+/** Offers snapshots and split commits to one peer, and decides which objects follow unasked. */
+public final class OfferSender {
+  /** The peer keeps in memory what follows an offer, until it has stored that offer's objects. */
+  static final long MAX_WAITING_BYTES = 4 * 1024 * 1024;
+
+  /** A larger item waits for a request, because the peer may have other sources or not need it. */
+  private static final long MAX_PUSHED_BYTES = 1024 * 1024;
+
+  private final Channel channel;
+  private final ObjectServer server;
+  private List<PartialDownload> peerDownloads = List.of();
+  private long waitingBytes;
+
+  public OfferSender(Channel channel, ObjectServer server) {
+    this.channel = channel;
+    this.server = server;
+  }
+
+  public void setPeerDownloads(List<PartialDownload> downloads) {
+    peerDownloads = downloads;
+  }
+
+  /** Returns whether {@code item} may be sent now, and counts its size. */
+  public boolean tryReserve(LogItem item) {
+    if (!server.hasTransfer(ObjectPurpose.LOG_ITEM)) {
+      waitingBytes = 0;
+      return true;
+    }
+    long byteCount =
+        item.getSnapshotSlot() != 0
+            ? MAX_PUSHED_BYTES
+            : item.getEntry().size() + Math.min(item.getPartBytes(), MAX_PUSHED_BYTES);
+    boolean fits = waitingBytes + byteCount <= MAX_WAITING_BYTES;
+    waitingBytes += fits ? byteCount : 0;
+    return fits;
+  }
+
+  public void offerCommit(Entry commit, StoredObjects parts) {
+    int pushedCount = commit.getPartBytes() <= MAX_PUSHED_BYTES ? countLackedObjects(parts) : 0;
+    channel.sendMessage(
+        SyncMessage.newBuilder()
+            .setCommitOffer(
+                CommitOffer.newBuilder()
+                    .setEntry(commit.toByteString())
+                    .setPushedCount(pushedCount)));
+    server.offerObjects(parts, ObjectPurpose.LOG_ITEM, pushedCount);
+  }
+
+  public void offerLogSnapshot(StoredSnapshot snapshot) {
+    boolean pushed = snapshot.getManifest().getByteCount() <= MAX_PUSHED_BYTES;
+    offerSnapshot(snapshot, ObjectPurpose.LOG_ITEM, pushed, List.of());
+  }
+
+  public void offerJoinSnapshot(StoredSnapshot snapshot, List<KeyShares> keyShares) {
+    offerSnapshot(snapshot, ObjectPurpose.LOG_ITEM, true, keyShares);
+  }
+
+  public void offerOptionalSnapshot(StoredSnapshot snapshot) {
+    offerSnapshot(snapshot, ObjectPurpose.OPTIONAL_SNAPSHOT, false, List.of());
+  }
+
+  /** Sends the objects that take priority over the rest of the log. */
+  public void sendLogObjects() {
+    server.sendObjects(ObjectPurpose.LOG_ITEM);
+  }
+
+  public void cancelLogOffers() {
+    server.cancelTransfers(ObjectPurpose.LOG_ITEM);
+  }
+
+  private void offerSnapshot(
+      StoredSnapshot snapshot, ObjectPurpose purpose, boolean pushed, List<KeyShares> keyShares) {
+    int pushedCount = pushed ? countLackedObjects(snapshot.getObjects()) : 0;
+    channel.sendMessage(
+        SyncMessage.newBuilder()
+            .setSnapshotOffer(
+                SnapshotOffer.newBuilder()
+                    .setManifest(snapshot.getManifest().toMessage())
+                    .setOptional(purpose == ObjectPurpose.OPTIONAL_SNAPSHOT)
+                    .setPushedCount(pushedCount)
+                    .addAllKeyShares(keyShares)));
+    server.offerObjects(snapshot.getObjects(), purpose, pushedCount);
+  }
+
+  private int countLackedObjects(StoredObjects objects) {
+    int storedCount =
+        peerDownloads.stream()
+            .filter(download -> download.getSet().equals(objects.getId()))
+            .mapToInt(PartialDownload::getStoredCount)
+            .reduce(0, Math::max);
+    return Math.max(0, objects.getObjectCount() - storedCount);
+  }
+}

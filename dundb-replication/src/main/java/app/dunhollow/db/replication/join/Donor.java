@@ -1,0 +1,312 @@
+package app.dunhollow.db.replication.join;
+
+import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.HostPolicy;
+import app.dunhollow.db.replication.channel.Channel;
+import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.membership.AdmissionDecision;
+import app.dunhollow.db.replication.membership.AdmissionRequest;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.membership.wire.InvitationRecord;
+import app.dunhollow.db.replication.membership.wire.JoinProof;
+import app.dunhollow.db.replication.proto.ExpiryReport;
+import app.dunhollow.db.replication.proto.JoinAccepted;
+import app.dunhollow.db.replication.proto.JoinParked;
+import app.dunhollow.db.replication.proto.JoinRequest;
+import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.PartialDownload;
+import app.dunhollow.db.replication.proto.Refusal;
+import app.dunhollow.db.replication.proto.Route;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.session.ExpiryClock;
+import app.dunhollow.db.replication.session.Session;
+import app.dunhollow.db.replication.session.SessionFactory;
+import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.session.SnapshotDemand;
+import app.dunhollow.db.replication.snapshot.StoredSnapshot;
+import app.dunhollow.db.replication.state.InviterCommits;
+import app.dunhollow.db.replication.state.OwnAddresses;
+import app.dunhollow.db.replication.state.ReplicaState;
+import app.dunhollow.db.replication.state.SnapshotRequirement;
+import app.dunhollow.db.replication.topology.HostCatchUp;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Admits joiners and starts their streams. */
+public final class Donor {
+
+  private final ReplicaState state;
+  private final @Nullable HostPolicy hostPolicy;
+  private final SessionFactory sessionFactory;
+  private final ExpiryClock expiryClock;
+  private final SnapshotDemand snapshotDemand;
+  private final LimitedAdmissions limitedAdmissions;
+  private final @Nullable HostCatchUp catchUp;
+  private final JoinTransfers transfers;
+  private final JoinQueue queue;
+  private final FanOutPacer pacer;
+
+  public Donor(
+      ReplicaState state,
+      EventLoop loop,
+      @Nullable HostPolicy hostPolicy,
+      SessionTable sessions,
+      SessionFactory sessionFactory,
+      ExpiryClock expiryClock,
+      SnapshotDemand snapshotDemand,
+      LimitedAdmissions limitedAdmissions,
+      @Nullable HostCatchUp catchUp,
+      FanOutPacer pacer) {
+    this.state = state;
+    this.hostPolicy = hostPolicy;
+    this.sessionFactory = sessionFactory;
+    this.expiryClock = expiryClock;
+    this.snapshotDemand = snapshotDemand;
+    this.limitedAdmissions = limitedAdmissions;
+    this.catchUp = catchUp;
+    this.pacer = pacer;
+    transfers = new JoinTransfers(loop);
+    queue = new JoinQueue(state, loop, sessions, transfers);
+  }
+
+  /** Forgets the transfers that have ended, and returns whether a parked join may start. */
+  public boolean removeEndedTransfers() {
+    transfers.removeEndedTransfers();
+    return queue.isRetryDue();
+  }
+
+  /** Accepts or rejects {@code request} and returns null, or returns the reply that parks it. */
+  @Nullable JoinParked serveJoin(Channel channel, JoinRequest request) {
+    JoinParked redirection = redirectToOwners();
+    if (redirection != null) {
+      return redirection;
+    }
+    String reason = findParkingReason();
+    if (reason != null) {
+      return createParking(reason, List.of());
+    }
+    // A queued request was valid, so its proof is verified again only when its turn has come.
+    JoinParked deferral = queue.containsRequest(channel) ? deferRequest(channel) : null;
+    if (deferral != null) {
+      return deferral;
+    }
+    RefusedInputException.checkInput(
+        request.getAddressesCount() <= OwnAddresses.MAX_ADDRESSES, "Joiner has too many addresses");
+    long wallMillis = expiryClock.getAdmissionMillis();
+    AdmissionRequest admission =
+        new AdmissionRequest(
+            state.getMembership(),
+            state.getSelf(),
+            new Endpoint(channel.getPeer(), parseAddresses(request.getAddressesList())),
+            request.getProof(),
+            wallMillis);
+    AdmissionDecision decision = limitedAdmissions.decideRequest(channel, admission);
+    if (decision instanceof AdmissionDecision.Reject reject) {
+      Refusal.Builder refusal =
+          Refusal.newBuilder()
+              .setCode(reject.code())
+              .setMessage(reject.message())
+              .setJoinRejected(true);
+      if (reject.dependsOnClock()) {
+        // An old invitation may name too few of the present hosts for a majority.
+        channel.sendMessage(
+            SyncMessage.newBuilder()
+                .setJoinParked(createParking(reject.message(), state.getMembership().getHosts())));
+        int quorum =
+            ExpiryReports.computeQuorum(
+                state.getMembership(), state.getSelf(), admission.isDonorInviter());
+        refusal
+            .setRetryAfterMillis(Channel.REFUSAL_RETRY_MILLIS)
+            .setExpiry(ExpiryReport.newBuilder().setWallMillis(wallMillis).setQuorum(quorum));
+      }
+      channel.refuse(refusal);
+      return null;
+    }
+    ByteString invitationId =
+        RefusedInputException.parseInput(JoinProof.parser(), request.getProof()).getInvitationId();
+    if (!state.getMembership().hasInvitation(invitationId)) {
+      return createParking(
+          "it lacks the invitation's record; the inviter must come online", List.of());
+    }
+    if (decision instanceof AdmissionDecision.Park) {
+      return createParking("the invitation's admitters have not decided this use", List.of());
+    }
+    // Past the quota, a host stores an invitation without the commits that precede it.
+    if (state.isHost() && !InviterCommits.areHeld(state, invitationId)) {
+      return createParking(
+          "it lacks commits that the inviter held; the group may be over its quota", List.of());
+    }
+    InvitationRecord requirement = getMemberInvitation(invitationId);
+    StoredSnapshot snapshot = selectSnapshot(request, requirement);
+    if (snapshot == null && needsSnapshot(request, requirement)) {
+      snapshotDemand.addParkedJoin(channel, requirement);
+      return createParking(
+          "it needs a snapshot without deleted values, which a writer must build", List.of());
+    }
+    snapshotDemand.removeParkedJoin(channel);
+    deferral = deferRequest(channel);
+    if (deferral != null) {
+      return deferral;
+    }
+    if (decision instanceof AdmissionDecision.Admit admit) {
+      state.appendControl(admit.controlRecord());
+    }
+    startStream(channel, request, invitationId, snapshot);
+    return null;
+  }
+
+  static List<Address> parseAddresses(List<String> uris) {
+    List<Address> addresses = new ArrayList<>();
+    uris.forEach(uri -> addresses.add(RefusedInputException.decodeInput(() -> new Address(uri))));
+    return addresses;
+  }
+
+  /** Returns why this machine serves no joiner at present, or null. */
+  private @Nullable String findParkingReason() {
+    if (!state.canSync()) {
+      return "it has no synced copy of the group; a member must come online";
+    }
+    if (state.getMembership().hasUnknownRecord()) {
+      return "it needs an upgrade to read the group's membership";
+    }
+    if (catchUp == null) {
+      return state.getMembership().isWriter(state.getSelf()) ? null : "it is not a writer";
+    }
+    return catchUp.canAdmit() ? null : "it must first catch up with another host or a member";
+  }
+
+  /** Returns the invitation whose {@link SnapshotRequirement} applies to the joiner. */
+  private InvitationRecord getMemberInvitation(ByteString invitationId) {
+    Membership membership = state.getMembership();
+    InvitationRecord invitation = membership.getInvitationRecord(invitationId);
+    InvitationRecord linked =
+        invitation.getLinkDevice()
+            ? membership.findInvitationOf(membership.getInviter(invitationId))
+            : null;
+    return linked == null ? invitation : linked;
+  }
+
+  private void startStream(
+      Channel channel,
+      JoinRequest request,
+      ByteString invitationId,
+      @Nullable StoredSnapshot snapshot) {
+    InvitationRecord invitation = state.getMembership().getInvitationRecord(invitationId);
+    Session session =
+        sessionFactory.startSession(channel, Route.getDefaultInstance(), Session.ACTIVE_ROUTE);
+    session.markJoinTarget();
+    session.getSender().getDeletedValues().recordJoin(getMemberInvitation(invitationId));
+    pacer.recordJoin(channel.getPeer());
+    snapshotDemand.recordJoin();
+    session.getExchange().applySummary(request.getSummary());
+    Set<EntryId> target = new LinkedHashSet<>(state.getAncestry().getTipsAfter(0));
+    JoinAccepted.Builder accepted =
+        JoinAccepted.newBuilder().setFounding(state.getMembership().getFounding().toByteString());
+    Long fleetMillis = state.isHost() ? expiryClock.findFleetMillis() : null;
+    if (fleetMillis != null) {
+      accepted.setFleetMillis(fleetMillis);
+    }
+    LogItem lastItem = state.getLog().getLastItem();
+    long byteCount = lastItem.getTotalControlBytes() + lastItem.getTotalCommitBytes();
+    if (snapshot == null) {
+      byteCount += state.getSnapshots().countLogItemBytes();
+    } else {
+      snapshot.getManifest().getFrontier().forEach(target::remove);
+      accepted.setSnapshotId(snapshot.getManifest().getId());
+      byteCount +=
+          snapshot.getManifest().getByteCount() - snapshot.getState().getCoveredCommitBytes();
+    }
+    channel.sendMessage(
+        SyncMessage.newBuilder()
+            .setJoinAccepted(
+                accepted.addAllTarget(EntryId.toMessages(target)).setEstimatedBytes(byteCount)));
+    transfers.addTransfer(session, snapshot);
+    if (snapshot != null) {
+
+      session
+          .getSender()
+          .startWithSnapshot(
+              snapshot,
+              state
+                  .getKeyRing()
+                  .listSharesOf(
+                      snapshot.getManifest().getKeyId(),
+                      List.of(channel.getPeer().bytes(), invitation.getPublicKey())));
+    }
+  }
+
+  /** On a host that does not own the group: names those that do, for an older invitation. */
+  private @Nullable JoinParked redirectToOwners() {
+    if (hostPolicy == null) {
+      return null;
+    }
+    List<Endpoint> owners =
+        state.hasFounding()
+            ? state.getMembership().getHosts()
+            : hostPolicy.getHostList().selectHosts(state.getGroupId());
+    return owners.stream().anyMatch(owner -> owner.id().equals(state.getSelf()))
+        ? null
+        : createParking("other hosts store the group", owners);
+  }
+
+  /** On a device whose uplink is busy: returns the reply that parks the request. */
+  private @Nullable JoinParked deferRequest(Channel channel) {
+    List<Endpoint> alternatives = state.isHost() ? null : queue.deferRequest(channel);
+    return alternatives == null ? null : createParking("it is serving other joiners", alternatives);
+  }
+
+  /** Returns the snapshot with which the joiner has the fewest bytes left to receive. */
+  private @Nullable StoredSnapshot selectSnapshot(
+      JoinRequest request, InvitationRecord invitation) {
+    StoredSnapshot current =
+        SnapshotRequirement.findSnapshot(
+            invitation, request.getSummary().getInvalidSnapshotIdsList(), state);
+    boolean prefersLog = request.getSummary().getTipsCount() > 0 || request.getWithoutSnapshot();
+    if (current == null || (prefersLog && !needsSnapshot(request, invitation))) {
+      return null;
+    }
+    PartialDownload download =
+        request.getSummary().getPartialDownloadsList().stream()
+            .filter(each -> each.getSet().hasSnapshotId())
+            .findFirst()
+            .orElse(PartialDownload.getDefaultInstance());
+    StoredSnapshot partial = state.getSnapshots().findById(download.getSet().getSnapshotId());
+    if (partial == null
+        || !partial.getState().getComplete()
+        || !SnapshotRequirement.isMetBySnapshot(invitation, partial)) {
+      return current;
+    }
+    long storedBytes =
+        IntStream.range(
+                0, Math.min(download.getStoredCount(), partial.getObjects().getObjectCount()))
+            .mapToLong(partial.getObjects()::getObjectBytes)
+            .sum();
+    long addedTailBytes =
+        current.getState().getCoveredCommitBytes() - partial.getState().getCoveredCommitBytes();
+    return storedBytes > addedTailBytes ? partial : current;
+  }
+
+  private static boolean needsSnapshot(JoinRequest request, InvitationRecord invitation) {
+    return !SnapshotRequirement.isMetByFrontier(
+        invitation, EntryId.fromMessages(request.getSummary().getTipsList()));
+  }
+
+  private static JoinParked createParking(String reason, List<Endpoint> donors) {
+    JoinParked.Builder parked = JoinParked.newBuilder().setReason(reason);
+    for (Endpoint donor : donors) {
+      JoinParked.Donor.Builder alternative =
+          JoinParked.Donor.newBuilder().setId(donor.id().bytes());
+      donor.addresses().forEach(address -> alternative.addAddresses(address.uri()));
+      parked.addAlternatives(alternative);
+    }
+    return parked.build();
+  }
+}

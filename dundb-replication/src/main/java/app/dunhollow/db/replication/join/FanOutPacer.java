@@ -1,0 +1,89 @@
+package app.dunhollow.db.replication.join;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.state.ReplicaState;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Batches a donor's control records and its new members' commits during a burst of joins. Each
+ * admission and each first write would otherwise cost every member a packet and an fsync; see
+ * journal/classroom-cpu.md. Any other commit is sent at once, with the entries before it.
+ */
+public final class FanOutPacer {
+  private static final int BURST_JOIN_COUNT = 16;
+  private static final long BURST_MILLIS = 10_000;
+  private static final int BURST_CONFIRMING_PEERS = 4;
+
+  /** Just below the heartbeat interval, so that a batch replaces a packet that was due anyway. */
+  private static final long BATCH_INTERVAL_MILLIS = 600;
+
+  private final ReplicaState state;
+  private final EventLoop loop;
+
+  /** The time of each join within the last {@link #BURST_MILLIS}, oldest first. */
+  private final Map<MachineId, Long> joinTimes = new LinkedHashMap<>();
+
+  private long inspectedLogEnd;
+  private long releasedLogEnd;
+  private long nextReleaseMillis = Long.MIN_VALUE;
+
+  public FanOutPacer(ReplicaState state, EventLoop loop) {
+    this.state = state;
+    this.loop = loop;
+  }
+
+  void recordJoin(MachineId joiner) {
+    joinTimes.putIfAbsent(joiner, loop.getNowMillis());
+  }
+
+  /**
+   * Returns how many peers a device asks to confirm its entries. One confirmation suffices, and in
+   * a burst every batch has an admission, which each member would otherwise confirm.
+   */
+  public int getMaxConfirmingPeers() {
+    return isInBurst() ? BURST_CONFIRMING_PEERS : Integer.MAX_VALUE;
+  }
+
+  /** Returns whether this pass sends new entries to the devices that are otherwise up to date. */
+  public boolean tryRelease() {
+    long logEnd = state.getLog().getEnd();
+    if (logEnd == releasedLogEnd) {
+      return true;
+    }
+    long nowMillis = loop.getNowMillis();
+    if (nowMillis < nextReleaseMillis
+        && !hasUrgentCommit(logEnd)
+        && !loop.isDue(nextReleaseMillis)) {
+      return false;
+    }
+    releasedLogEnd = logEnd;
+    inspectedLogEnd = logEnd;
+    if (isInBurst()) {
+      nextReleaseMillis = nowMillis + BATCH_INTERVAL_MILLIS;
+    }
+    return true;
+  }
+
+  /** Inspects the entries that are new since the previous call or release. */
+  private boolean hasUrgentCommit(long logEnd) {
+    long startPosition = inspectedLogEnd;
+    inspectedLogEnd = logEnd;
+    return startPosition != logEnd
+        && state.getAncestry().getTipsAfter(startPosition).stream()
+            .map(EntryId::chain)
+            .anyMatch(chain -> !chain.control() && !joinTimes.containsKey(chain.author()));
+  }
+
+  private boolean isInBurst() {
+    long expiryMillis = loop.getNowMillis() - BURST_MILLIS;
+    Iterator<Long> times = joinTimes.values().iterator();
+    while (times.hasNext() && times.next() <= expiryMillis) {
+      times.remove();
+    }
+    return joinTimes.size() >= BURST_JOIN_COUNT;
+  }
+}

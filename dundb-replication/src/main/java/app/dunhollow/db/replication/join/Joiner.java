@@ -1,0 +1,376 @@
+package app.dunhollow.db.replication.join;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.channel.Channel;
+import app.dunhollow.db.replication.channel.ChannelTable;
+import app.dunhollow.db.replication.channel.DialBackoff;
+import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.channel.LastError;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.log.ChainId;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.membership.Founding;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.proto.JoinAccepted;
+import app.dunhollow.db.replication.proto.JoinParked;
+import app.dunhollow.db.replication.proto.JoinRequest;
+import app.dunhollow.db.replication.proto.LogSummary;
+import app.dunhollow.db.replication.proto.Refusal;
+import app.dunhollow.db.replication.proto.Route;
+import app.dunhollow.db.replication.session.ExpiryClock;
+import app.dunhollow.db.replication.session.LogSummarizer;
+import app.dunhollow.db.replication.session.Session;
+import app.dunhollow.db.replication.session.SessionFactory;
+import app.dunhollow.db.replication.snapshot.StoredSnapshot;
+import app.dunhollow.db.replication.state.InviterCommits;
+import app.dunhollow.db.replication.state.OwnAddresses;
+import app.dunhollow.db.replication.state.ReplicaState;
+import app.dunhollow.db.replication.topology.ReliefPeriod;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a donor, and opens the gate once everything up to that donor's target is stored.
+ *
+ * <p>The best available candidate gets the request in the first flight. If it is slow, the others
+ * are dialed without a request, and one is asked only when it proves faster. So hedging needs no
+ * estimate of the link's delay, and does not start several transfers that compete for the downlink.
+ */
+public final class Joiner {
+  static final long HEDGE_DELAY_MILLIS = 300;
+
+  /** The first timeout for a transfer without progress. It doubles, so slow links finish. */
+  static final long STALL_TIMEOUT_MILLIS = 4_000;
+
+  /**
+   * This much counts as progress without a whole message. Another donor may do better than less.
+   */
+  private static final long MIN_PROGRESS_BYTES = 64 * 1024;
+
+  private static final long REDIAL_MILLIS = 1_000;
+  private static final int MAX_CANDIDATES = 16;
+
+  private final ReplicaState state;
+  private final EventLoop loop;
+  private final ChannelTable channels;
+  private final DialBackoff backoff;
+  private final LastError lastError;
+  private final SessionFactory sessionFactory;
+  private final LogSummarizer summarizer;
+  private final ExpiryClock expiryClock;
+  private final ReliefPeriod relief;
+  private final Invitation invitation;
+  private final ByteString proof;
+  private final List<Endpoint> candidates = new ArrayList<>();
+  private final Map<MachineId, JoinAttempt> attempts = new LinkedHashMap<>();
+  private final ExpiryReports expiryReports = new ExpiryReports();
+
+  /** Why the latest stream to each donor ended. */
+  private final Map<MachineId, String> streamFailures = new HashMap<>();
+
+  private long hedgeMillis;
+  private boolean withoutSnapshot;
+
+  private @Nullable Session transfer;
+  private List<EntryId> missingTips = List.of();
+  private ByteString snapshotId = ByteString.EMPTY;
+  private @Nullable Long estimatedBytes;
+  private long stallTimeoutMillis = STALL_TIMEOUT_MILLIS;
+  private long progressBytes;
+  private long progressArrivedBytes;
+  private long progressMillis;
+
+  public Joiner(
+      ReplicaState state,
+      EventLoop loop,
+      ChannelTable channels,
+      DialBackoff backoff,
+      LastError lastError,
+      SessionFactory sessionFactory,
+      LogSummarizer summarizer,
+      ExpiryClock expiryClock,
+      ReliefPeriod relief) {
+    this.state = state;
+    this.loop = loop;
+    this.channels = channels;
+    this.backoff = backoff;
+    this.lastError = lastError;
+    this.sessionFactory = sessionFactory;
+    this.summarizer = summarizer;
+    this.expiryClock = expiryClock;
+    this.relief = relief;
+    List<Invitation> invitations = state.getGate().getInvitations();
+    invitation = invitations.get(invitations.size() - 1);
+
+    proof =
+        state.hasFounding()
+            ? invitation.createJoinProof(state.getSelf(), state.getMembership())
+            : invitation.createJoinProof(state.getSelf());
+    invitation.getDonors().forEach(this::addCandidate);
+  }
+
+  /** Returns the size of the group as the latest donor estimated it. */
+  public @Nullable Long getEstimatedBytes() {
+    return estimatedBytes;
+  }
+
+  public int countConnectedDonors() {
+    return (int)
+            attempts.values().stream().filter(attempt -> attempt.getChannel().isConnected()).count()
+        + (transfer == null ? 0 : 1);
+  }
+
+  /** Opens the gate if the join is complete. The caller commits it together with the data. */
+  public void openGateIfComplete() {
+    if (estimatedBytes == null || state.getLog().getEnd() == 0) {
+      return;
+    }
+    if (state.getMembership().isDeleted()) {
+      state.getGate().markRejected(ReplicaError.GROUP_DELETED);
+      return;
+    }
+    missingTips.removeIf(state.getAncestry()::containsEntry);
+    if (transfer != null
+        && transfer.isCaughtUp()
+        && missingTips.stream().anyMatch(state.getAncestry()::mayContainEntry)) {
+      // The donor sent a snapshot that is newer than its target, so only a new target is provable.
+      transfer.getChannel().close();
+      return;
+    }
+    if (missingTips.isEmpty()
+        && state.getMembership().isRemoved(state.getSelf())
+        && transfer != null
+        && transfer.isCaughtUp()) {
+      handleVoidAdmission(transfer);
+      return;
+    }
+    StoredSnapshot snapshot = state.getSnapshots().findById(snapshotId);
+    Membership membership = state.getMembership();
+    ChainId founderCommits = new ChainId(membership.getFounding().getFounder(), false);
+    if (missingTips.isEmpty()
+        && (snapshotId.isEmpty()
+            || (transfer != null && transfer.isCaughtUp())
+            || (snapshot != null && snapshot.getState().getComplete()))
+        && state.getAncestry().getLastPosition(founderCommits) > 0
+        && invitation.isRecordedIn(membership)
+        && InviterCommits.areHeld(state, invitation.getId())
+        && membership.getRole(state.getSelf()) != null
+        && !state.isUpgradeRequired()
+        && !state.getDetachedItems().isTruncationDue()
+        && !requireNonNull(state.getApplier()).isWaitingForKey(this::isGrantExpected)) {
+      state.getGate().markSynced();
+    }
+  }
+
+  /** Returns what keeps each donor from completing the join. */
+  public String describeWait() {
+    StringJoiner text =
+        new StringJoiner("; ").setEmptyValue("the invitation names none with an address");
+    for (Endpoint donor : candidates) {
+      JoinAttempt attempt = attempts.get(donor.id());
+      String reason =
+          attempt != null
+              ? attempt.describeWait()
+              : streamFailures.getOrDefault(donor.id(), "has not been dialed");
+      text.add(
+          donor.addresses().get(0).uri()
+              + " "
+              + (transfer != null && transfer.getPeer().equals(donor.id())
+                  ? describeTransfer(transfer)
+                  : reason));
+    }
+    return text.toString();
+  }
+
+  /** Dials and asks donors as far as needed. */
+  public void updateAttempts() {
+    if (isTransferProgressing()) {
+      closeAttempts();
+      return;
+    }
+    boolean waiting = !attempts.values().stream().allMatch(JoinAttempt::isUnavailable);
+    boolean hedging = waiting && loop.isDue(hedgeMillis);
+    for (Endpoint candidate : candidates) {
+      boolean inUse =
+          attempts.containsKey(candidate.id())
+              || (transfer != null && transfer.getPeer().equals(candidate.id()));
+      if (!inUse && (hedging || !waiting) && backoff.isDialDue(candidate.id())) {
+        backoff.postponeDial(candidate.id(), REDIAL_MILLIS);
+        attempts.put(
+            candidate.id(),
+            new JoinAttempt(
+                loop, channels, this, candidate, hedging ? null : createRequest(candidate.id())));
+        if (!hedging) {
+          waiting = true;
+          hedgeMillis = loop.getNowMillis() + HEDGE_DELAY_MILLIS;
+          hedging = loop.isDue(hedgeMillis);
+        }
+      }
+    }
+    boolean answerExpected = false;
+    for (JoinAttempt attempt : attempts.values()) {
+      answerExpected |= attempt.isAnswerExpected();
+    }
+    for (JoinAttempt attempt : attempts.values()) {
+      if (!answerExpected && attempt.isStandingBy() && hasProvedFaster(attempt)) {
+        attempt.sendRequest(createRequest(attempt.getChannel().getPeer()));
+        answerExpected = attempt.isAnswerExpected();
+      }
+    }
+  }
+
+  public void closeAttempts() {
+    List.copyOf(attempts.values()).forEach(attempt -> attempt.getChannel().close());
+  }
+
+  void handleAccepted(Channel channel, JoinAccepted accepted) {
+    Founding founding = state.verifyFounding(accepted.getFounding());
+    missingTips = EntryId.fromMessages(accepted.getTargetList());
+    state.storeFounding(founding);
+    snapshotId = accepted.getSnapshotId();
+    estimatedBytes = accepted.getEstimatedBytes();
+    attempts.remove(channel.getPeer());
+    closeAttempts();
+    if (transfer != null) {
+      stallTimeoutMillis *= 2;
+      transfer.getChannel().close();
+    }
+    transfer =
+        sessionFactory.startSession(channel, Session.ACTIVE_ROUTE, Route.getDefaultInstance());
+    transfer
+        .getExchange()
+        .applySummary(
+            LogSummary.newBuilder().setComplete(true).addAllTips(accepted.getTargetList()).build());
+    progressBytes = 0;
+    if (accepted.hasFleetMillis()) {
+      expiryClock.recordFleetTime(accepted.getFleetMillis());
+    }
+    if (invitation.getDonors().stream().noneMatch(donor -> donor.id().equals(channel.getPeer()))) {
+      relief.start(transfer);
+    }
+  }
+
+  void handleParked(JoinParked parked) {
+    for (JoinParked.Donor donor : parked.getAlternativesList()) {
+      addCandidate(
+          new Endpoint(
+              RefusedInputException.decodeInput(() -> new MachineId(donor.getId())),
+              Donor.parseAddresses(donor.getAddressesList())));
+    }
+  }
+
+  void handleAttemptClosed(Channel channel) {
+    recordStreamFailure(channel);
+    attempts.remove(channel.getPeer());
+    Refusal refusal = channel.getRefusal();
+    if (refusal != null && refusal.hasExpiry()) {
+      ReplicaError error =
+          ExpiryReports.describeReport(
+              channel.getPeer(), refusal, state.getMachine().environment().clock().getWallMillis());
+      lastError.set(error);
+      if (expiryReports.addReport(
+          channel.getPeer(), refusal.getExpiry().getQuorum(), candidates.size())) {
+        state.getGate().markRejected(error);
+      }
+    } else if (refusal != null && refusal.getJoinRejected()) {
+      state.getGate().markRejected(new ReplicaError(refusal.getCode(), refusal.getMessage()));
+    }
+  }
+
+  /** A joiner sends no entries, so it can request a key only after its gate has opened. */
+  private boolean isGrantExpected(ByteString keyId) {
+    return state.getKeyRing().isObtainable(keyId) && !state.getKeyRing().needsRequest(keyId);
+  }
+
+  /**
+   * When a transfer resumes after an outage, all dials succeed together, so the first has no head
+   * start. A second request would fill the downlink with a stream that is then discarded.
+   */
+  private boolean hasProvedFaster(JoinAttempt standby) {
+    return state.getSnapshots().getPartial() == null
+        || attempts.values().stream().noneMatch(JoinAttempt::isConnectingWithRequest)
+        || loop.isDue(standby.getConnectedMillis() + HEDGE_DELAY_MILLIS);
+  }
+
+  /** The donor lacks a revocation that voids its admission, and a joiner cannot send it one. */
+  private void handleVoidAdmission(Session donor) {
+    if (state.getMembership().isInvitationRevoked(invitation.getId())) {
+      state
+          .getGate()
+          .markRejected(
+              new ReplicaError(
+                  "INVITATION_REVOKED",
+                  "A removal or departure that this device has not delivered revokes the invitation"));
+    } else if (state.getMembership().isRemoved(donor.getPeer())) {
+      candidates.removeIf(candidate -> candidate.id().equals(donor.getPeer()));
+      donor.getChannel().close();
+    }
+  }
+
+  private String describeTransfer(Session donor) {
+    return donor.isCaughtUp()
+        ? "lacks commits that the inviter held (the inviter must sync, and the group must be within its quota)"
+        : donor.getTransferProgress().describeWait();
+  }
+
+  private void recordStreamFailure(Channel channel) {
+    Refusal refusal = channel.getRefusal();
+    streamFailures.put(
+        channel.getPeer(),
+        refusal == null ? "has closed the stream" : "has failed with " + refusal.getCode());
+  }
+
+  private boolean isTransferProgressing() {
+    if (transfer == null) {
+      return false;
+    }
+    Channel channel = transfer.getChannel();
+    if (channel.isClosed()) {
+      recordStreamFailure(channel);
+      Refusal refusal = channel.getRefusal();
+      withoutSnapshot |= refusal != null && refusal.getCode().equals(ReplicaError.INVALID_SNAPSHOT);
+      transfer = null;
+      return false;
+    }
+    long arrivedBytes = channel.getStream().getArrivedBytes();
+    if (channel.getReceivedBytes() > progressBytes
+        || arrivedBytes - progressArrivedBytes >= MIN_PROGRESS_BYTES) {
+      progressBytes = channel.getReceivedBytes();
+      progressArrivedBytes = arrivedBytes;
+      progressMillis = loop.getNowMillis();
+    }
+    return !loop.isDue(progressMillis + stallTimeoutMillis);
+  }
+
+  private void addCandidate(Endpoint donor) {
+    if (!donor.id().equals(state.getSelf())
+        && !donor.addresses().isEmpty()
+        && candidates.size() < MAX_CANDIDATES
+        && candidates.stream().noneMatch(candidate -> candidate.id().equals(donor.id()))) {
+      candidates.add(donor);
+    }
+  }
+
+  private JoinRequest createRequest(MachineId donor) {
+    JoinRequest.Builder request =
+        JoinRequest.newBuilder()
+            .setProof(proof)
+            .setWithoutSnapshot(withoutSnapshot)
+            .setSummary(summarizer.describeFrontier(donor));
+    OwnAddresses.listAddresses(state.getMachine(), state.getGate())
+        .forEach(address -> request.addAddresses(address.uri()));
+
+    return request.build();
+  }
+}

@@ -1,0 +1,88 @@
+package app.dunhollow.db.replication.join;
+
+import app.dunhollow.db.error.ErrorCode;
+import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.membership.MemberInvitations;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.state.ReplicaState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Handles an invitation on a device that is a member. A recovery key takes effect, and any other
+ * invitation that promises more than the device has is an error.
+ */
+public final class MemberRedemption {
+  private final ReplicaState state;
+
+  /** The latest invitation, if it was redeemed before its record had arrived. */
+  private @Nullable Invitation earlyInvitation;
+
+  public MemberRedemption(ReplicaState state) {
+    this.state = state;
+  }
+
+  public void redeemInvitation(Invitation invitation) {
+    earlyInvitation = null;
+
+    String refusal = findRefusal(invitation);
+    if (refusal != null) {
+      throw new InvalidRequestException(refusal);
+    }
+    if (!invitation.isRecordedIn(state.getMembership())) {
+      earlyInvitation = invitation;
+    }
+  }
+
+  /** Runs in the commit that opens the gate. Only now does the joiner know whom to outrank. */
+  public void completeJoin() {
+    List<Invitation> invitations = state.getGate().getInvitations();
+    applyIfRecoveryKey(invitations.get(invitations.size() - 1));
+  }
+
+  /**
+   * Erases the recovery key with which this device joined, so that its thief cannot use it. The
+   * same commit seals the content keys to the device itself.
+   */
+  public void eraseRecoveryKey() {
+    for (Invitation invitation : state.getGate().getInvitations()) {
+      if (invitation.isRecoveryKeyOf(state.getMembership())) {
+        state.appendControl(
+            state.getKeyRing().createOwnGrantRecord(state.getMachine().environment().random()));
+        state.eraseSecret(invitation);
+      }
+    }
+  }
+
+  /** Runs on a member after each change of the membership. */
+  public void retryEarlyInvitation() {
+    Invitation invitation = earlyInvitation;
+    if (invitation != null
+        && invitation.isRecordedIn(state.getMembership())
+        && (applyIfRecoveryKey(invitation) || findRefusal(invitation) == null)) {
+      earlyInvitation = null;
+    }
+  }
+
+  /** Returns the error that {@link #redeemInvitation} could not yet throw, or null. */
+  public @Nullable ReplicaError findError() {
+    String refusal = earlyInvitation == null ? null : findRefusal(earlyInvitation);
+    return refusal == null ? null : new ReplicaError(ErrorCode.INVALID_REQUEST.name(), refusal);
+  }
+
+  private @Nullable String findRefusal(Invitation invitation) {
+    return MemberInvitations.findRefusal(
+        state.getMembership(), state.getSelf(), invitation.getId());
+  }
+
+  private boolean applyIfRecoveryKey(Invitation invitation) {
+    Membership membership = state.getMembership();
+    if (!invitation.isRecoveryKeyOf(membership)) {
+      return false;
+    }
+    state.appendControl(invitation.createRecoveryRecord(membership, state.getSelf()));
+    return true;
+  }
+}

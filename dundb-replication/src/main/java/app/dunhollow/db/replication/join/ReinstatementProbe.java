@@ -1,0 +1,131 @@
+package app.dunhollow.db.replication.join;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.DialPriority;
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.error.NotFoundException;
+import app.dunhollow.db.error.PermissionDeniedException;
+import app.dunhollow.db.replication.channel.Candidate;
+import app.dunhollow.db.replication.channel.Channel;
+import app.dunhollow.db.replication.channel.ChannelHandler;
+import app.dunhollow.db.replication.channel.ChannelTable;
+import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.membership.MembershipEditor;
+import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.proto.EntryReference;
+import app.dunhollow.db.replication.proto.GateRecord;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.state.Gate;
+import app.dunhollow.db.replication.state.ReplicaState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets a removed device find out that its removal has lost its effect, which happens when a senior
+ * admin concurrently removed the remover. Only a peer that holds the removal, or knows that its
+ * author is no longer an admin, can answer.
+ *
+ * <p>A device whose admission is valid again resumes. One that was removed by name stays removed:
+ * it leaves, so that the other machines agree.
+ */
+public final class ReinstatementProbe implements ChannelHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(ReinstatementProbe.class);
+  private static final long INITIAL_INTERVAL_MILLIS = 2_000;
+  private static final long MAX_INTERVAL_MILLIS = 300_000;
+  private static final long ANSWER_TIMEOUT_MILLIS = 6_000;
+  private static final int MEMBER_SAMPLE_COUNT = 4;
+
+  private final ReplicaState state;
+  private final EventLoop loop;
+  private final ChannelTable channels;
+  private final List<Channel> probes = new ArrayList<>();
+  private long intervalMillis = INITIAL_INTERVAL_MILLIS;
+  private long deadlineMillis;
+
+  public ReinstatementProbe(ReplicaState state, EventLoop loop, ChannelTable channels) {
+    this.state = state;
+    this.loop = loop;
+    this.channels = channels;
+    deadlineMillis = loop.getNowMillis() + intervalMillis;
+  }
+
+  /** Echoes {@code removal} if this machine knows it to be void. */
+  static void answerProbe(ReplicaState state, Channel channel, EntryReference removal) {
+    if (state.canSync()
+        && state.isTrusted(channel.getPeer())
+        && canJudgeRemoval(state, EntryId.fromMessage(removal))) {
+      channel.sendMessage(SyncMessage.newBuilder().setReinstatement(removal));
+    } else {
+      channel.close();
+    }
+  }
+
+  /** Alternates between asking peers and waiting for an exponentially growing interval. */
+  public void update() {
+    while (loop.isDue(deadlineMillis)) {
+      if (probes.isEmpty() && dialPeers()) {
+        deadlineMillis = loop.getNowMillis() + ANSWER_TIMEOUT_MILLIS;
+      } else {
+        probes.forEach(Channel::close);
+        probes.clear();
+        deadlineMillis = loop.getNowMillis() + intervalMillis;
+        intervalMillis = Math.min(2 * intervalMillis, MAX_INTERVAL_MILLIS);
+      }
+    }
+  }
+
+  @Override
+  public void handleMessage(SyncMessage message) {
+    Gate gate = state.getGate();
+    if (message.hasReinstatement() && gate.getPhase() == GateRecord.Phase.REMOVED) {
+      gate.markSynced();
+      if (gate.isRemovedByOther()) {
+        appendDeparture();
+      }
+      probes.forEach(Channel::close);
+    }
+  }
+
+  @Override
+  public void handleClose() {
+    // A peer closes the stream when the removal is in effect, or when it cannot tell.
+  }
+
+  private void appendDeparture() {
+    MembershipEditor editor = new MembershipEditor(state.getMembership(), state.getSelf());
+    try {
+      state.appendControl(editor.createDeviceRemoval(state.getSelf()));
+    } catch (NotFoundException | PermissionDeniedException | InvalidRequestException e) {
+      // It has already left, is unconfirmed, or is the last admin.
+      LOG.debug("Device {} cannot replace its void removal: {}", state.getSelf(), e.getMessage());
+    }
+  }
+
+  /** A removed admin's last records may have reached nobody but the device that it removed. */
+  private static boolean canJudgeRemoval(ReplicaState state, EntryId removal) {
+    MachineId author = removal.chain().author();
+    return state.getAncestry().containsEntry(removal)
+        || (state.getMembership().couldCommit(author, true)
+            && state.getMembership().getRole(author) != Role.ADMIN);
+  }
+
+  private boolean dialPeers() {
+    Membership membership = state.getMembership();
+    List<Endpoint> members = state.getMembership().listDialableDevices(state.getSelf());
+    Collections.shuffle(members, state.getMachine().environment().random());
+    List<Endpoint> peers = new ArrayList<>(membership.getHosts());
+    peers.addAll(members.subList(0, Math.min(members.size(), MEMBER_SAMPLE_COUNT)));
+    SyncMessage probe =
+        SyncMessage.newBuilder().setReinstatement(state.getGate().getRemoval()).build();
+    for (Endpoint peer : peers) {
+      probes.add(channels.dial(this, new Candidate(peer, DialPriority.NORMAL), () -> probe));
+    }
+    return !probes.isEmpty();
+  }
+}

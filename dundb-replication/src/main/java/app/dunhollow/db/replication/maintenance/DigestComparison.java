@@ -1,0 +1,229 @@
+package app.dunhollow.db.replication.maintenance;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.crypto.Hashes;
+import app.dunhollow.db.core.crypto.SymmetricKey;
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.state.SnapshotSource;
+import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.proto.DigestAnnouncement;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.proto.TableDigests;
+import app.dunhollow.db.replication.session.Session;
+import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.state.LogApplier;
+import app.dunhollow.db.replication.state.ReplicaState;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reports a fault if two devices hold the same commits but different rows.
+ *
+ * <p>A device that has built a snapshot announces its table digests once the group is quiet. Each
+ * machine with the same commits forwards the announcement, and each such device digests its own
+ * tables in the background. So a device reads its rows at most once per snapshot.
+ */
+public final class DigestComparison {
+  private static final Logger LOG = LoggerFactory.getLogger(DigestComparison.class);
+  private static final long QUIET_MILLIS = 10_000;
+
+  /** Bounds the work that other members' announcements cause. */
+  private static final long MIN_INTERVAL_MILLIS = 60_000;
+
+  private static final int MAX_ANNOUNCEMENT_BYTES = 256 * 1024;
+
+  /** The {@code digests} are null on a machine that need not or cannot compare them. */
+  private record Pending(
+      DigestAnnouncement announcement,
+      @Nullable TableDigests digests,
+      @Nullable Session source,
+      long dueMillis) {}
+
+  private final ReplicaState state;
+  private final EventLoop loop;
+  private final SessionTable sessions;
+  private @Nullable Pending pending;
+  private ByteString announcedFrontier = ByteString.EMPTY;
+  private long nextAcceptMillis = Long.MIN_VALUE;
+  private @Nullable ReplicaError fault;
+
+  /** The source of the forwarded announcement, until one reply has gone back to it. */
+  private @Nullable Session replyRecipient;
+
+  public DigestComparison(ReplicaState state, EventLoop loop, SessionTable sessions) {
+    this.state = state;
+    this.loop = loop;
+    this.sessions = sessions;
+  }
+
+  /** Returns the difference that the latest comparison found, or null. */
+  public @Nullable ReplicaError getFault() {
+    return fault;
+  }
+
+  /** Schedules the announcement of this device's {@code tableDigests} at {@code frontier}. */
+  void announceDigests(List<EntryId> frontier, Map<String, Long> tableDigests) {
+    DigestAnnouncement announcement = createAnnouncement(hashTips(frontier), tableDigests);
+    if (announcement != null) {
+      pending = new Pending(announcement, null, null, loop.getNowMillis() + QUIET_MILLIS);
+    }
+  }
+
+  private @Nullable DigestAnnouncement createAnnouncement(
+      ByteString frontierHash, Map<String, Long> tableDigests) {
+    ByteString keyId = state.getKeyRing().getEncryptionKeyId();
+    if (keyId == null) {
+      return null;
+    }
+    TableDigests digests =
+        TableDigests.newBuilder()
+            .setDevice(state.getSelf().bytes())
+            .putAllDigests(tableDigests)
+            .build();
+    ByteString ciphertext =
+        requireNonNull(state.getKeyRing().findKey(keyId))
+            .encrypt(
+                digests.toByteString(), frontierHash, state.getMachine().environment().random());
+    return DigestAnnouncement.newBuilder()
+        .setFrontierHash(frontierHash)
+        .setKeyId(keyId)
+        .setCiphertext(ciphertext)
+        .build();
+  }
+
+  public void handleAnnouncement(Session source, DigestAnnouncement announcement) {
+    if (source.isTrusted()
+        && announcement.getReply()
+        && announcement.getSerializedSize() <= MAX_ANNOUNCEMENT_BYTES
+        && replyRecipient != null
+        && announcement.getFrontierHash().equals(announcedFrontier)) {
+      replyRecipient.getChannel().sendMessage(SyncMessage.newBuilder().setDigests(announcement));
+      replyRecipient = null;
+    }
+    if (source.isTrusted()
+        && loop.getNowMillis() >= nextAcceptMillis
+        && announcement.getSerializedSize() <= MAX_ANNOUNCEMENT_BYTES) {
+      pending =
+          new Pending(announcement, decryptDigests(announcement), source, loop.getNowMillis());
+    }
+  }
+
+  /** Runs directly after a commit, when the tables hold exactly the log. */
+  public void update() {
+    Pending due = pending;
+    if (due == null || !loop.isDue(due.dueMillis())) {
+      return;
+    }
+    pending = null;
+    ByteString frontierHash = hashTips(state.getAncestry().getTipsAfter(0));
+    if (!frontierHash.equals(due.announcement().getFrontierHash())) {
+      return;
+    }
+    if (due.source() != null) {
+      nextAcceptMillis = loop.getNowMillis() + MIN_INTERVAL_MILLIS;
+    }
+    if (!frontierHash.equals(announcedFrontier)) {
+      announcedFrontier = frontierHash;
+      replyRecipient = due.source();
+      forwardAnnouncement(due);
+    }
+    if (due.digests() != null) {
+      startComparison(due);
+    }
+  }
+
+  private void forwardAnnouncement(Pending due) {
+    for (Session session : sessions) {
+      if (session != due.source() && session.isTrusted() && session.isActive()) {
+        session.getChannel().sendMessage(SyncMessage.newBuilder().setDigests(due.announcement()));
+      }
+    }
+  }
+
+  private @Nullable TableDigests decryptDigests(DigestAnnouncement announcement) {
+    SymmetricKey key = state.isHost() ? null : state.getKeyRing().findKey(announcement.getKeyId());
+    ByteString plaintext =
+        key == null
+            ? null
+            : key.decrypt(announcement.getCiphertext(), announcement.getFrontierHash());
+    return plaintext == null
+        ? null
+        : RefusedInputException.parseInput(TableDigests.parser(), plaintext);
+  }
+
+  private void startComparison(Pending due) {
+    LogApplier applier = requireNonNull(state.getApplier());
+    SnapshotSource source =
+        applier.getLaterFormats().countSkippedCommits() > 0 ? null : applier.openSnapshot();
+    if (source == null) {
+      return;
+    }
+    Runnable scan =
+        () -> {
+          try (source) {
+            Map<String, Long> actual = source.computeTableDigests();
+            loop.execute(() -> compareDigests(due, actual));
+          } catch (StorageException e) {
+            LOG.warn(
+                "Cannot digest the tables: groupId={}, cause={}",
+                state.getGroupId(),
+                e.getMessage());
+          }
+        };
+    state.getMachine().environment().scheduler().executeInBackground(scan);
+  }
+
+  private void compareDigests(Pending due, Map<String, Long> actual) {
+    TableDigests expected = requireNonNull(due.digests());
+    Set<String> tableNames = new TreeSet<>(actual.keySet());
+    tableNames.addAll(expected.getDigestsMap().keySet());
+    tableNames.removeIf(
+        name -> Objects.equals(actual.get(name), expected.getDigestsMap().get(name)));
+    state.handleTableComparison(tableNames.isEmpty());
+    fault = null;
+    if (!tableNames.isEmpty()) {
+      String message =
+          "Another device holds the same commits but different rows: device="
+              + Bytes.encodeText(expected.getDevice())
+              + ", tables="
+              + tableNames;
+      LOG.error("{}, groupId={}", message, state.getGroupId());
+      fault = new ReplicaError(ReplicaError.TABLES_DIVERGED, message);
+      state.getGate().setSnapshotSuspected(state.getAncestry().hasSnapshotAfter(0));
+      // The announcer may be the device whose rows are wrong.
+      DigestAnnouncement reply = createAnnouncement(due.announcement().getFrontierHash(), actual);
+      Session source = requireNonNull(due.source());
+      if (reply != null && source.isTrusted() && !due.announcement().getReply()) {
+        source
+            .getChannel()
+            .sendMessage(SyncMessage.newBuilder().setDigests(reply.toBuilder().setReply(true)));
+      }
+    }
+  }
+
+  /** Hashes the tips that determine the rows. Control records decide whether a drop is void. */
+  private ByteString hashTips(List<EntryId> frontier) {
+    boolean hasDrops = state.getMembership().hasDrops();
+    List<ByteString> hashes =
+        frontier.stream()
+            .filter(tip -> hasDrops || !tip.chain().control())
+            .map(EntryId::hash)
+            .sorted(Bytes.ORDER)
+            .collect(Collectors.toList());
+    return Hashes.computeHash(
+        "dundb/commit-frontier/1", state.getGroupId().bytes(), ByteString.copyFrom(hashes));
+  }
+}

@@ -1,0 +1,160 @@
+package app.dunhollow.db.replication.maintenance;
+
+import static app.dunhollow.db.replication.log.RefusedInputException.checkInput;
+
+import app.dunhollow.db.replication.fetch.RecordRepair;
+import app.dunhollow.db.replication.log.Ancestry;
+import app.dunhollow.db.replication.log.Coverage;
+import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.proto.HistoryReply;
+import app.dunhollow.db.replication.proto.HistoryRequest;
+import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.session.Session;
+import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.state.EntryValidator;
+import app.dunhollow.db.replication.state.ReplicaState;
+import app.dunhollow.db.replication.store.CorruptRecordException;
+import app.dunhollow.db.replication.store.RecordType;
+import com.google.protobuf.ByteString;
+import java.util.AbstractList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces the snapshots of a device's log by the signed commits for which they stand, because only
+ * those prove which rows are right. Each host or writer is asked once per session, and the log
+ * changes only when one of them has sent all commits. See journal/table-repair.md.
+ */
+public final class HistoryTransfer {
+  private static final int REPLY_BYTES = 512 * 1024;
+
+  private final ReplicaState state;
+  private final SessionTable sessions;
+  private final RecordRepair repair;
+  private final Set<Session> askedSessions = new HashSet<>(0);
+
+  private @Nullable Session source;
+  private List<EntryId> tips = List.of();
+  private final Set<EntryId> missingTips = new HashSet<>(0);
+  private int entryCount;
+
+  public HistoryTransfer(ReplicaState state, SessionTable sessions, RecordRepair repair) {
+    this.state = state;
+    this.sessions = sessions;
+    this.repair = repair;
+  }
+
+  /** Starts a transfer if one is needed. Runs after each commit. */
+  public void update() {
+    if (!state.getGate().isSnapshotSuspected() || sessions.contains(source)) {
+      return;
+    }
+    tips = state.getAncestry().listSnapshotTips();
+    if (tips.isEmpty()) {
+      state.getGate().setSnapshotSuspected(false);
+      return;
+    }
+    askedSessions.retainAll(sessions);
+    for (Session session : sessions) {
+      if (state.getMembership().isTrustedForwarder(session.getPeer())
+          && askedSessions.add(session)) {
+        source = session;
+        missingTips.clear();
+        missingTips.addAll(tips);
+        entryCount = 0;
+        sendRequest(session, 0);
+        return;
+      }
+    }
+  }
+
+  public void handleReply(Session session, HistoryReply reply) {
+    if (session != source || missingTips.isEmpty()) {
+      return;
+    }
+    for (Entry entry :
+        new EntryValidator(state, session.getPeer()).authenticateEntries(reply.getEntriesList())) {
+      checkInput(
+          !entry.isControl() && state.getAncestry().mayContainEntry(entry.getId()),
+          "History has an entry outside of the requested commits");
+      EntryValidator.checkAccepted(
+          state.getMembership().couldCommit(entry.getAuthor(), entry.needsAdmin()),
+          entry.getAuthor());
+      state.getStore().putBytes(RecordType.HISTORY.createKey(entryCount++), entry.toByteString());
+      missingTips.remove(entry.getId());
+    }
+    if (missingTips.isEmpty()) {
+      state.getRewrite().replaceSnapshots(new StoredEntries());
+    } else if (reply.getPosition() == 0) {
+      source = null;
+    } else {
+      sendRequest(session, reply.getPosition());
+    }
+  }
+
+  public void answerRequest(Session session, HistoryRequest request) {
+    HistoryReply reply = HistoryReply.getDefaultInstance();
+    try {
+      if (session.isTrusted() && session.getChannel().getStream().isWritable()) {
+        reply = readHistory(state.getLog(), request);
+      }
+    } catch (CorruptRecordException e) {
+      repair.scheduleRepair(e);
+    }
+    session.getChannel().sendMessage(SyncMessage.newBuilder().setHistoryReply(reply));
+  }
+
+  private static HistoryReply readHistory(EntryLog log, HistoryRequest request) {
+    Ancestry ancestry = log.getAncestry();
+    Coverage coverage = new Coverage(ancestry);
+    long endPosition = 0;
+    for (EntryId tip : EntryId.fromMessages(request.getTipsList())) {
+      if (!coverage.addEntry(tip)) {
+        return HistoryReply.getDefaultInstance();
+      }
+      endPosition = Math.max(endPosition, ancestry.findPosition(tip));
+    }
+    long position = request.getPosition();
+    checkInput(
+        position >= 0 && position < endPosition,
+        "History position is outside of the requested commits");
+    if (ancestry.listSnapshotTips().stream().anyMatch(coverage::containsEntry)) {
+      return HistoryReply.getDefaultInstance();
+    }
+    HistoryReply.Builder reply = HistoryReply.newBuilder();
+    for (LogItem item : log.readItems(position + 1, REPLY_BYTES)) {
+      position++;
+      if (coverage.containsItem(item)) {
+        if (item.getSnapshotSlot() != 0) {
+          return HistoryReply.getDefaultInstance();
+        }
+        reply.addEntries(item.getEntry());
+      }
+    }
+    return reply.setPosition(position < endPosition ? position : 0).build();
+  }
+
+  private void sendRequest(Session session, long position) {
+    HistoryRequest.Builder request =
+        HistoryRequest.newBuilder().addAllTips(EntryId.toMessages(tips)).setPosition(position);
+    session.getChannel().sendMessage(SyncMessage.newBuilder().setHistoryRequest(request));
+  }
+
+  /** The received entries, which need not fit the heap. */
+  private final class StoredEntries extends AbstractList<ByteString> {
+    @Override
+    public ByteString get(int index) {
+      return state.getStore().getBytes(RecordType.HISTORY.createKey(index));
+    }
+
+    @Override
+    public int size() {
+      return entryCount;
+    }
+  }
+}

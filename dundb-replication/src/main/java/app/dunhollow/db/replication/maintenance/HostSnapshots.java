@@ -1,0 +1,106 @@
+package app.dunhollow.db.replication.maintenance;
+
+import app.dunhollow.db.replication.log.ChainId;
+import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.proto.SnapshotBuildRequest;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.session.Session;
+import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.session.SnapshotDemand;
+import app.dunhollow.db.replication.state.ReplicaState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * On a host: passes the current snapshot to the other hosts, and asks a writer for the next one.
+ */
+final class HostSnapshots {
+  private final ReplicaState state;
+  private final SessionTable sessions;
+  private final SnapshotDemand snapshotDemand;
+  private final RebuildTimer timer;
+
+  /** The writers that were asked since the current snapshot's weight changed, the latest last. */
+  private final List<Session> askedWriters = new ArrayList<>(0);
+
+  private @Nullable Session pendingWriter;
+  private long weight;
+
+  HostSnapshots(
+      ReplicaState state,
+      SessionTable sessions,
+      SnapshotDemand snapshotDemand,
+      RebuildTimer timer) {
+    this.state = state;
+    this.sessions = sessions;
+    this.snapshotDemand = snapshotDemand;
+    this.timer = timer;
+  }
+
+  void update() {
+    if (weight != state.getSnapshots().getCurrentWeight()) {
+      weight = state.getSnapshots().getCurrentWeight();
+      askedWriters.clear();
+    }
+    for (Session session : sessions) {
+      if (session.isPeerHost()) {
+        session.offerSnapshot(state.getSnapshots().getCurrent());
+      }
+    }
+    if (pendingWriter != null && !canBuild(pendingWriter)) {
+      pendingWriter = null;
+      timer.cancelAttempt();
+    }
+    SnapshotDemand demand = snapshotDemand;
+    boolean urgent = demand.hasWaitingPeer() || demand.hasUnservedInvitation();
+    if (sessions.stream().anyMatch(HostSnapshots::canBuild)
+        && timer.isAttemptDue(urgent)
+        && sessions.stream().noneMatch(Session::isDownloadingOptionalSnapshot)) {
+      askNextWriter(urgent);
+    }
+  }
+
+  /**
+   * Asks the writers in rotation. If {@code urgent}, the first is the admin with the latest control
+   * record, which probably waits for the snapshot of its invitation.
+   */
+  private void askNextWriter(boolean urgent) {
+    askedWriters.retainAll(sessions);
+    List<Session> writers = new ArrayList<>(sessions);
+    writers.removeIf(
+        session ->
+            !canBuild(session) || !session.isCaughtUp() || !session.getSender().hasSentAll());
+    Collections.shuffle(writers, state.getMachine().environment().random());
+    if (urgent) {
+      writers.sort(
+          Comparator.comparing(
+                  (Session session) ->
+                      state.getMembership().getRole(session.getPeer()) != Role.ADMIN)
+              .thenComparingLong(
+                  session ->
+                      -state.getAncestry().getLastPosition(new ChainId(session.getPeer(), true))));
+    }
+    Session writer =
+        writers.stream().min(Comparator.comparingInt(askedWriters::indexOf)).orElse(null);
+    if (writer != null) {
+      pendingWriter = writer;
+      askedWriters.remove(writer);
+      askedWriters.add(writer);
+      timer.recordAttempt();
+      writer
+          .getChannel()
+          .sendMessage(
+              SyncMessage.newBuilder()
+                  .setBuildRequest(SnapshotBuildRequest.newBuilder().setSnapshotWeight(weight)));
+    }
+  }
+
+  private static boolean canBuild(Session session) {
+    return !session.getChannel().isClosed()
+        && session.isActive()
+        && session.getConfirmations().canPeerBuildSnapshot();
+  }
+}

@@ -1,0 +1,102 @@
+package app.dunhollow.db.replication.maintenance;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.DeviceKey;
+import app.dunhollow.db.replication.membership.KeyLinks;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.proto.GateRecord;
+import app.dunhollow.db.replication.session.Progress;
+import app.dunhollow.db.replication.state.Gate;
+import app.dunhollow.db.replication.state.OwnAddresses;
+import app.dunhollow.db.replication.state.ReplicaState;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves a restored device to its newest key, because another device may still hold the old one. See
+ * journal/restored-device-keys.md.
+ */
+public final class KeySwitch {
+  private final ReplicaState state;
+  private final Progress progress;
+  private final DeviceKey newKey;
+  private final MachineId newId;
+
+  /** A position at or after that of the link; 0 until the log has the link. */
+  private long linkPosition;
+
+  private KeySwitch(ReplicaState state, Progress progress, DeviceKey newKey) {
+    this.state = state;
+    this.progress = progress;
+    this.newKey = newKey;
+    newId = newKey.getIdentity().getId();
+  }
+
+  /** Returns null if the machine already acts under its newest key. */
+  public static @Nullable KeySwitch createIfNeeded(ReplicaState state, Progress progress) {
+    List<DeviceKey> keys = state.getMachine().keys();
+    DeviceKey newest = keys.isEmpty() ? null : keys.get(keys.size() - 1);
+    return newest == null || newest.getIdentity().getId().equals(state.getSelf())
+        ? null
+        : new KeySwitch(state, progress, newest);
+  }
+
+  /** A join under the old key would admit its other holders too. */
+  public void switchForJoin() {
+    switchKey();
+  }
+
+  /** Runs before each commit. */
+  public void update() {
+    if (!state.hasFounding()) {
+      return;
+    }
+    Gate gate = state.getGate();
+    KeyLinks links = new KeyLinks(state.getMembership());
+    if (gate.getPhase() == GateRecord.Phase.REMOVED && links.isKnown(newId)) {
+      // The peers will tell whether the removal affects the new key too.
+      gate.markSynced();
+      switchKey();
+    } else if (gate.isSynced()) {
+      ByteString link =
+          links.createRecord(
+              state.getMachine().identity(),
+              newKey.getIdentity(),
+              () ->
+                  OwnAddresses.listAddresses(state.getMachine().selectKey(newId), state.getGate()));
+      if (link != null) {
+        state.appendControl(link);
+      }
+      if (links.isKnown(newId) && isSwitchDue(links)) {
+        switchKey();
+      }
+    }
+  }
+
+  /** Switches without waiting for a peer. */
+  public void switchIfLinked() {
+    if (state.getMembership().getRole(newId) != null) {
+      switchKey();
+    }
+  }
+
+  private void switchKey() {
+    progress.saveRecords();
+    state.switchKey(newId);
+  }
+
+  private boolean isSwitchDue(KeyLinks links) {
+    Membership membership = state.getMembership();
+    if (membership.getRole(state.getSelf()) == null) {
+      return membership.getRole(newId) != null || links.isUnconfirmed(newId);
+    }
+    if (linkPosition == 0) {
+      linkPosition = state.getLastOwnPosition(true);
+    }
+    return membership.getRole(newId) != null
+        && progress.isStoredByPeer(linkPosition)
+        && (newKey.isReachable() || !membership.getHosts().isEmpty())
+        && links.canTakeOverInvitations(state.getSelf(), newId);
+  }
+}

@@ -1,0 +1,116 @@
+package app.dunhollow.db.replication.maintenance;
+
+import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.net.PeerNetwork;
+import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.join.MemberRedemption;
+import app.dunhollow.db.replication.state.OwnAddresses;
+import app.dunhollow.db.replication.state.ReplicaState;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a synced device reachable, and the content keys with exactly those entitled to them. */
+public final class MemberMaintenance {
+
+  /** Members grant after a random delay that grows with the group, so that few grant at once. */
+  private static final int GRANT_DELAY_MILLIS_PER_DEVICE = 20;
+
+  private static final int MAX_GRANT_DELAY_MILLIS = 5_000;
+
+  private final ReplicaState state;
+  private final EventLoop loop;
+  private final MemberRedemption redemption;
+  private final InvitationCloser closer;
+  private final List<Cancellable> relayRegistrations = new ArrayList<>();
+  private boolean started;
+
+  private long grantMillis = Long.MAX_VALUE;
+
+  public MemberMaintenance(
+      ReplicaState state, EventLoop loop, MemberRedemption redemption, InvitationCloser closer) {
+    this.state = state;
+    this.loop = loop;
+    this.redemption = redemption;
+    this.closer = closer;
+  }
+
+  /** Runs when the device has synced or loaded, and after each change of the membership. */
+  public void update() {
+    closer.updateInvitations();
+    if (state.getMembership().getRole(state.getSelf()) == null) {
+      return;
+    }
+    // Once per start, because two clones of one disk would overwrite each other without end.
+    if (!started) {
+      started = true;
+      redemption.eraseRecoveryKey();
+      List<Address> addresses = OwnAddresses.listAddresses(state.getMachine(), state.getGate());
+      appendIfPresent(state.getMembership().createAddressRecord(state.getSelf(), addresses));
+      registerAtRelays(state.getMachine().network(), addresses);
+      // A peer that lacks the link to the present key dials an earlier one.
+      state.getMachine().keys().stream()
+          .filter(
+              key ->
+                  !key.getIdentity().getId().equals(state.getSelf())
+                      && state.isTrusted(key.getIdentity().getId()))
+          .forEach(key -> registerAtRelays(key.getNetwork(), addresses));
+    }
+    redemption.retryEarlyInvitation();
+    appendIfPresent(state.getKeyRing().createRequestRecord());
+
+    if (grantMillis == Long.MAX_VALUE && state.getKeyRing().isGrantNeeded()) {
+      int rangeMillis =
+          Math.min(
+              MAX_GRANT_DELAY_MILLIS,
+              GRANT_DELAY_MILLIS_PER_DEVICE * state.getMembership().getDevices().size());
+      grantMillis =
+          loop.getNowMillis() + state.getMachine().environment().random().nextInt(rangeMillis);
+    }
+  }
+
+  /** Appends the records whose delay has passed. */
+  public void appendDueRecords() {
+    closer.closeIfDue();
+    grantKeysIfDue();
+  }
+
+  public void rotateKey() {
+    closer.closeEndedInvitations();
+    state.appendControl(
+        state.getKeyRing().createRotationRecord(state.getMachine().environment().random()));
+  }
+
+  /** Grants the keys that no other member has granted during the delay. */
+  private void grantKeysIfDue() {
+
+    // An unknown record may have removed a recipient.
+    if (grantMillis != Long.MAX_VALUE
+        && !state.getMembership().hasUnknownRecord()
+        && loop.isDue(grantMillis)) {
+      grantMillis = Long.MAX_VALUE;
+      appendIfPresent(
+          state.getKeyRing().createGrantRecord(state.getMachine().environment().random()));
+    }
+  }
+
+  public void stop() {
+    relayRegistrations.forEach(Cancellable::cancel);
+    relayRegistrations.clear();
+    started = false;
+  }
+
+  private void registerAtRelays(PeerNetwork network, List<Address> addresses) {
+    addresses.stream()
+        .filter(Address::isRelayed)
+        .forEach(relay -> relayRegistrations.add(network.registerAtRelay(relay)));
+  }
+
+  private void appendIfPresent(@Nullable ByteString record) {
+    if (record != null) {
+      state.appendControl(record);
+    }
+  }
+}

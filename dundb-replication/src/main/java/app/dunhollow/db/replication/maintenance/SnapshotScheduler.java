@@ -1,0 +1,150 @@
+package app.dunhollow.db.replication.maintenance;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.core.state.SnapshotSource;
+import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.proto.SnapshotBuildRequest;
+import app.dunhollow.db.replication.session.HiddenAncestors;
+import app.dunhollow.db.replication.session.Session;
+import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.session.SnapshotDemand;
+import app.dunhollow.db.replication.snapshot.SnapshotBuilder;
+import app.dunhollow.db.replication.state.ReplicaState;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the snapshot that serves joins close to the end of the log. A host asks one connected
+ * writer for a new one, and passes it to the other hosts. Without hosts, each admin builds its own.
+ * An invitation that the present snapshot cannot serve gets a new one at once.
+ */
+public final class SnapshotScheduler {
+  private final ReplicaState state;
+  private final EventLoop loop;
+  private final SessionTable sessions;
+  private final SnapshotDemand snapshotDemand;
+  private final HiddenAncestors hiddenAncestors;
+  private final DigestComparison digests;
+  private final SnapshotBuilder builder;
+  private final RebuildTimer timer;
+  private final @Nullable HostSnapshots hostSnapshots;
+
+  /** The sessions whose unanswered request precedes the start of the latest build. */
+  private final List<Session> requestersOfLastBuild = new ArrayList<>(0);
+
+  public SnapshotScheduler(
+      ReplicaState state,
+      EventLoop loop,
+      SessionTable sessions,
+      SnapshotDemand snapshotDemand,
+      HiddenAncestors hiddenAncestors,
+      DigestComparison digests) {
+    this.state = state;
+    this.loop = loop;
+    this.sessions = sessions;
+    this.snapshotDemand = snapshotDemand;
+    this.hiddenAncestors = hiddenAncestors;
+    this.digests = digests;
+    builder =
+        new SnapshotBuilder(
+            state.getMachine(),
+            state.getGroupId(),
+            state.getLog(),
+            state.getSnapshots(),
+            loop,
+            state::verifySubstitute,
+            digests::announceDigests);
+    timer = new RebuildTimer(state, loop, snapshotDemand);
+    hostSnapshots =
+        state.isHost() ? new HostSnapshots(state, sessions, snapshotDemand, timer) : null;
+  }
+
+  /** Runs directly after a commit, when the tables hold exactly the log. */
+  public void update() {
+    timer.detectCommits();
+    if (hostSnapshots != null) {
+      hostSnapshots.update();
+      hiddenAncestors.sendQueries();
+    } else if (!builder.isBuilding()) {
+      updateDevice();
+    }
+    snapshotDemand.endPass();
+    state.getSnapshots().deleteUnused();
+    digests.update();
+  }
+
+  boolean isBuilding() {
+    return builder.isBuilding();
+  }
+
+  public void close() {
+    builder.close();
+  }
+
+  private void updateDevice() {
+    boolean requested = false;
+    for (Session session : sessions) {
+      SnapshotBuildRequest request = session.getBuildRequest();
+      // Each request gets at most one build, so that continuous writes cannot postpone the offer.
+      if (request != null && (requestersOfLastBuild.contains(session) || isMetByCurrent(request))) {
+        session.offerSnapshot(state.getSnapshots().getCurrent());
+      } else {
+        requested |= request != null;
+      }
+    }
+    requestersOfLastBuild.removeIf(session -> session.getBuildRequest() == null);
+    if (state.canBuildSnapshot() && (requested || isOwnBuildDue())) {
+      startBuild();
+    }
+  }
+
+  private boolean isMetByCurrent(SnapshotBuildRequest request) {
+    return state.getSnapshots().getCurrentWeight() > request.getSnapshotWeight()
+        && timer.getTailRatio() < 0.5
+        && !snapshotDemand.hasUnservedInvitation();
+  }
+
+  private boolean isOwnBuildDue() {
+    if (snapshotDemand.hasWaitingPeer()) {
+      return timer.isAttemptDue(/* urgent= */ true);
+    }
+    Membership membership = state.getMembership();
+    Endpoint self = membership.getDevice(state.getSelf());
+    return membership.getHosts().isEmpty()
+        && membership.getRole(state.getSelf()) == Role.ADMIN
+        && self != null
+        && !self.addresses().isEmpty()
+        && timer.isAttemptDue(snapshotDemand.hasUnservedInvitation());
+  }
+
+  /**
+   * Has no effect unless the tables hold every item of the log. An unsafe key is replaced first.
+   */
+  void startBuild() {
+    ByteString keyId = state.getKeyRing().getEncryptionKeyId();
+    if (keyId == null && state.getMembership().isWriter(state.getSelf())) {
+      loop.execute(state::rotateUnsafeKey);
+      return;
+    }
+    timer.recordAttempt();
+    requestersOfLastBuild.clear();
+    sessions.stream()
+        .filter(session -> session.getBuildRequest() != null)
+        .forEach(requestersOfLastBuild::add);
+    SnapshotSource source =
+        keyId == null ? null : requireNonNull(state.getApplier()).openSnapshot();
+    if (keyId != null && source != null) {
+      builder.startBuild(
+          source,
+          requireNonNull(state.getApplier()).getLaterFormats().listAppliedTips(),
+          keyId,
+          requireNonNull(state.getKeyRing().findKey(keyId)));
+    }
+  }
+}

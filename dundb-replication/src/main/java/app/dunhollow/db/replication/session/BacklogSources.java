@@ -1,0 +1,307 @@
+package app.dunhollow.db.replication.session;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.log.ChainId;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.proto.Batch;
+import app.dunhollow.db.replication.proto.LogSummary;
+import app.dunhollow.db.replication.state.ReplicaState;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Chooses the peers from which a machine receives a backlog.
+ *
+ * <p>After a partition, many peers hold the same missing entries. The first that names them becomes
+ * their source, and the others are told to wait. In a group without hosts, a passive session can be
+ * a source too, so that the root of the tree need not send the backlog once per member. Sequences
+ * only guide this choice; nothing is skipped because of them. See journal/backlog-sources.md.
+ */
+public final class BacklogSources {
+  /** Duplicates of a smaller backlog cost less than the round trip that ends a wait. */
+  private static final int MIN_LARGE_BYTES = 32 * 1024;
+
+  /** The present upstream waits for a better one only with a backlog of this size. */
+  private static final int MIN_LARGE_UPSTREAM_BYTES = 256 * 1024;
+
+  /** In a classroom, those messages would cost more than the duplicates. */
+  private static final int MAX_SUSPENDED_SESSION_COUNT = 128;
+
+  /** A source that delivers no batch for a round trip and a margin no longer excludes others. */
+  private static final long STALL_TIMEOUT_MILLIS = 3_000;
+
+  private static final long UPSTREAM_WAIT_MILLIS = 1_000;
+
+  private static final int MIN_SOLE_AUTHOR_COUNT = 3;
+
+  /** One sweep of low-priority dials, and the delay of an answer. */
+  private static final long AUTHORS_WAIT_MILLIS = 3_500;
+
+  /** A source may send this much more than it has named, because its log keeps growing. */
+  private static final int MARGIN_BYTES = 64 * 1024;
+
+  private static final int AUTHOR_MARGIN_BYTES = 2 * 1024;
+
+  /** The entries that one peer has named, up to {@code endPosition} of its log. */
+  private static final class Backlog {
+    final List<EntryId> tips;
+    final long endPosition;
+    final long entryBytes;
+    final boolean soleAuthor;
+    boolean selected;
+    long receivedPosition;
+    long progressMillis;
+
+    Backlog(List<EntryId> tips, LogSummary summary) {
+      this.tips = tips;
+      soleAuthor = tips.size() == 1;
+      endPosition = summary.getLogEnd().getPosition();
+      entryBytes = Math.max(1, summary.getMeanEntryBytes());
+    }
+  }
+
+  private final ReplicaState state;
+  private final EventLoop loop;
+  private final SessionTable sessions;
+  private final DialTable dials;
+  private final Map<Session, Backlog> backlogs = new LinkedHashMap<>();
+
+  /** The sources since the latest reconnect that had the entries of only one author. */
+  private int soleAuthorCount;
+
+  /** What the selected sources have yet to deliver. */
+  private long expectedBytes;
+
+  /** Whether so much is on its way that peers without a known backlog wait too. */
+  private boolean suspending;
+
+  public BacklogSources(
+      ReplicaState state, EventLoop loop, SessionTable sessions, DialTable dials) {
+    this.state = state;
+    this.loop = loop;
+    this.sessions = sessions;
+    this.dials = dials;
+  }
+
+  public void recordReconnect() {
+    soleAuthorCount = 0;
+  }
+
+  void recordSummary(Session session, LogSummary summary) {
+    Backlog previous = backlogs.get(session);
+    if ((previous == null || !previous.selected)
+        && state.canSync()
+        && state.isTrusted(session.getPeer())) {
+      List<EntryId> tips = EntryId.fromMessages(summary.getTipsList());
+      tips.removeIf(tip -> countMissingEntries(tip, Map.of()) == 0);
+      if (!tips.isEmpty()) {
+        Backlog backlog = new Backlog(tips, summary);
+        backlog.progressMillis = loop.getNowMillis();
+        backlog.selected =
+            session.getExchange().isReceivingUnasked()
+                && backlogs.values().stream().noneMatch(other -> other.selected);
+        backlogs.put(session, backlog);
+      }
+    }
+  }
+
+  void recordBatch(Session session, Batch batch) {
+    Backlog backlog = backlogs.get(session);
+    if (backlog != null && batch.getPosition().getPosition() > backlog.receivedPosition) {
+      backlog.receivedPosition = batch.getPosition().getPosition();
+      backlog.progressMillis = loop.getNowMillis();
+    }
+  }
+
+  /** Returns whether {@code session} is a source, or may become one. */
+  public boolean needsSession(Session session) {
+    return backlogs.containsKey(session) && canBeSource(session);
+  }
+
+  /**
+   * Returns whether the upstream has answered, and lacks most of the backlog that {@code session}
+   * has named.
+   */
+  boolean hasSoleEntries(Session session) {
+    Backlog backlog = backlogs.get(session);
+    if (backlog == null || sessions.stream().noneMatch(other -> other.getRoute().getActive())) {
+      return false;
+    }
+    Map<ChainId, Long> expectedSequences = new HashMap<>();
+    backlogs.forEach(
+        (other, named) -> {
+          if (other.getRoute().getActive()) {
+            expectEntries(named, expectedSequences);
+          }
+        });
+    return estimateMissingBytes(backlog, expectedSequences) * 2
+        > estimateMissingBytes(backlog, Map.of());
+  }
+
+  /** Selects sources, and sets the limit of every session. */
+  public void update() {
+    if (backlogs.isEmpty() && !suspending) {
+      return;
+    }
+    removeFinishedBacklogs();
+    selectSources();
+    suspending =
+        (expectedBytes >= MIN_LARGE_BYTES || (suspending && isAwaitingAuthors()))
+            && !state.isHost()
+            && sessions.size() <= MAX_SUSPENDED_SESSION_COUNT;
+    for (Session session : sessions) {
+      session.getExchange().setReceiveLimit(computeLimit(session));
+    }
+  }
+
+  private void removeFinishedBacklogs() {
+    for (Iterator<Map.Entry<Session, Backlog>> entries = backlogs.entrySet().iterator();
+        entries.hasNext(); ) {
+      Map.Entry<Session, Backlog> entry = entries.next();
+      Backlog backlog = entry.getValue();
+      backlog.tips.removeIf(tip -> countMissingEntries(tip, Map.of()) == 0);
+      if (backlog.tips.isEmpty()
+          || backlog.receivedPosition >= backlog.endPosition
+          || entry.getKey().getChannel().isClosed()) {
+        loop.markTopologyChangedIf(!entry.getKey().isActive());
+        entries.remove();
+      }
+    }
+  }
+
+  /** Selects each backlog that has few duplicates. */
+  private void selectSources() {
+    Map<ChainId, Long> expectedSequences = new HashMap<>();
+    expectedBytes = 0;
+    backlogs.forEach(
+        (session, backlog) -> {
+          if (backlog.selected && !hasStalled(backlog)) {
+            expectedBytes += expectEntries(backlog, expectedSequences);
+          } else if (!backlog.selected
+              && soleAuthorCount >= MIN_SOLE_AUTHOR_COUNT
+              && session.getStartMillis()
+                  < sessions.getReconnectMillis() + RedundancyWindow.DURATION_MILLIS
+              && !hasStalled(backlog)) {
+            expectOwnEntries(session.getPeer(), backlog, expectedSequences);
+          }
+        });
+    for (Map.Entry<Session, Backlog> entry : backlogs.entrySet()) {
+      Backlog backlog = entry.getValue();
+      if (!backlog.selected
+          && canBeSource(entry.getKey())
+          && (entry.getKey().getChannel().isBidirectional()
+              || entry.getKey().isAwaitingConfirmation())
+          && isWorthReceiving(entry.getKey(), backlog, expectedSequences)) {
+        backlog.selected = true;
+        soleAuthorCount += backlog.soleAuthor && state.getMembership().getHosts().isEmpty() ? 1 : 0;
+        backlog.progressMillis = loop.getNowMillis();
+        expectedBytes += hasStalled(backlog) ? 0 : expectEntries(backlog, expectedSequences);
+      }
+    }
+  }
+
+  /**
+   * Counts the entries that {@code author} wrote offline, which it sends without being a source.
+   */
+  private void expectOwnEntries(
+      MachineId author, Backlog backlog, Map<ChainId, Long> expectedSequences) {
+    for (EntryId tip : backlog.tips) {
+      if (tip.chain().author().equals(author) && backlog.tips.size() > MIN_SOLE_AUTHOR_COUNT) {
+        expectedBytes += backlog.entryBytes * countMissingEntries(tip, expectedSequences);
+        expectedSequences.merge(tip.chain(), tip.sequence(), Math::max);
+      }
+    }
+  }
+
+  private boolean isWorthReceiving(
+      Session session, Backlog backlog, Map<ChainId, Long> expectedSequences) {
+    long newBytes = estimateMissingBytes(backlog, expectedSequences);
+    long duplicateBytes = estimateMissingBytes(backlog, Map.of()) - newBytes;
+    if (newBytes >= MIN_LARGE_BYTES
+        && (((!session.getRoute().getActive() || newBytes >= MIN_LARGE_UPSTREAM_BYTES)
+                && isAwaitingUpstream(session))
+            || (!backlog.soleAuthor && isAwaitingAuthors()))) {
+      return false;
+    }
+    return session.isActive()
+        ? duplicateBytes <= Math.max(newBytes, MIN_LARGE_BYTES)
+        : newBytes > 0 && duplicateBytes <= Math.max(newBytes / 4, MIN_LARGE_BYTES);
+  }
+
+  /**
+   * The peer of an active dial sends its backlog unasked, at about the same time as others answer.
+   */
+  private boolean isAwaitingUpstream(Session session) {
+    return dials.getHandshakes().stream()
+        .filter(OutgoingHandshake::isFirstActiveAttempt)
+        .anyMatch(
+            dial ->
+                !loop.isDue(
+                    session.getStartMillis()
+                        + (isKnownOnline(dial.getPeer().id())
+                            ? OutgoingHandshake.SLOWEST_ANSWER_MILLIS
+                            : UPSTREAM_WAIT_MILLIS)));
+  }
+
+  private boolean isKnownOnline(MachineId peer) {
+    return sessions.stream().anyMatch(session -> session.getPeerHub().id().equals(peer));
+  }
+
+  /** When many members were offline, each is about to send its own entries unasked. */
+  private boolean isAwaitingAuthors() {
+    return soleAuthorCount >= MIN_SOLE_AUTHOR_COUNT
+        && !loop.isDue(sessions.getReconnectMillis() + AUTHORS_WAIT_MILLIS);
+  }
+
+  private boolean hasStalled(Backlog backlog) {
+    return loop.isDue(backlog.progressMillis + STALL_TIMEOUT_MILLIS);
+  }
+
+  /** A host's uplink is fast, so it never waits for a member. */
+  private long computeLimit(Session session) {
+    Backlog backlog = backlogs.get(session);
+    if ((backlog == null && !suspending) || state.getMembership().isHost(session.getPeer())) {
+      return SendPolicy.NO_LIMIT;
+    }
+    if (backlog == null || !backlog.selected) {
+      // A passive peer with a backlog could activate the session and send at once.
+      return session.isActive() || (backlog != null && expectedBytes > 0) ? 0 : SendPolicy.NO_LIMIT;
+    }
+    // One author's entries are followed by those of all other members that were offline.
+    if (backlog.soleAuthor && (suspending || !session.isActive())) {
+      return backlog.endPosition + AUTHOR_MARGIN_BYTES / backlog.entryBytes;
+    }
+    return session.isActive()
+        ? SendPolicy.NO_LIMIT
+        : backlog.endPosition + MARGIN_BYTES / backlog.entryBytes;
+  }
+
+  private boolean canBeSource(Session session) {
+    return session.isActive() || state.getMembership().getHosts().isEmpty();
+  }
+
+  /** Adds {@code backlog} to {@code expectedSequences}, and returns how many bytes that added. */
+  private long expectEntries(Backlog backlog, Map<ChainId, Long> expectedSequences) {
+    long byteCount = estimateMissingBytes(backlog, expectedSequences);
+    backlog.tips.forEach(tip -> expectedSequences.merge(tip.chain(), tip.sequence(), Math::max));
+    return byteCount;
+  }
+
+  private long estimateMissingBytes(Backlog backlog, Map<ChainId, Long> expectedSequences) {
+    return backlog.entryBytes
+        * backlog.tips.stream().mapToLong(tip -> countMissingEntries(tip, expectedSequences)).sum();
+  }
+
+  /** Estimates the entries up to {@code tip} that are neither held nor expected. */
+  private long countMissingEntries(EntryId tip, Map<ChainId, Long> expectedSequences) {
+    long sequence = expectedSequences.getOrDefault(tip.chain(), 0L);
+    for (EntryId held : state.getAncestry().getTips(tip.chain())) {
+      sequence = Math.max(sequence, held.sequence());
+    }
+    return Math.max(0, tip.sequence() - sequence);
+  }
+}

@@ -1,0 +1,192 @@
+package app.dunhollow.db.replication.session;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.channel.Channel;
+import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.log.ChainId;
+import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.membership.wire.InvitationRecord;
+import app.dunhollow.db.replication.proto.CommitsRefused;
+import app.dunhollow.db.replication.proto.DeletionState;
+import app.dunhollow.db.replication.proto.GateRecord;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.snapshot.Manifest;
+import app.dunhollow.db.replication.state.EntryValidator;
+import app.dunhollow.db.replication.state.ReplicaState;
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which commits and snapshots of one session are stored.
+ *
+ * <p>A correct peer can hold data that this machine must refuse: a late commit of a former writer,
+ * for which that peer cannot vouch, or a commit past the quota. The session then continues, so that
+ * the peer still receives entries and delivers control records. But it confirms nothing further, so
+ * the peer offers the data again in each later session.
+ */
+public final class CommitFilter {
+  private static final long QUOTA_RETRY_MILLIS = 5_000;
+
+  private final ReplicaState state;
+  private final EventLoop loop;
+  private final LogSummarizer summarizer;
+  private final HostQuota quota;
+  private final Channel channel;
+  private final Map<MachineId, ByteString> firstRefusedHashes = new LinkedHashMap<>();
+
+  /** A later commit of a refused author means that another peer has vouched for it. */
+  private final Map<MachineId, Long> positionsAtRefusal = new HashMap<>();
+
+  private boolean quotaExceeded;
+  private long refusedBytes;
+  private boolean reportOwed;
+  private boolean hasSkippedCommit;
+  private @Nullable Manifest invalidSnapshot;
+
+  public CommitFilter(
+      ReplicaState state,
+      EventLoop loop,
+      LogSummarizer summarizer,
+      HostQuota quota,
+      Channel channel) {
+    this.state = state;
+    this.loop = loop;
+    this.summarizer = summarizer;
+    this.quota = quota;
+    this.channel = channel;
+  }
+
+  boolean hasRefused() {
+    return quotaExceeded || !firstRefusedHashes.isEmpty() || invalidSnapshot != null;
+  }
+
+  /** Skips a snapshot that failed its verification. A joiner ends the stream instead. */
+  void refuseInvalidSnapshot(Manifest manifest) {
+    boolean firstRefusal = summarizer.addInvalidSnapshot(manifest.getId());
+    if (state.getGate().getPhase() == GateRecord.Phase.JOINING) {
+      ReplicaError error = ReplicaError.forInvalidSnapshot(manifest.getAuthor());
+      throw new RefusedInputException(error.code(), error.message());
+    }
+    invalidSnapshot = manifest;
+    InvitationRecord invitation = state.getMembership().findInvitationOf(state.getSelf());
+    if (firstRefusal && invitation != null && invitation.getRequiresSnapshot()) {
+      // It may be a substitute for commits. The next session's summary asks for another.
+      channel.close();
+    }
+  }
+
+  /** Returns null unless the peer holds commits only inside an invalid snapshot. */
+  @Nullable ReplicaError findSnapshotError() {
+    // A later snapshot can hold the same commits without proving it.
+    return invalidSnapshot == null
+            || invalidSnapshot.getFrontier().stream().allMatch(state.getAncestry()::mayContainEntry)
+        ? null
+        : ReplicaError.forInvalidSnapshot(invalidSnapshot.getAuthor());
+  }
+
+  /**
+   * Returns whether to skip a commit, because it may depend on the commits of an invalid snapshot.
+   * A removed author's snapshot blocks nothing.
+   */
+  boolean skipsCommit() {
+    boolean skips =
+        findSnapshotError() != null
+            && !state.getMembership().isRemoved(requireNonNull(invalidSnapshot).getAuthor());
+    hasSkippedCommit |= skips;
+    return skips;
+  }
+
+  /**
+   * Returns whether to store an authenticated commit or snapshot.
+   *
+   * @throws RefusedInputException if {@code author} never had the required role
+   */
+  boolean acceptsData(
+      MachineId author,
+      ByteString hash,
+      boolean needsAdmin,
+      long byteCount,
+      Membership membership) {
+    if (state.getDeletion().getStage() == DeletionState.Stage.ERASED) {
+      return false;
+    }
+    EntryValidator.checkAccepted(membership.couldCommit(author, needsAdmin), author);
+    // A joiner relies on its donor, whose own admission may come later in the stream.
+    boolean fromDonor = state.getGate().getPhase() == GateRecord.Phase.JOINING;
+    if (firstRefusedHashes.containsKey(author)
+        || (!fromDonor && !membership.acceptsCommit(author, needsAdmin, channel.getPeer()))) {
+      reportOwed |= firstRefusedHashes.putIfAbsent(author, hash) == null;
+      loop.markTopologyChangedIf(
+          positionsAtRefusal.putIfAbsent(author, getLastCommitPosition(author)) == null);
+      return false;
+    }
+    if (quota.findExcess(channel.getPeer(), byteCount) != null) {
+      refuseForQuota(byteCount);
+    }
+    return !quotaExceeded;
+  }
+
+  /** Refuses all further commits, because one of {@code byteCount} bytes was not stored. */
+  void refuseForQuota(long byteCount) {
+    if (!quotaExceeded) {
+      quotaExceeded = true;
+      refusedBytes = byteCount;
+      reportOwed = true;
+    }
+  }
+
+  void checkControlRecord(Entry entry) {
+    quota.checkControlRecord(channel.getPeer(), entry);
+  }
+
+  /**
+   * Ends the session if refused data has become acceptable, so that the peer sends it again. Else
+   * reports the refusals once the peer's log has been read up to {@code peerPosition}.
+   */
+  void reviewRefusals(boolean caughtUp, long peerPosition) {
+    if (!hasRefused()) {
+      return;
+    }
+    Membership membership = state.getMembership();
+    RefusedInputException quotaRefusal =
+        quotaExceeded ? quota.findExcess(channel.getPeer(), refusedBytes) : null;
+    if (firstRefusedHashes.keySet().stream()
+            .anyMatch(
+                author ->
+                    membership.isTrustedForwarder(author)
+                        || membership.isTrustedForwarder(channel.getPeer()))
+        || (invalidSnapshot != null && state.findUnknownCommits(invalidSnapshot).isEmpty())
+        || (hasSkippedCommit && !skipsCommit())
+        || positionsAtRefusal.entrySet().stream()
+            .anyMatch(refusal -> getLastCommitPosition(refusal.getKey()) > refusal.getValue())
+        || (quotaExceeded && quotaRefusal == null)) {
+      channel.close();
+      return;
+    }
+    if (quotaRefusal != null) {
+      loop.runAgainBy(loop.getNowMillis() + QUOTA_RETRY_MILLIS);
+    }
+    if (reportOwed && caughtUp) {
+      reportOwed = false;
+      CommitsRefused.Builder report = CommitsRefused.newBuilder().setPosition(peerPosition);
+      firstRefusedHashes.forEach(
+          (author, hash) -> report.addAuthors(author.bytes()).addHashes(hash));
+      if (quotaRefusal != null) {
+        report.setQuotaMessage(quotaRefusal.getMessage());
+      }
+      channel.sendMessage(SyncMessage.newBuilder().setCommitsRefused(report));
+    }
+  }
+
+  private long getLastCommitPosition(MachineId author) {
+    return state.getAncestry().getLastPosition(new ChainId(author, false));
+  }
+}

@@ -1,0 +1,157 @@
+package app.dunhollow.db.replication.session;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.proto.Batch;
+import app.dunhollow.db.replication.state.ReplicaState;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/** The confirmations that one session owes its peer, and those that it has received. */
+public final class Confirmations {
+  private static final int MAX_AWAITED_BATCHES = 1_024;
+
+  /** A device's log up to {@code peerPosition} is within this host's up to {@code localEnd}. */
+  private record AwaitedBatch(long peerPosition, long localEnd) {}
+
+  private final ReplicaState state;
+  private final EventLoop loop;
+  private final Progress progress;
+  private final SnapshotDemand snapshotDemand;
+  private final MachineId peer;
+  private final Deque<AwaitedBatch> awaitedBatches = new ArrayDeque<>(1);
+  private long storedPosition;
+  private long sentStoredPosition;
+  private long replicatedPosition;
+  private long peerStoredPosition;
+  private boolean replyOwed;
+  private boolean sentAwaitsSnapshot;
+  private boolean peerAwaitsSnapshot;
+
+  /** Null before the first batch. */
+  private @Nullable Boolean sentCannotBuild;
+
+  private boolean peerCannotBuild;
+  private long lastBatchMillis = Long.MIN_VALUE;
+
+  public Confirmations(
+      ReplicaState state,
+      EventLoop loop,
+      Progress progress,
+      SnapshotDemand snapshotDemand,
+      MachineId peer) {
+    this.state = state;
+    this.loop = loop;
+    this.progress = progress;
+    this.snapshotDemand = snapshotDemand;
+    this.peer = peer;
+  }
+
+  /** Records what the peer says it holds of this machine's log. */
+  void recordPeerPositions(long stored, long replicated) {
+    long logEnd = state.getLog().getEnd();
+    RefusedInputException.checkInput(
+        stored <= logEnd && replicated <= logEnd, "Confirmation is past the end of the log");
+    peerStoredPosition = Math.max(peerStoredPosition, stored);
+    if (!state.isHost() && state.isTrusted(peer)) {
+      progress.recordConfirmation(peer, stored, replicated);
+    }
+  }
+
+  /** Counts the peer's latest confirmation under its present role. */
+  void handleRoleChange() {
+    recordPeerPositions(peerStoredPosition, 0);
+  }
+
+  /** Records the state that the peer reports in {@code batch}, whether or not that is stored. */
+  void recordPeerState(Batch batch) {
+    recordPeerPositions(batch.getStoredPosition(), batch.getReplicatedPosition());
+    peerAwaitsSnapshot = batch.getAwaitsSnapshot();
+    peerCannotBuild = batch.getCannotBuildSnapshot();
+  }
+
+  /** Records that the entries of {@code batch} are in the log. */
+  void recordStoredBatch(Batch batch, boolean active) {
+    storedPosition = batch.getPosition().getPosition();
+    lastBatchMillis = loop.getNowMillis();
+    replyOwed |= batch.getConfirmationRequested();
+    if (state.isTrusted(peer)) {
+      progress.recordBatch(peer, batch, active);
+    }
+    if (batch.getConfirmationRequested() && state.isHost() && !state.getMembership().isHost(peer)) {
+      if (awaitedBatches.size() == MAX_AWAITED_BATCHES) {
+        awaitedBatches.removeLast();
+      }
+      long logEnd = state.getLog().getEnd();
+      awaitedBatches.add(new AwaitedBatch(storedPosition, logEnd));
+      progress.setAwaitedPosition(logEnd);
+    }
+  }
+
+  /** On a host: records that a majority of the hosts holds this log up to {@code position}. */
+  public void recordMajorityPosition(long position) {
+    while (!awaitedBatches.isEmpty() && awaitedBatches.getFirst().localEnd() <= position) {
+      replicatedPosition = awaitedBatches.removeFirst().peerPosition();
+      replyOwed = true;
+    }
+  }
+
+  public boolean isPeerAwaitingSnapshot() {
+    return peerAwaitsSnapshot;
+  }
+
+  public boolean canPeerBuildSnapshot() {
+    return !peerCannotBuild && state.getMembership().isWriter(peer);
+  }
+
+  public long getPeerStoredPosition() {
+    return peerStoredPosition;
+  }
+
+  long getLastBatchMillis() {
+    return lastBatchMillis;
+  }
+
+  /** Returns whether the peer waits for a confirmation. */
+  boolean isReplyOwed() {
+    return replyOwed
+        || (sentAwaitsSnapshot && !awaitsSnapshot())
+        || (sentCannotBuild != null && sentCannotBuild != cannotBuildSnapshot());
+  }
+
+  boolean hasUnsentPosition() {
+    return storedPosition != sentStoredPosition;
+  }
+
+  void addToBatch(Batch.Builder batch) {
+    batch.setStoredPosition(storedPosition).setReplicatedPosition(replicatedPosition);
+    sentAwaitsSnapshot = awaitsSnapshot();
+    sentCannotBuild = cannotBuildSnapshot();
+    batch.setAwaitsSnapshot(sentAwaitsSnapshot).setCannotBuildSnapshot(sentCannotBuild);
+    sentStoredPosition = storedPosition;
+    replyOwed = false;
+  }
+
+  private boolean cannotBuildSnapshot() {
+    Membership membership = state.getMembership();
+    return !state.isHost()
+        && !state.canBuildSnapshot()
+        && membership.isHost(peer)
+        && membership.isWriter(state.getSelf());
+  }
+
+  /** Among the devices, only an admin invites new members, and so waits for their snapshot. */
+  private boolean awaitsSnapshot() {
+    if (!state.isHost()) {
+      return false;
+    }
+    Membership membership = state.getMembership();
+    return membership.isHost(peer)
+        ? snapshotDemand.hasUnservedInvitation()
+        : membership.getRole(peer) == Role.ADMIN && snapshotDemand.isMajorityWaiting();
+  }
+}

@@ -1,0 +1,57 @@
+package app.dunhollow.db.replication.session;
+
+import app.dunhollow.db.core.id.MachineId;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The sync streams that this machine has opened, and whose peers have not answered. */
+public final class DialTable {
+  /** Up to this many devices all dial each other. */
+  public static final int MAX_MESH_DEVICE_COUNT = 9;
+
+  /** Dials of one round are answered within about this time of each other. */
+  public static final long ANSWER_SPREAD_MILLIS = 200;
+
+  private final Map<MachineId, OutgoingHandshake> handshakes = new LinkedHashMap<>();
+  private int peerCount = 1;
+
+  public void add(OutgoingHandshake handshake) {
+    handshakes.put(handshake.getPeer().id(), handshake);
+  }
+
+  void remove(MachineId peer) {
+    handshakes.remove(peer);
+  }
+
+  public @Nullable OutgoingHandshake find(MachineId peer) {
+    return handshakes.get(peer);
+  }
+
+  public Collection<OutgoingHandshake> getHandshakes() {
+    return Collections.unmodifiableCollection(handshakes.values());
+  }
+
+  public Set<MachineId> getPeers() {
+    return Collections.unmodifiableSet(handshakes.keySet());
+  }
+
+  public boolean hasFailed(MachineId peer) {
+    OutgoingHandshake handshake = handshakes.get(peer);
+    return handshake != null && handshake.getChannel().hasDialFailed();
+  }
+
+  /** Returns the number of peers that are connected or being dialed, and at least 1. */
+  int getPeerCount() {
+    return peerCount;
+  }
+
+  public void updatePeerCount(Set<MachineId> connected) {
+    long dialedCount =
+        handshakes.keySet().stream().filter(peer -> !connected.contains(peer)).count();
+    peerCount = Math.max(1, connected.size() + (int) dialedCount);
+  }
+}

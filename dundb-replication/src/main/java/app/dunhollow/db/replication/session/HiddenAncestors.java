@@ -1,0 +1,195 @@
+package app.dunhollow.db.replication.session;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.crypto.SymmetricKey;
+import app.dunhollow.db.core.state.SnapshotSource;
+import app.dunhollow.db.replication.log.Ancestry;
+import app.dunhollow.db.replication.log.Coverage;
+import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.proto.AncestorQuery;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.snapshot.Manifest;
+import app.dunhollow.db.replication.snapshot.StoredSnapshot;
+import app.dunhollow.db.replication.state.Frontiers;
+import app.dunhollow.db.replication.state.LogApplier;
+import app.dunhollow.db.replication.state.ReplicaState;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proves that old tips of this log are inside a later snapshot, which omits the ancestors of its
+ * tips. Without that proof, a member that holds the snapshot must be sent their commits. A device
+ * compares the contents; a host asks the machines that hold the entries in between.
+ */
+public final class HiddenAncestors {
+  private record Comparison(StoredSnapshot snapshot, Map<EntryId, EntryId> descendants) {}
+
+  private final ReplicaState state;
+  private final SessionTable sessions;
+  private @Nullable Comparison lastComparison;
+  private List<AncestorQuery> queries = List.of();
+  private long queryLogEnd;
+  private final List<Session> askedSessions = new ArrayList<>(0);
+
+  public HiddenAncestors(ReplicaState state, SessionTable sessions) {
+    this.state = state;
+    this.sessions = sessions;
+  }
+
+  /**
+   * On a device: links the old tips to those of the current snapshot, if the tables hold no change
+   * that only their commits supply. The log must be durable.
+   */
+  void inferFromTables() {
+    LogApplier applier = state.getApplier();
+    StoredSnapshot snapshot = state.getSnapshots().getCurrent();
+    if (applier == null || snapshot == null || !applier.hasAppliedLog()) {
+      return;
+    }
+    Coverage coverage = new Coverage(state.getAncestry());
+    snapshot.getManifest().getFrontier().forEach(coverage::addEntry);
+    Map<EntryId, EntryId> descendants = new LinkedHashMap<>();
+    for (EntryId tip : state.getAncestry().getTipsAfter(0)) {
+      List<EntryId> candidates = state.getAncestry().listPossibleDescendants(tip);
+      candidates.removeIf(id -> !coverage.containsEntry(id));
+      EntryId first = findFirstOfOneBranch(candidates);
+      if (first != null
+          && !coverage.containsEntry(tip)
+          && !state.getMachine().hasKey(tip.chain().author())) {
+        descendants.put(tip, first);
+      }
+    }
+    Comparison comparison = new Comparison(snapshot, descendants);
+    if (!descendants.isEmpty() && !comparison.equals(lastComparison)) {
+      descendants.keySet().forEach(coverage::addEntry);
+      if (areTablesDerivable(snapshot, coverage)) {
+        descendants.forEach(state.getLog()::linkHiddenAncestor);
+      }
+      lastComparison = comparison;
+    }
+  }
+
+  /** On a host: asks each connected host and writer once about the unproved tips. */
+  public void sendQueries() {
+    if (queryLogEnd != state.getLog().getEnd()) {
+      queryLogEnd = state.getLog().getEnd();
+      List<AncestorQuery> previous = queries;
+      queries = createQueries();
+      if (!previous.containsAll(queries)) {
+        askedSessions.clear();
+      }
+    }
+    askedSessions.retainAll(sessions);
+    if (queries.isEmpty()) {
+      return;
+    }
+    for (Session session : sessions) {
+      if (state.getMembership().isTrustedForwarder(session.getPeer())
+          && !askedSessions.contains(session)) {
+        askedSessions.add(session);
+        queries.forEach(
+            query ->
+                session.getChannel().sendMessage(SyncMessage.newBuilder().setAncestorQuery(query)));
+      }
+    }
+  }
+
+  public void handleQuery(Session session, AncestorQuery query) {
+    EntryId ancestor = EntryId.fromMessage(query.getAncestor());
+    EntryId descendant = EntryId.fromMessage(query.getDescendant());
+    Ancestry ancestry = state.getAncestry();
+    if (!query.getProved()) {
+      if (isProvedAncestor(ancestor, descendant)) {
+        session
+            .getChannel()
+            .sendMessage(
+                SyncMessage.newBuilder().setAncestorQuery(query.toBuilder().setProved(true)));
+      }
+    } else if (state.isHost()
+        && state.getMembership().isTrustedForwarder(session.getPeer())
+        && ancestry.getTips(ancestor.chain()).contains(ancestor)
+        && ancestry.listPossibleDescendants(ancestor).contains(descendant)) {
+      state.getLog().linkHiddenAncestor(ancestor, descendant);
+      queries = createQueries();
+    }
+  }
+
+  private List<AncestorQuery> createQueries() {
+    Ancestry ancestry = state.getAncestry();
+    List<AncestorQuery> created = new ArrayList<>(0);
+    for (EntryId tip :
+        ancestry.hasSnapshotAfter(0) ? ancestry.getTipsAfter(0) : List.<EntryId>of()) {
+      for (EntryId descendant : ancestry.listPossibleDescendants(tip)) {
+        created.add(
+            AncestorQuery.newBuilder()
+                .setAncestor(tip.toMessage())
+                .setDescendant(descendant.toMessage())
+                .build());
+      }
+    }
+    return created;
+  }
+
+  /** Returns the one of {@code ids} from which all others descend, or null. */
+  private @Nullable EntryId findFirstOfOneBranch(List<EntryId> ids) {
+    return ids.stream()
+        .filter(first -> ids.stream().allMatch(id -> isProvedAncestor(first, id)))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private boolean isProvedAncestor(EntryId ancestor, EntryId descendant) {
+    Coverage coverage = new Coverage(state.getAncestry());
+    return coverage.addEntry(descendant) && coverage.containsEntry(ancestor);
+  }
+
+  /** Returns whether {@code snapshot} and the commits outside {@code coverage} yield the tables. */
+  private boolean areTablesDerivable(StoredSnapshot snapshot, Coverage coverage) {
+    EntryLog log = state.getLog();
+    Manifest manifest = snapshot.getManifest();
+    try (SnapshotSource tables = requireNonNull(state.getApplier()).openSnapshot()) {
+      return tables != null
+          && tables.isDerivableFrom(
+              IntStream.range(0, manifest.getChunkCount())
+                  .mapToObj(
+                      index ->
+                          decrypt(
+                              manifest.getKeyId(),
+                              key ->
+                                  key.decrypt(
+                                      snapshot.readChunk(index), state.getGroupId().bytes())))
+                  .iterator(),
+              Frontiers.countCommits(manifest.getFrontier()),
+              visitor ->
+                  LongStream.rangeClosed(coverage.extendPrefix(0, log.getEnd()) + 1, log.getEnd())
+                      .mapToObj(log::getItem)
+                      .filter(item -> item.getSnapshotSlot() == 0 && !coverage.containsItem(item))
+                      .map(item -> Entry.parse(state.getGroupId(), item.getEntry()))
+                      .filter(entry -> !entry.isControl())
+                      .forEach(
+                          entry ->
+                              visitor.accept(
+                                  entry.getAuthor(),
+                                  decrypt(
+                                      entry.getKeyId(),
+                                      key -> state.getParts().decryptPayload(entry, key)))));
+    }
+  }
+
+  private ByteString decrypt(
+      ByteString keyId, Function<SymmetricKey, @Nullable ByteString> decryption) {
+    SymmetricKey key = state.getKeyRing().findKey(keyId);
+    ByteString plaintext = key == null ? null : decryption.apply(key);
+    return plaintext == null ? ByteString.EMPTY : plaintext;
+  }
+}

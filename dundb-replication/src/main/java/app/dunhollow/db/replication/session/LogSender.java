@@ -1,0 +1,479 @@
+package app.dunhollow.db.replication.session;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.channel.Channel;
+import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.fetch.OfferSender;
+import app.dunhollow.db.replication.log.ChainId;
+import app.dunhollow.db.replication.log.Coverage;
+import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.membership.wire.KeyShares;
+import app.dunhollow.db.replication.proto.Batch;
+import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogPosition;
+import app.dunhollow.db.replication.proto.LogSummary;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.snapshot.StoredSnapshot;
+import app.dunhollow.db.replication.state.ReplicaState;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the items that one peer lacks, in log order. It reads from the log at its own position, so
+ * a slow peer holds no queue in memory.
+ *
+ * <p>An item is skipped only on proof: the peer's cursor, an id that the peer named, or an
+ * assumption that the peer verifies before it accepts anything later.
+ */
+public final class LogSender {
+  private static final int BATCH_BYTES = 32 * 1024;
+
+  /** Resending this much takes less time than the round trip after a false assumption. */
+  private static final int MAX_FORK_RESEND_BYTES = 256 * 1024;
+
+  /** How long positions may wait for a batch that is sent for another reason. */
+  private static final long POSITION_DELAY_MILLIS = 2_000;
+
+  /** How much longer they wait while batches keep arriving. Each wakes the peer's executor. */
+  private static final long BUSY_POSITION_DELAY_MILLIS = 20_000;
+
+  private final ReplicaState state;
+  private final EventLoop loop;
+  private final SessionTable sessions;
+  private final HiddenAncestors hiddenAncestors;
+  private final EntryLog log;
+  private final Channel channel;
+  private final Confirmations confirmations;
+  private final OfferSender offers;
+  private final QuotaAllowance allowance;
+  private final DeletedValueFilter deletedValues;
+  private final List<EntryId> unsentAssumptions = new ArrayList<>();
+  private final Set<ChainId> unprovedChains = new HashSet<>();
+
+  /** The latest entry of each chain that the peer has sent on another session. */
+  private final Map<ChainId, EntryId> siblingTips = new LinkedHashMap<>(0);
+
+  private Coverage peerCoverage;
+
+  /** Kept, so that entries which arrive here by another path are not sent to the peer. */
+  private List<EntryId> unknownPeerTips = new ArrayList<>();
+
+  /** Every item up to here has been sent or skipped. */
+  private long position;
+
+  private LogPosition announcedPosition = LogPosition.getDefaultInstance();
+  private long confirmationRequestedPosition;
+  private long positionDeadlineMillis = Long.MAX_VALUE;
+
+  /** Staged control records were sent, and their snapshot has not been offered. */
+  private boolean staging;
+
+  private boolean restarted;
+  private boolean endAnnounced;
+
+  public LogSender(
+      ReplicaState state,
+      EventLoop loop,
+      SessionTable sessions,
+      SnapshotDemand snapshotDemand,
+      HiddenAncestors hiddenAncestors,
+      Channel channel,
+      Confirmations confirmations,
+      OfferSender offers) {
+    this.state = state;
+    this.loop = loop;
+    this.sessions = sessions;
+    this.hiddenAncestors = hiddenAncestors;
+    this.log = state.getLog();
+    this.channel = channel;
+    this.confirmations = confirmations;
+    this.offers = offers;
+    this.allowance = new QuotaAllowance(state.getGroupId());
+    this.deletedValues =
+        new DeletedValueFilter(state, snapshotDemand, channel.getPeer(), this::visitPeerSequences);
+    this.peerCoverage = new Coverage(log.getAncestry());
+  }
+
+  /** Learns what the peer holds. Returns false if only a complete summary can tell. */
+  public boolean applySummary(LogSummary summary) {
+    if (summary.getRestart()) {
+      restart();
+    }
+    offers.setPeerDownloads(summary.getPartialDownloadsList());
+    long cursorPosition = 0;
+    if (summary.hasCursor() && log.hasPrefix(summary.getCursor())) {
+      cursorPosition = summary.getCursor().getPosition();
+      confirmations.recordPeerPositions(cursorPosition, 0);
+    } else if (!summary.getComplete()) {
+      return false;
+    }
+    deletedValues.recordSummary(summary);
+    unknownPeerTips = EntryId.fromMessages(summary.getTipsList());
+    unknownPeerTips.removeIf(peerCoverage::addEntry);
+    unprovedChains.clear();
+    EntryId.fromMessages(summary.getUnprovedList()).forEach(tip -> unprovedChains.add(tip.chain()));
+    if (!staging) {
+      assumeAncestors();
+      position = peerCoverage.extendPrefix(Math.max(position, cursorPosition), log.getEnd());
+      if (!summary.getRestart()
+          && log.getAncestry().hasSnapshotAfter(position)
+          && estimateBacklogBytes() > BATCH_BYTES) {
+        assumeTipsBeforeSnapshots();
+        position = peerCoverage.extendPrefix(position, log.getEnd());
+      }
+    }
+    if (summary.getRestart()) {
+      // Each later false assumption would cost another round trip.
+      unknownPeerTips.forEach(tip -> unprovedChains.add(tip.chain()));
+    }
+    return true;
+  }
+
+  /**
+   * Starts the stream to a joiner with {@code snapshot}, in place of the entries that it covers.
+   */
+  public void startWithSnapshot(StoredSnapshot snapshot, List<KeyShares> keyShares) {
+    stageControls(snapshot);
+    offers.offerJoinSnapshot(snapshot, keyShares);
+    position = peerCoverage.extendPrefix(position, log.getEnd());
+  }
+
+  /** Sends the control records of a {@code snapshot} that is sent instead of what it covers. */
+  private void stageControls(StoredSnapshot snapshot) {
+    snapshot.getManifest().getFrontier().forEach(peerCoverage::addEntry);
+    List<LogItem> controls = log.readControlItems();
+    controls.removeIf(item -> !peerCoverage.containsItem(item));
+    for (List<ByteString> entries : splitEntries(controls)) {
+      channel.sendMessage(
+          SyncMessage.newBuilder()
+              .setBatch(
+                  Batch.newBuilder()
+                      .addAllStagedEntries(entries)
+                      .setPosition(announcedPosition)
+                      .setMore(true)));
+    }
+  }
+
+  /** Splits the entries of {@code items} into lists that each fit one message. */
+  static List<List<ByteString>> splitEntries(List<LogItem> items) {
+    List<List<ByteString>> parts = new ArrayList<>();
+    int byteCount = BATCH_BYTES;
+    for (LogItem item : items) {
+      if (byteCount >= BATCH_BYTES) {
+        parts.add(new ArrayList<>());
+        byteCount = 0;
+      }
+      parts.get(parts.size() - 1).add(item.getEntry());
+      byteCount += item.getEntry().size();
+    }
+    return parts;
+  }
+
+  void markHeldByPeer(EntryId id) {
+    peerCoverage.addEntry(id);
+  }
+
+  void recordSiblingEntry(EntryId id) {
+    siblingTips.put(id.chain(), id);
+  }
+
+  /**
+   * The two streams have no common order, so the peer verifies that it still holds those entries.
+   */
+  void assumeSiblingEntries() {
+    for (EntryId tip : siblingTips.values()) {
+      if (!peerCoverage.containsEntry(tip) && peerCoverage.addEntry(tip)) {
+        unsentAssumptions.add(tip);
+      }
+    }
+    siblingTips.clear();
+  }
+
+  /** Skips the items after {@code previousEnd}, all from the peer, without reading them back. */
+  void skipReceivedItems(long previousEnd) {
+    if (position == previousEnd) {
+      position = log.getEnd();
+    }
+  }
+
+  /** Returns whether the latest batch reached what was then the end of the log. */
+  boolean hasAnnouncedEnd() {
+    return endAnnounced;
+  }
+
+  /** Returns whether the peer has named entries that this log lacked. */
+  public boolean hasUnknownPeerTips() {
+    return !unknownPeerTips.isEmpty();
+  }
+
+  /** Returns whether the peer has named or sent every item after {@code startPosition}. */
+  boolean isHeldByPeerAfter(long startPosition) {
+    return log.getAncestry().getTipsAfter(startPosition).stream()
+        .allMatch(peerCoverage::containsEntry);
+  }
+
+  /** Returns whether the peer has named, sent or confirmed {@code item}. */
+  boolean isHeldByPeer(LogItem item) {
+    return peerCoverage.containsItem(item)
+        || confirmations.getPeerStoredPosition() >= item.getPosition().getPosition();
+  }
+
+  QuotaAllowance getAllowance() {
+    return allowance;
+  }
+
+  public DeletedValueFilter getDeletedValues() {
+    return deletedValues;
+  }
+
+  public long getPosition() {
+    return position;
+  }
+
+  public boolean hasSentAll() {
+    return hasSent(log.getEnd());
+  }
+
+  boolean hasSent(long endPosition) {
+    return position >= endPosition;
+  }
+
+  /** Returns whether the peer has received the start of a snapshot and waits for the rest. */
+  boolean isInsideSnapshot() {
+    return staging;
+  }
+
+  /** Estimates the bytes that are still to be sent, as if all entries had the same size. */
+  long estimateBacklogBytes() {
+    return estimateBacklogBytes(log.getEnd());
+  }
+
+  long estimateBacklogBytes(long endPosition) {
+    if (position >= endPosition) {
+      return 0;
+    }
+    long itemCount = endPosition - position;
+    return log.countBytes(position, endPosition)
+            / itemCount
+            * Math.min(itemCount, peerCoverage.countUncoveredEntries(position))
+        + (log.getAncestry().hasSnapshotAfter(position)
+            ? state.getSnapshots().countLogItemBytes()
+            : 0);
+  }
+
+  /**
+   * Sends the items up to {@code endPosition} while the channel is writable.
+   *
+   * @param awaitedPosition the peer is asked to confirm positions up to this one at once
+   */
+  void sendItems(long endPosition, long awaitedPosition) {
+    offers.sendLogObjects();
+    while (position < Math.min(endPosition, log.getEnd())
+        && channel.getStream().isWritable()
+        && sendNextItems(endPosition, awaitedPosition)) {
+      offers.sendLogObjects();
+    }
+    if (hasSentAll()
+        && (!endAnnounced
+            || confirmationRequestedPosition < awaitedPosition
+            || !unsentAssumptions.isEmpty())) {
+      sendBatch(Batch.newBuilder(), awaitedPosition);
+    }
+  }
+
+  /** Sends a batch without entries if a confirmation or a position is due. */
+  void sendPositions() {
+    if (confirmations.isReplyOwed() || (endAnnounced && channel.getExchanges().isReplyOwed())) {
+      sendBatch(Batch.newBuilder(), 0);
+    } else if (confirmations.hasUnsentPosition()
+        || (endAnnounced && hasSentAll() && position != announcedPosition.getPosition())) {
+      if (positionDeadlineMillis == Long.MAX_VALUE) {
+        positionDeadlineMillis = loop.getNowMillis() + POSITION_DELAY_MILLIS;
+      }
+      long quietMillis = confirmations.getLastBatchMillis() + POSITION_DELAY_MILLIS;
+      if (loop.isDue(
+          Math.max(
+              positionDeadlineMillis,
+              Math.min(quietMillis, positionDeadlineMillis + BUSY_POSITION_DELAY_MILLIS)))) {
+        sendBatch(Batch.newBuilder(), 0);
+      }
+    }
+  }
+
+  /**
+   * A peer that is further along a chain holds this machine's tip of it, unless the chain forked.
+   */
+  private void assumeAncestors() {
+    unknownPeerTips.removeIf(peerCoverage::addEntry);
+    for (EntryId peerTip : unknownPeerTips) {
+      for (EntryId tip : log.getAncestry().getTips(peerTip.chain())) {
+        if (tip.sequence() < peerTip.sequence()
+            && !unprovedChains.contains(tip.chain())
+            && !peerCoverage.containsEntry(tip)
+            && !mayHaveForked(tip.chain())) {
+          peerCoverage.addEntry(tip);
+          unsentAssumptions.add(tip);
+        }
+      }
+    }
+  }
+
+  /**
+   * A snapshot hides whether its tips descend from the earlier tips of this log. They almost always
+   * do, so a peer that holds the snapshot's tips is assumed to hold those too.
+   */
+  private void assumeTipsBeforeSnapshots() {
+    for (EntryId tip : peerCoverage.listTipsBeforeCoveredSnapshots(position)) {
+      if (!unprovedChains.contains(tip.chain())) {
+        peerCoverage.addEntry(tip);
+        unsentAssumptions.add(tip);
+      }
+    }
+  }
+
+  /**
+   * A peer ahead on this machine's own chain, or two instances of an author, indicate a fork. So do
+   * two tips of a control chain, because no snapshot hides its entries.
+   */
+  private boolean mayHaveForked(ChainId chain) {
+    return (chain.author().equals(state.getSelf())
+            || hasConnectedClones(chain.author())
+            || (chain.control() && log.getAncestry().getTips(chain).size() > 1))
+        && estimateBacklogBytes() <= MAX_FORK_RESEND_BYTES;
+  }
+
+  private boolean hasConnectedClones(MachineId device) {
+    return sessions.stream()
+            .filter(session -> session.getPeer().equals(device))
+            .map(Session::getPeerInstance)
+            .distinct()
+            .count()
+        > 1;
+  }
+
+  private void restart() {
+    peerCoverage = new Coverage(log.getAncestry());
+    position = 0;
+    announcedPosition = LogPosition.getDefaultInstance();
+    confirmationRequestedPosition = 0;
+    unsentAssumptions.clear();
+    offers.cancelLogOffers();
+    staging = false;
+    endAnnounced = false;
+    restarted = true;
+  }
+
+  /** Returns false if the next item waits for a snapshot, or for the peer. */
+  private boolean sendNextItems(long endPosition, long awaitedPosition) {
+    assumeSiblingEntries();
+    assumeAncestors();
+    Batch.Builder batch = Batch.newBuilder();
+    for (LogItem item : log.readItems(position + 1, BATCH_BYTES)) {
+      if (position == endPosition) {
+        break;
+      }
+      boolean heldByPeer = peerCoverage.containsItem(item);
+      if (!heldByPeer && !offers.tryReserve(item)) {
+        sendUnlessEmpty(batch, awaitedPosition);
+        return false;
+      }
+      if (!heldByPeer && deletedValues.excludesItem(item)) {
+        heldByPeer = isInsidePeerSnapshot(item);
+        StoredSnapshot substitute = heldByPeer ? null : deletedValues.findSubstitute(item);
+        if (substitute != null || (!heldByPeer && deletedValues.awaitSubstitute())) {
+          sendUnlessEmpty(batch, awaitedPosition);
+          return sendSubstitute(substitute);
+        }
+      }
+      if (item.getSnapshotSlot() != 0 && (staging || !heldByPeer)) {
+        sendBatch(batch, awaitedPosition);
+        StoredSnapshot snapshot = state.getSnapshots().getBySlot(item.getSnapshotSlot());
+        if (item.getSubstituted() || snapshot.getSlot() != item.getSnapshotSlot()) {
+          stageControls(snapshot);
+        }
+        offers.offerLogSnapshot(snapshot);
+        staging = false;
+        position++;
+        return true;
+      }
+      if (!heldByPeer && item.getStaged()) {
+        staging = true;
+        batch.addStagedEntries(item.getEntry());
+      } else if (!heldByPeer && allowance.tryConsume(item)) {
+        if (item.getPartBytes() > 0) {
+          sendBatch(batch, awaitedPosition);
+          Entry commit = Entry.parse(state.getGroupId(), item.getEntry());
+          offers.offerCommit(commit, state.getParts().getParts(commit));
+          position++;
+          return true;
+        }
+        batch.addEntries(item.getEntry());
+      }
+      position++;
+    }
+    sendUnlessEmpty(batch, awaitedPosition);
+    return true;
+  }
+
+  private void visitPeerSequences(ObjLongConsumer<ChainId> visitor) {
+    log.getAncestry().visitSequencesAt(position, visitor);
+    peerCoverage.visitSequences(visitor);
+    unknownPeerTips.forEach(tip -> visitor.accept(tip.chain(), tip.sequence()));
+  }
+
+  private boolean isInsidePeerSnapshot(LogItem item) {
+    hiddenAncestors.inferFromTables();
+    peerCoverage.addNewAncestors();
+    return peerCoverage.containsItem(item);
+  }
+
+  private boolean sendSubstitute(@Nullable StoredSnapshot substitute) {
+    if (substitute != null) {
+      // A peer that has asked for a restart discards everything before the next batch.
+      sendBatch(Batch.newBuilder(), 0);
+      stageControls(substitute);
+      offers.offerLogSnapshot(substitute);
+      staging = false;
+      position = peerCoverage.extendPrefix(position, log.getEnd());
+    }
+    return substitute != null;
+  }
+
+  private void sendUnlessEmpty(Batch.Builder batch, long awaitedPosition) {
+    if (batch.getEntriesCount() + batch.getStagedEntriesCount() > 0) {
+      sendBatch(batch, awaitedPosition);
+    }
+  }
+
+  private void sendBatch(Batch.Builder batch, long awaitedPosition) {
+    if (!staging && position != announcedPosition.getPosition()) {
+      announcedPosition = log.getSummary(position).getPosition();
+    }
+    if (confirmationRequestedPosition < awaitedPosition) {
+      confirmationRequestedPosition = announcedPosition.getPosition();
+      batch.setConfirmationRequested(true);
+    }
+    endAnnounced = hasSentAll();
+    batch
+        .setPosition(announcedPosition)
+        .setMore(!endAnnounced)
+        .setRestarted(restarted)
+        .setWithheldBytes(allowance.getWithheldBytes())
+        .addAllAssumed(EntryId.toMessages(unsentAssumptions));
+    confirmations.addToBatch(batch);
+    channel.getExchanges().addReply(batch);
+    unsentAssumptions.clear();
+    restarted = false;
+    positionDeadlineMillis = Long.MAX_VALUE;
+    channel.sendMessage(SyncMessage.newBuilder().setBatch(batch));
+  }
+}

@@ -1,0 +1,224 @@
+package app.dunhollow.db.replication.session;
+
+import app.dunhollow.db.core.crypto.Hashes;
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.runtime.Clock;
+import app.dunhollow.db.replication.log.Ancestry;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.objects.StoredObjects;
+import app.dunhollow.db.replication.proto.CursorRecord;
+import app.dunhollow.db.replication.proto.EntryReference;
+import app.dunhollow.db.replication.proto.LogPosition;
+import app.dunhollow.db.replication.proto.LogSummary;
+import app.dunhollow.db.replication.proto.PartialDownload;
+import app.dunhollow.db.replication.state.ObjectLookup;
+import app.dunhollow.db.replication.state.ReplicaState;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+
+/** Describes this machine's log to a peer: by its frontier, its changes, or only a hash. */
+public final class LogSummarizer {
+  /** More tips than this take over 1 KB. */
+  private static final int MAX_BRIEF_TIP_COUNT = 12;
+
+  /** More than a group of 64 devices has, with two chains per device. */
+  private static final int MIN_HUGE_TIP_COUNT = 200;
+
+  /** A log that has not changed for this long probably equals the peer's. */
+  private static final long IDLE_MILLIS = 60_000;
+
+  private static final int MAX_SMALL_TIP_COUNT = 32;
+
+  /** With the handshake, this many tips stay below 2 KB. */
+  private static final int MAX_EMPTY_RECONNECT_TIP_COUNT = 16;
+
+  /** The first answer arrives within this time at 900 ms of delay. */
+  private static final long STARTUP_MILLIS = 4_000;
+
+  private static final int MAX_INVALID_SNAPSHOT_COUNT = 16;
+
+  private final List<ByteString> invalidSnapshotIds = new ArrayList<>(0);
+  private final ReplicaState state;
+  private final Progress progress;
+  private final Clock clock;
+  private final long startupEndMillis;
+  private long observedLogEnd;
+  private long idleMillis;
+  private long hashedLogEnd = -1;
+  private ByteString frontierHash = ByteString.EMPTY;
+
+  public LogSummarizer(ReplicaState state, Progress progress, Clock clock) {
+    this.state = state;
+    this.progress = progress;
+    this.clock = clock;
+    startupEndMillis = clock.getMonotonicMillis() + STARTUP_MILLIS;
+    observedLogEnd = state.getLog().getEnd();
+    idleMillis = clock.getMonotonicMillis();
+  }
+
+  /** Notes whether the log has grown since the previous call. */
+  public void detectChanges() {
+    if (observedLogEnd != state.getLog().getEnd()) {
+      observedLogEnd = state.getLog().getEnd();
+      idleMillis = clock.getMonotonicMillis() + IDLE_MILLIS;
+    }
+  }
+
+  /** Returns whether the log has not grown since well before {@code monotonicMillis}. */
+  public boolean wasIdleAt(long monotonicMillis) {
+    return monotonicMillis >= idleMillis && progress.getUnreplicatedEnd() == 0;
+  }
+
+  /** Names {@code snapshotId} as invalid in all later summaries, and returns whether it is new. */
+  boolean addInvalidSnapshot(ByteString snapshotId) {
+    if (invalidSnapshotIds.contains(snapshotId)) {
+      return false;
+    }
+    if (invalidSnapshotIds.size() == MAX_INVALID_SNAPSHOT_COUNT) {
+      invalidSnapshotIds.remove(0);
+    }
+    return invalidSnapshotIds.add(snapshotId);
+  }
+
+  public LogSummary.Builder describeFrontier(MachineId peer) {
+    return describeTips(progress.getCursor(peer), true);
+  }
+
+  /**
+   * For a peer whose log is older than this device's admission. Its tips probably lie inside a
+   * snapshot here, where they cannot be proved, so it is told not to assume them.
+   */
+  LogSummary.Builder describeForOlderPeer(MachineId peer) {
+    LogSummary.Builder summary = describeFrontier(peer);
+    Ancestry ancestry = state.getAncestry();
+    for (EntryId tip : isFrontierSmall() ? ancestry.getTipsAfter(0) : List.<EntryId>of()) {
+      if (ancestry.countEntriesAfter(tip.chain(), 0) < tip.sequence()) {
+        summary
+            .addUnproved(tip.toMessage())
+            .addAllTips(EntryId.toMessages(ancestry.sampleChain(tip.chain())));
+      }
+    }
+    return summary;
+  }
+
+  /** Lists the tips that changed since the last session with {@code peer}, if there was one. */
+  LogSummary.Builder describeChanges(MachineId peer) {
+    CursorRecord cursor = progress.getCursor(peer);
+    return describeTips(cursor, !cursor.hasReceived() || isFrontierWorthSending(peer, cursor));
+  }
+
+  /** For a {@code peer} whose log has just been recorded as equal: names only its end. */
+  LogSummary.Builder describeEqualLog(MachineId peer) {
+    return describeTips(progress.getCursor(peer), false);
+  }
+
+  /** The frontier saves a round trip if the disk of {@code peer} has been restored or cloned. */
+  private boolean isFrontierWorthSending(MachineId peer, CursorRecord cursor) {
+    if (state.getApplier() == null || isStarting()) {
+      return false;
+    }
+    return cursor.getConfirmedPosition() < progress.getUnreplicatedEnd()
+        ? isFrontierSmall()
+        : !state.getMembership().isHost(peer)
+            && state.getAncestry().getTipCount() <= MAX_EMPTY_RECONNECT_TIP_COUNT;
+  }
+
+  /**
+   * Returns whether the group has just been opened. Those reconnects are frequent, so they save
+   * bytes. Later ones follow a fault, so they save round trips.
+   */
+  boolean isStarting() {
+    return clock.getMonotonicMillis() < startupEndMillis;
+  }
+
+  /** A complete frontier also works if a restored or cloned disk has made the cursor void. */
+  boolean isFrontierSmall() {
+    return state.getAncestry().getTipCount() <= MAX_SMALL_TIP_COUNT;
+  }
+
+  /**
+   * For a passive session: replaces many tips by their hash, which costs a round trip if the peer's
+   * log differs.
+   */
+  LogSummary.Builder describeBriefly(MachineId peer) {
+    LogSummary.Builder changes = describeChanges(peer);
+    boolean idle = wasIdleAt(clock.getMonotonicMillis());
+    if (changes.getTipsCount() <= (idle ? MAX_BRIEF_TIP_COUNT : MIN_HUGE_TIP_COUNT)) {
+      return changes;
+    }
+    return describeByHash();
+  }
+
+  LogSummary.Builder describeByHash() {
+    return LogSummary.newBuilder()
+        .setSnapshotWeight(state.getSnapshots().getCurrentWeight())
+        .setFrontierHash(getFrontierHash())
+        .setLogEnd(state.getLog().getLastItem().getPosition());
+  }
+
+  boolean isFrontierHuge() {
+    return state.getAncestry().getTipCount() > MIN_HUGE_TIP_COUNT;
+  }
+
+  /** Returns whether the hash or the complete tips in {@code peerSummary} equal this frontier. */
+  boolean matchesFrontier(LogSummary peerSummary) {
+    if (peerSummary.hasFrontierHash()) {
+      return peerSummary.getFrontierHash().equals(getFrontierHash());
+    }
+    return peerSummary.getComplete()
+        && peerSummary.getTipsCount() == state.getAncestry().getTipCount()
+        && new HashSet<>(peerSummary.getTipsList()).containsAll(listTipsAfter(0));
+  }
+
+  /**
+   * Returns {@code peerSummary} with their tips, if they are the hash of this machine's frontier.
+   */
+  LogSummary expandHash(LogSummary peerSummary) {
+    return peerSummary.hasFrontierHash() && matchesFrontier(peerSummary)
+        ? peerSummary.toBuilder().setComplete(true).addAllTips(listTipsAfter(0)).build()
+        : peerSummary;
+  }
+
+  private LogSummary.Builder describeTips(CursorRecord cursor, boolean complete) {
+    LogPosition logEnd = state.getLog().getLastItem().getPosition();
+    LogSummary.Builder summary =
+        LogSummary.newBuilder()
+            .setComplete(complete)
+            .addAllInvalidSnapshotIds(invalidSnapshotIds)
+            .setLogEnd(complete ? logEnd : logEnd.toBuilder().clearRunningHash().build())
+            .setSnapshotWeight(state.getSnapshots().getCurrentWeight())
+            .addAllTips(listTipsAfter(complete ? 0 : cursor.getConfirmedPosition()));
+    for (StoredObjects objects : ObjectLookup.listPartialDownloads(state)) {
+      summary.addPartialDownloads(
+          PartialDownload.newBuilder()
+              .setSet(objects.getId())
+              .setStoredCount(objects.findFirstMissing()));
+    }
+    if (summary.getTipsCount() > 0) {
+      summary.setMeanEntryBytes(state.getLog().estimateEntryBytes());
+    }
+    return cursor.hasReceived() ? summary.setCursor(cursor.getReceived()) : summary;
+  }
+
+  private List<EntryReference> listTipsAfter(long position) {
+    return EntryId.toMessages(state.getAncestry().getTipsAfter(position));
+  }
+
+  /** Entries are skipped on this proof, so unlike the hosts' digest it must resist collisions. */
+  private ByteString getFrontierHash() {
+    if (hashedLogEnd != state.getLog().getEnd()) {
+      hashedLogEnd = state.getLog().getEnd();
+      frontierHash =
+          Hashes.computeHash(
+              "dundb/frontier/1",
+              state.getAncestry().getTipsAfter(0).stream()
+                  .map(EntryId::hash)
+                  .sorted(Bytes.ORDER)
+                  .toArray(ByteString[]::new));
+    }
+    return frontierHash;
+  }
+}

@@ -1,0 +1,90 @@
+package app.dunhollow.db.replication.session;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.channel.LastError;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.proto.CommitsRefused;
+import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.state.ReplicaState;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Acts on one peer's report of the commits and snapshots that it has refused. A device never
+ * discards its own. A reader cannot deliver those of a former writer, so it keeps them only while a
+ * connected host or writer, which can, holds them too. See journal/late-entries.md.
+ */
+public final class RefusedItems {
+  private final ReplicaState state;
+  private final EventLoop loop;
+  private final LastError lastError;
+  private final SessionTable sessions;
+  private final MachineId peer;
+
+  /** The first refused item of each author. */
+  private Map<MachineId, LogItem> firstItems = Map.of();
+
+  public RefusedItems(
+      ReplicaState state,
+      EventLoop loop,
+      LastError lastError,
+      SessionTable sessions,
+      MachineId peer) {
+    this.state = state;
+    this.loop = loop;
+    this.lastError = lastError;
+    this.sessions = sessions;
+    this.peer = peer;
+  }
+
+  void handleReport(CommitsRefused report) {
+    if (!state.getMembership().isTrustedForwarder(peer)) {
+      return;
+    }
+    if (!report.getQuotaMessage().isEmpty()) {
+      lastError.set(new ReplicaError(HostQuota.EXCEEDED_CODE, report.getQuotaMessage()));
+    } else if (state.listOwnChains(false).stream()
+        .anyMatch(chain -> report.getAuthorsList().contains(chain.author().bytes()))) {
+      lastError.set(
+          new ReplicaError(
+              "WRITES_REFUSED",
+              "This device became a reader before it sent its last writes; it sends them when it is a writer again"));
+    } else if (!state.isHost()) {
+      firstItems = state.getRewrite().findItems(report.getHashesList());
+    }
+  }
+
+  /** Runs after each commit, and so after the end of any other session. */
+  public void update() {
+    Membership membership = state.getMembership();
+    if (firstItems.isEmpty()
+        || membership.getRole(state.getSelf()) != Role.READER
+        || !membership.isTrustedForwarder(peer)) {
+      return;
+    }
+    Map<MachineId, Long> firstPositions = new HashMap<>();
+    firstItems.forEach(
+        (author, item) -> {
+          if (!membership.isTrustedForwarder(author)
+              && !state.getMachine().hasKey(author)
+              && !isHeldByVouchingPeer(item)) {
+            firstPositions.put(author, item.getPosition().getPosition());
+          }
+        });
+    if (!firstPositions.isEmpty()) {
+      loop.execute(() -> state.getRewrite().discardItems(firstPositions));
+    }
+  }
+
+  private boolean isHeldByVouchingPeer(LogItem item) {
+    return sessions.stream()
+        .anyMatch(
+            session ->
+                !session.getPeer().equals(peer)
+                    && state.getMembership().isTrustedForwarder(session.getPeer())
+                    && session.getSender().isHeldByPeer(item));
+  }
+}

@@ -1,0 +1,399 @@
+package app.dunhollow.db.replication.session;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.channel.Channel;
+import app.dunhollow.db.replication.channel.ChannelHandler;
+import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.fetch.FetchScheduler;
+import app.dunhollow.db.replication.fetch.ObjectServer;
+import app.dunhollow.db.replication.fetch.OfferSender;
+import app.dunhollow.db.replication.fetch.OrderedMessages;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.proto.Batch;
+import app.dunhollow.db.replication.proto.GateRecord;
+import app.dunhollow.db.replication.proto.ObjectPurpose;
+import app.dunhollow.db.replication.proto.Route;
+import app.dunhollow.db.replication.proto.SnapshotBuildRequest;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.snapshot.StoredSnapshot;
+import app.dunhollow.db.replication.state.ReplicaState;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A symmetric sync session with one peer. While either side marks it active, both push their logs.
+ * A passive session exchanges only routes, and is ready to take over.
+ */
+public final class Session implements ChannelHandler {
+
+  /** The route of a joiner, which announces none until it has synced. */
+  public static final Route ACTIVE_ROUTE =
+      Route.newBuilder().setNeeded(true).setActive(true).build();
+
+  /** One round trip at 900 ms. */
+  private static final long CONFIRMATION_MILLIS = 2_000;
+
+  /** The parts of a session that send this machine's log. */
+  public record Sending(
+      LogSender log,
+      SendPolicy policy,
+      OfferSender offers,
+      ObjectServer server,
+      Confirmations confirmations,
+      RefusedItems refusedItems) {}
+
+  /** The parts of a session that receive the peer's log. */
+  public record Receiving(
+      OrderedMessages messages, LogReceiver log, SnapshotReceiver snapshots, CommitFilter filter) {}
+
+  private final ReplicaState state;
+  private final EventLoop loop;
+  private final SessionTable sessions;
+  private final Progress progress;
+  private final FetchScheduler fetchScheduler;
+  private final BacklogSources sources;
+  private final BiConsumer<Session, SyncMessage> groupHandler;
+  private final Channel channel;
+  private final MachineId peer;
+  private final Confirmations confirmations;
+  private final ObjectServer server;
+  private final OfferSender offers;
+  private final OrderedMessages orderedMessages;
+  private final SnapshotReceiver snapshotReceiver;
+  private final LogSender sender;
+  private final LogReceiver receiver;
+  private final CommitFilter filter;
+  private final RefusedItems refusedItems;
+  private final SendPolicy sendPolicy;
+  private final StateExchange exchange;
+
+  private final long startMillis;
+
+  private boolean trusted;
+  private long trustVersion;
+  private boolean peerIsHost;
+  private long peerSnapshotWeight;
+  private @Nullable SnapshotBuildRequest buildRequest;
+
+  private final TransferProgress transferProgress = new TransferProgress();
+
+  /** On a donor: the end of the log when it accepted the peer's join. */
+  private long joinTargetPosition;
+
+  /** The prefix that the peer may receive before its admission has arrived in order. */
+  private long provedPosition;
+
+  /** Takes over {@code channel}, on which this side has announced {@code route}. */
+  public Session(
+      ReplicaState state,
+      EventLoop loop,
+      SessionTable sessions,
+      Progress progress,
+      FetchScheduler fetchScheduler,
+      BacklogSources sources,
+      Channel channel,
+      Sending sending,
+      Receiving receiving,
+      Function<Session, StateExchange> createExchange,
+      BiConsumer<Session, SyncMessage> groupHandler) {
+    this.state = state;
+    this.loop = loop;
+    this.sessions = sessions;
+    this.progress = progress;
+    this.fetchScheduler = fetchScheduler;
+    this.sources = sources;
+    this.channel = channel;
+    this.groupHandler = groupHandler;
+    peer = channel.getPeer();
+    startMillis = loop.getNowMillis();
+    confirmations = sending.confirmations();
+    server = sending.server();
+    offers = sending.offers();
+    sender = sending.log();
+    sendPolicy = sending.policy();
+    orderedMessages = receiving.messages();
+    filter = receiving.filter();
+    snapshotReceiver = receiving.snapshots();
+    receiver = receiving.log();
+    refusedItems = sending.refusedItems();
+    exchange = createExchange.apply(this);
+    orderedMessages.setHandler(this::handleOrderedMessage);
+    channel.setHandler(this);
+    channel.getStream().markAuthorized();
+  }
+
+  public MachineId getPeer() {
+    return peer;
+  }
+
+  public PeerInstance getPeerInstance() {
+    return new PeerInstance(peer, getPeerRoute().getInstance());
+  }
+
+  /** Returns the peer's upstream, or the peer if it is the root of a tree. */
+  public PeerInstance getPeerHub() {
+    return getPeerRoute().getUpstream().size() == MachineId.LENGTH
+        ? new PeerInstance(
+            new MachineId(getPeerRoute().getUpstream()), getPeerRoute().getUpstreamInstance())
+        : getPeerInstance();
+  }
+
+  public Channel getChannel() {
+    return channel;
+  }
+
+  public TransferProgress getTransferProgress() {
+    return transferProgress;
+  }
+
+  public LogSender getSender() {
+    return sender;
+  }
+
+  public Confirmations getConfirmations() {
+    return confirmations;
+  }
+
+  public StateExchange getExchange() {
+    return exchange;
+  }
+
+  SendPolicy getSendPolicy() {
+    return sendPolicy;
+  }
+
+  public Route getRoute() {
+    return exchange.getRoute();
+  }
+
+  public Route getPeerRoute() {
+    return exchange.getPeerRoute();
+  }
+
+  public long getStartMillis() {
+    return startMillis;
+  }
+
+  /** Returns whether the peer is a host or member by the stored control records. */
+  public boolean isTrusted() {
+    return trusted;
+  }
+
+  /** Returns whether the topology may rely on this session. */
+  public boolean isUsable() {
+    return trusted && channel.isBidirectional();
+  }
+
+  /** Returns whether this session is too new to have shown that both directions work. */
+  public boolean isAwaitingConfirmation() {
+    return !loop.isDue(startMillis + CONFIRMATION_MILLIS);
+  }
+
+  public boolean isPeerHost() {
+    return peerIsHost;
+  }
+
+  public boolean isActive() {
+    return getRoute().getActive() || getPeerRoute().getActive();
+  }
+
+  /** Returns whether this machine needs the peer's whole log to be caught up. */
+  public boolean isSource() {
+    // A joiner sends no batch while its gate is closed, even if it holds the target.
+    boolean joining =
+        isServingJoin() || (joinTargetPosition > 0 && receiver.getPeerPosition() == 0);
+    return isActive() && trusted && !joining && !channel.isSuspected();
+  }
+
+  public boolean isCaughtUp() {
+    return receiver.isCaughtUp() && !orderedMessages.isWaiting();
+  }
+
+  public boolean isOfferingSnapshot() {
+    return server.hasTransfer(ObjectPurpose.OPTIONAL_SNAPSHOT);
+  }
+
+  public boolean isDownloadingOptionalSnapshot() {
+    return snapshotReceiver.hasOptionalDownload() && !channel.isSuspected();
+  }
+
+  /** Returns whether the peer has offered commits that this machine did not store. */
+  public boolean hasRefusedCommits() {
+    return filter.hasRefused();
+  }
+
+  public @Nullable ReplicaError findSnapshotError() {
+    return filter.findSnapshotError();
+  }
+
+  public boolean isServingJoin() {
+    return confirmations.getPeerStoredPosition() < joinTargetPosition;
+  }
+
+  /** Returns the unanswered request of the peer, a host. */
+  public @Nullable SnapshotBuildRequest getBuildRequest() {
+    return buildRequest;
+  }
+
+  /** Records that the peer has proved its membership against all records of the present log. */
+  public void markMembershipProved(Membership proof) {
+    sender.getDeletedValues().recordProof(proof);
+    provedPosition = state.getLog().getEnd();
+  }
+
+  public void markJoinTarget() {
+    joinTargetPosition = state.getLog().getEnd();
+  }
+
+  /** Reevaluates the peer's membership, and ends the session if the peer has none. */
+  public void updateTrust() {
+    if (trusted && trustVersion == state.getMembershipVersion()) {
+      return;
+    }
+    trustVersion = state.getMembershipVersion();
+    boolean wasTrusted = trusted;
+    trusted = state.isTrusted(peer);
+    peerIsHost = trusted && state.getMembership().isHost(peer);
+    confirmations.handleRoleChange();
+    // A peer that proved its membership may push until its admission has arrived in order.
+    if (!trusted && state.canSync() && (wasTrusted || isCaughtUp())) {
+      channel.close();
+    }
+  }
+
+  void recordPeerSnapshot(long weight) {
+    peerSnapshotWeight = Math.max(peerSnapshotWeight, weight);
+  }
+
+  /**
+   * Offers {@code snapshot} to a host that lacks or has requested it, once that holds its entries.
+   */
+  public void offerSnapshot(@Nullable StoredSnapshot snapshot) {
+    if (!sendPolicy.isSending() || !sender.hasSentAll()) {
+      return;
+    }
+    if (snapshot != null
+        && (buildRequest != null || snapshot.getManifest().getWeight() > peerSnapshotWeight)) {
+      peerSnapshotWeight = snapshot.getManifest().getWeight();
+      offers.offerOptionalSnapshot(snapshot);
+    }
+    buildRequest = null;
+  }
+
+  /** Sends whatever is due. The log must be durable. */
+  public void sendPending(long awaitedPosition, boolean holdFanOut) {
+    exchange.sendPendingState();
+    if (isActive()) {
+      channel.getExchanges().sendPendingRequest(channel);
+    }
+    if (holdFanOut
+        && !peerIsHost
+        && !isServingJoin()
+        && sender.hasAnnouncedEnd()
+        && !confirmations.isReplyOwed()) {
+      return;
+    }
+    if (trusted) {
+      sendPolicy.sendItems(this, Math.max(awaitedPosition, joinTargetPosition));
+
+      sender.sendPositions();
+      filter.reviewRefusals(isCaughtUp(), receiver.getPeerPosition());
+      refusedItems.update();
+    } else if (provedPosition > 0 && sendPolicy.hasPeerSummary()) {
+      sender.sendItems(provedPosition, 0);
+    }
+  }
+
+  public void sendObjects() {
+    server.sendObjects(ObjectPurpose.OPTIONAL_SNAPSHOT);
+  }
+
+  @Override
+  public void handleMessage(SyncMessage message) {
+    transferProgress.handleMessage(message);
+    if (message.hasBatch()) {
+      confirmations.recordPeerState(message.getBatch());
+    }
+    switch (message.getKindCase()) {
+      case STATE -> exchange.handleState(message.getState());
+      case FRONTIER_REQUEST -> exchange.sendFrontier(/* restart= */ false);
+      case OBJECT_REQUEST -> server.handleRequest(message.getObjectRequest());
+      default -> orderedMessages.addMessage(message);
+    }
+  }
+
+  private void handleOrderedMessage(SyncMessage message) {
+    switch (message.getKindCase()) {
+      case BATCH -> handleBatch(message.getBatch());
+      case SNAPSHOT_OFFER -> {
+        if (message.getSnapshotOffer().getOptional() || !receiver.isAwaitingRestart()) {
+          snapshotReceiver.handleOffer(message.getSnapshotOffer());
+        }
+      }
+      case COMMIT_OFFER -> {
+        if (!receiver.isAwaitingRestart()) {
+          receiver.handleCommitOffer(message.getCommitOffer());
+        }
+      }
+      case OBJECT_REPLY -> fetchScheduler.handleReply(channel, message.getObjectReply());
+      case BUILD_REQUEST -> buildRequest = peerIsHost ? message.getBuildRequest() : null;
+      case COMMITS_REFUSED -> refusedItems.handleReport(message.getCommitsRefused());
+
+      default -> groupHandler.accept(this, message);
+    }
+  }
+
+  /**
+   * A joiner asks other donors meanwhile. Any other session starts anew, because both logs may
+   * change.
+   */
+  @Override
+  public boolean outlastsOutage() {
+    return state.getGate().getPhase() == GateRecord.Phase.JOINING || isServingJoin();
+  }
+
+  @Override
+  public void handleClose() {
+    sessions.remove(this);
+    server.close();
+    orderedMessages.releaseObjects();
+    fetchScheduler.removePeer(channel);
+  }
+
+  private void handleBatch(Batch batch) {
+
+    boolean restartRequested = receiver.isAwaitingRestart() && !batch.getRestarted();
+    boolean wasCaughtUp = isCaughtUp();
+
+    receiver.handleBatch(batch);
+    sources.recordBatch(this, batch);
+    loop.markTopologyChangedIf(isCaughtUp() != wasCaughtUp);
+    if (isCaughtUp()
+        && state.getGate().isRebuilding()
+        && state.getMembership().isTrustedForwarder(peer)) {
+      state.getRewrite().markCaughtUp();
+    }
+    if (!receiver.isAwaitingRestart()) {
+      if (!filter.hasRefused()) {
+        confirmations.recordStoredBatch(batch, isActive());
+        if (!wasCaughtUp && isCaughtUp() && hasEqualLog()) {
+          progress.recordEqualLog(peer, batch.getPosition(), isActive());
+        }
+      }
+    } else if (!restartRequested) {
+      exchange.sendFrontier(/* restart= */ true);
+    }
+  }
+
+  /** On a device that has caught up: returns whether the peer holds all of its log too. */
+  private boolean hasEqualLog() {
+    return !state.isHost()
+        && state.isTrusted(peer)
+        && sender.isHeldByPeerAfter(
+            Math.max(
+                confirmations.getPeerStoredPosition(),
+                progress.getCursor(peer).getConfirmedPosition()));
+  }
+}

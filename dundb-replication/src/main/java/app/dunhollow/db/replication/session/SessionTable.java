@@ -1,0 +1,122 @@
+package app.dunhollow.db.replication.session;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.channel.Channel;
+import app.dunhollow.db.replication.proto.Route;
+import app.dunhollow.db.replication.state.ReplicaState;
+import java.util.AbstractCollection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Spliterator;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The sessions of one group, oldest first. One can end during an iteration. */
+public final class SessionTable extends AbstractCollection<Session> {
+  private final ReplicaState state;
+  private final List<Session> sessions = new CopyOnWriteArrayList<>();
+  private Route defaultRoute;
+  private long reconnectMillis;
+  private boolean usedByDevice;
+
+  public SessionTable(ReplicaState state) {
+    this.state = state;
+    long instance = state.isHost() ? 0 : state.getMachine().environment().random().nextLong();
+    defaultRoute = Route.newBuilder().setInstance(instance).build();
+  }
+
+  @Override
+  public boolean add(Session session) {
+    if (sessions.isEmpty()) {
+      reconnectMillis = session.getStartMillis();
+    }
+    usedByDevice |= isWithDevice(session);
+    return sessions.add(session);
+  }
+
+  @Override
+  public boolean remove(@Nullable Object session) {
+    return sessions.remove(session);
+  }
+
+  @Override
+  public Iterator<Session> iterator() {
+    return sessions.iterator();
+  }
+
+  @Override
+  public Spliterator<Session> spliterator() {
+    return sessions.spliterator();
+  }
+
+  @Override
+  public int size() {
+    return sessions.size();
+  }
+
+  /** Returns the oldest usable session with each present host or member. */
+  public Map<MachineId, Session> indexUsable() {
+    Map<MachineId, Session> sessionsByPeer = new LinkedHashMap<>();
+    for (Session session : sessions) {
+      if (session.isUsable()) {
+        sessionsByPeer.putIfAbsent(session.getPeer(), session);
+      }
+    }
+    return sessionsByPeer;
+  }
+
+  public List<Channel> listChannels() {
+    return sessions.stream().map(Session::getChannel).collect(Collectors.toList());
+  }
+
+  /** Returns what this machine announces on a session that it does not need. */
+  public Route getDefaultRoute() {
+    return defaultRoute;
+  }
+
+  public void setDefaultRoute(Route route) {
+    defaultRoute = route;
+  }
+
+  public Route createRoute(boolean needed, boolean active) {
+    return needed || active
+        ? defaultRoute.toBuilder().setNeeded(true).setActive(active).build()
+        : defaultRoute;
+  }
+
+  /** Returns when this machine last went from no session to one. */
+  public long getReconnectMillis() {
+    return reconnectMillis;
+  }
+
+  /** Returns whether a peer other than a present host has had a session since the latest reset. */
+  public boolean wasUsedByDevice() {
+    return usedByDevice;
+  }
+
+  public void resetDeviceUse() {
+    usedByDevice = sessions.stream().anyMatch(this::isWithDevice);
+  }
+
+  /** Returns the other sessions with the process at the other end of {@code channel}. */
+  List<Session> listSiblings(Channel channel) {
+    return sessions.stream()
+        .filter(session -> session.getChannel() == channel)
+        .flatMap(
+            session ->
+                sessions.stream()
+                    .filter(
+                        other ->
+                            other != session
+                                && other.getPeer().equals(session.getPeer())
+                                && other.getPeerInstance().equals(session.getPeerInstance())))
+        .collect(Collectors.toList());
+  }
+
+  private boolean isWithDevice(Session session) {
+    return !state.getMembership().isHost(session.getPeer());
+  }
+}

@@ -1,0 +1,189 @@
+package app.dunhollow.db.replication.session;
+
+import static app.dunhollow.db.replication.log.RefusedInputException.checkInput;
+
+import app.dunhollow.db.core.crypto.SymmetricKey;
+import app.dunhollow.db.replication.channel.Channel;
+import app.dunhollow.db.replication.fetch.FetchScheduler;
+import app.dunhollow.db.replication.fetch.OrderedMessages;
+import app.dunhollow.db.replication.keys.KeyRing;
+import app.dunhollow.db.replication.proto.ObjectPurpose;
+import app.dunhollow.db.replication.proto.ObjectSetId;
+import app.dunhollow.db.replication.proto.SnapshotOffer;
+import app.dunhollow.db.replication.snapshot.Manifest;
+import app.dunhollow.db.replication.snapshot.StoredSnapshot;
+import app.dunhollow.db.replication.state.ReplicaState;
+import app.dunhollow.db.replication.state.StagedControls;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Validates the snapshots that one peer offers, and the control records that precede them. */
+public final class SnapshotReceiver {
+  private final ReplicaState state;
+  private final Progress progress;
+  private final FetchScheduler fetchScheduler;
+  private final HostQuota quota;
+  private final SnapshotDemand snapshotDemand;
+  private final Channel channel;
+  private final CommitFilter filter;
+  private final LogSender sender;
+  private final OrderedMessages messages;
+  private @Nullable StagedControls stagedControls;
+  private ObjectSetId optionalSetId = ObjectSetId.getDefaultInstance();
+
+  public SnapshotReceiver(
+      ReplicaState state,
+      Progress progress,
+      FetchScheduler fetchScheduler,
+      HostQuota quota,
+      SnapshotDemand snapshotDemand,
+      Channel channel,
+      LogSender sender,
+      CommitFilter filter,
+      OrderedMessages messages) {
+    this.state = state;
+    this.progress = progress;
+    this.fetchScheduler = fetchScheduler;
+    this.quota = quota;
+    this.snapshotDemand = snapshotDemand;
+    this.channel = channel;
+    this.filter = filter;
+    this.sender = sender;
+    this.messages = messages;
+  }
+
+  boolean hasStagedControls() {
+    return stagedControls != null;
+  }
+
+  boolean hasOptionalDownload() {
+    return fetchScheduler.isSource(channel, optionalSetId);
+  }
+
+  void stageControls(List<ByteString> serializedEntries) {
+    getStagedControls().addEntries(serializedEntries);
+  }
+
+  void discardControls() {
+    stagedControls = null;
+  }
+
+  void handleOffer(SnapshotOffer offer) {
+    Manifest manifest = new Manifest(state.getGroupId(), offer.getManifest());
+    if (offer.getOptional()) {
+      handleOptionalOffer(manifest, offer.getPushedCount());
+      return;
+    }
+    StagedControls controls = getStagedControls();
+    stagedControls = null;
+    checkInput(
+        manifest.getFrontier().stream()
+            .allMatch(tip -> !tip.chain().control() || controls.containsEntry(tip)),
+        "Control records of the snapshot are missing");
+    if (state.findUnknownCommits(manifest).isEmpty() || !acceptsLogItem(manifest, controls)) {
+      state.appendControls(controls);
+      manifest.getFrontier().forEach(sender::markHeldByPeer);
+      messages.declineOffer(manifest.getSetId());
+      return;
+    }
+    StoredSnapshot snapshot = state.getSnapshots().openSnapshot(manifest);
+    SymmetricKey key = state.isHost() ? null : deriveKey(offer, manifest, controls);
+    messages.awaitObjects(
+        snapshot.getObjects(),
+        offer.getPushedCount(),
+        key == null
+            ? () -> {}
+            : new EarlyInstallation(state, snapshot, key, channel::queueTask)::handleStoredChunks,
+        () -> {
+          appendSnapshot(snapshot, controls, key);
+          messages.resume();
+        });
+  }
+
+  /** An offer is not repeated, so a download on another session is no reason to decline it. */
+  private void handleOptionalOffer(Manifest manifest, int pushedCount) {
+    // A writer offers only on request, which an invalid snapshot of the same commits can cause.
+    long minWeight =
+        state.getSnapshots().getCurrentWeight()
+            + (state.getMembership().isHost(channel.getPeer()) ? 1 : 0);
+    if (!state.isHost()
+        || manifest.getWeight() < minWeight
+        || !state.getAncestry().containsAll(manifest.getFrontier())
+        || !acceptsOptional(manifest)) {
+      FetchScheduler.declineOffer(channel, manifest.getSetId(), ObjectPurpose.OPTIONAL_SNAPSHOT);
+      return;
+    }
+    if (fetchScheduler.isSource(channel, manifest.getSetId())) {
+      return;
+    }
+    fetchScheduler.cancelSource(channel, optionalSetId, ObjectPurpose.OPTIONAL_SNAPSHOT);
+    optionalSetId = manifest.getSetId();
+    StoredSnapshot snapshot = state.getSnapshots().openSnapshot(manifest);
+    fetchScheduler.addSource(
+        snapshot.getObjects(),
+        channel,
+        ObjectPurpose.OPTIONAL_SNAPSHOT,
+        pushedCount,
+        snapshotDemand.hasUnservedInvitation(),
+        new FetchScheduler.Listener() {
+          @Override
+          public void onComplete() {
+            state.getSnapshots().markComplete(snapshot, state.getLog());
+          }
+        });
+  }
+
+  private @Nullable SymmetricKey deriveKey(
+      SnapshotOffer offer, Manifest manifest, StagedControls controls) {
+    KeyRing keyRing = state.createKeyRing(controls.getMembership());
+    keyRing.addShares(channel.getPeer(), offer.getKeySharesList());
+    return keyRing.findKey(manifest.getKeyId());
+  }
+
+  private boolean acceptsLogItem(Manifest manifest, StagedControls controls) {
+    checkSignature(manifest);
+    return filter.acceptsData(
+        manifest.getAuthor(),
+        manifest.getId(),
+        false,
+        manifest.getByteCount(),
+        controls.getMembership());
+  }
+
+  private boolean acceptsOptional(Manifest manifest) {
+    checkSignature(manifest);
+    long addedBytes = manifest.getByteCount() - state.getLog().getLastItem().getTotalCommitBytes();
+    return !state.getMembership().isDeleted()
+        && state.getMembership().acceptsCommit(manifest.getAuthor(), false, channel.getPeer())
+        && quota.findExcess(channel.getPeer(), addedBytes) == null;
+  }
+
+  private StagedControls getStagedControls() {
+    if (stagedControls == null) {
+      stagedControls = new StagedControls(state, channel.getPeer(), state.getMembership().copy());
+    }
+    return stagedControls;
+  }
+
+  private static void checkSignature(Manifest manifest) {
+    checkInput(manifest.hasValidSignature(), "Snapshot has an invalid signature");
+  }
+
+  private void appendSnapshot(
+      StoredSnapshot snapshot, StagedControls controls, @Nullable SymmetricKey offeredKey) {
+    // The key can have arrived on another session during the download.
+    SymmetricKey key =
+        offeredKey != null || state.isHost()
+            ? offeredKey
+            : state.getKeyRing().findKey(snapshot.getManifest().getKeyId());
+    if (!snapshot.getState().getComplete() && !state.appendSnapshot(snapshot, controls, key)) {
+      filter.refuseInvalidSnapshot(snapshot.getManifest());
+    }
+    state.appendControls(controls);
+    snapshot.getManifest().getFrontier().forEach(sender::markHeldByPeer);
+    if (!state.isHost()) {
+      progress.recordReceivedItem(channel.getPeer());
+    }
+  }
+}

@@ -1,6 +1,0 @@
-package app.dunhollow.db.replication.sync;
-
-import app.dunhollow.db.core.id.MachineId;
-
-/** One running replica. Clones of one disk have the same {@code id}, but not the same instance. */
-record PeerInstance(MachineId id, long instance) {}

@@ -1,0 +1,321 @@
+package app.dunhollow.db.replication.topology;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.DialPriority;
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.channel.Candidate;
+import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.fetch.RecordRepair;
+import app.dunhollow.db.replication.proto.Route;
+import app.dunhollow.db.replication.session.BacklogSources;
+import app.dunhollow.db.replication.session.DialTable;
+import app.dunhollow.db.replication.session.LogSummarizer;
+import app.dunhollow.db.replication.session.PeerInstance;
+import app.dunhollow.db.replication.session.Progress;
+import app.dunhollow.db.replication.session.RedundancyWindow;
+import app.dunhollow.db.replication.session.Session;
+import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.state.ReplicaState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses a device's upstream: its best-ranked connected peer that outranks the device itself.
+ * Hosts rank first, then the founder, the other writers and the readers, each by id, so upstreams
+ * form a forest.
+ *
+ * <p>An upstream host that reaches the other hosts is all that a device needs. Otherwise the device
+ * also holds passive sessions with the other hosts and members. Such a session becomes active when
+ * its two ends keep different upstreams, which joins the trees of the forest. So any machines that
+ * working links connect converge, and no entry crosses a full mesh.
+ */
+public final class DeviceTopology {
+  private static final long OTHER_HOSTS_DELAY_MILLIS = 500;
+  private static final long MEMBERS_DELAY_MILLIS = 2_000;
+  private static final long SLOWEST_CONNECT_MILLIS = 4_000;
+
+  /** After a heal, both ends find their common upstream and announce it within this time. */
+  private static final long BRIDGE_DELAY_MILLIS = 2_200;
+
+  private final ReplicaState state;
+  private final EventLoop loop;
+  private final SessionTable sessions;
+  private final DialTable dials;
+  private final LogSummarizer summarizer;
+  private final RecordRepair repair;
+  private final BacklogSources sources;
+  private final ReliefPeriod relief;
+  private final Dialer dialer;
+  private final Map<Session, Long> bridgeDeadlines = new HashMap<>();
+  private final long startMillis;
+  private final FleetHandover handover;
+  private final MemberTree tree;
+  private final UpstreamHistory history;
+
+  private final MemberSelector memberSelector;
+  private final Comparator<MachineId> rankOrder =
+      Comparator.<MachineId>comparingInt(this::getRankClass)
+          .thenComparing(Comparator.naturalOrder());
+  private List<Endpoint> hosts = List.of();
+  private @Nullable Session upstream;
+  private boolean hadUpstream;
+  private boolean settled;
+  private boolean relievingFounder;
+  private long settledMillis;
+
+  private long switchMillis = Long.MAX_VALUE;
+
+  public DeviceTopology(
+      ReplicaState state,
+      EventLoop loop,
+      SessionTable sessions,
+      DialTable dials,
+      Progress progress,
+      LogSummarizer summarizer,
+      RecordRepair repair,
+      BacklogSources sources,
+      ReliefPeriod relief,
+      Dialer dialer) {
+    this.state = state;
+    this.loop = loop;
+    this.sessions = sessions;
+    this.dials = dials;
+    this.summarizer = summarizer;
+    this.repair = repair;
+    this.sources = sources;
+    this.relief = relief;
+    this.dialer = dialer;
+    handover = new FleetHandover(state, loop, progress);
+    tree = new MemberTree(state, loop);
+
+    history = new UpstreamHistory(state, loop);
+    memberSelector =
+        new MemberSelector(state, loop, sessions, summarizer, rankOrder, tree, history);
+    startMillis = loop.getNowMillis();
+    settledMillis = startMillis;
+  }
+
+  public void detectChanges() {
+    loop.markTopologyChangedIf(
+        memberSelector.isSearchPostponed() && !summarizer.wasIdleAt(loop.getNowMillis()));
+  }
+
+  public void update() {
+    hosts = state.getMembership().getHosts();
+    Map<PeerInstance, Session> sessionsByPeer = new LinkedHashMap<>();
+    sessions.stream()
+        .filter(Session::isUsable)
+        .forEach(session -> sessionsByPeer.putIfAbsent(session.getPeerInstance(), session));
+
+    selectUpstream(sessionsByPeer);
+    history.recordUpstream(upstream);
+    memberSelector.update(upstream, sessionsByPeer.values());
+    List<Endpoint> uninformedHosts = handover.listUninformedHosts();
+    settled = isSettled();
+    List<Candidate> candidates = new ArrayList<>(settled ? List.of() : listCandidates());
+    candidates.addAll(Candidate.listOf(uninformedHosts, DialPriority.NORMAL));
+    dialer.updateDials(
+        candidates,
+        sessions.indexUsable().keySet(),
+        peer ->
+            (peer.equals(candidates.get(0)) || isExpectedHost(peer.endpoint()))
+                && outranks(peer.id(), getHub().id()));
+    Set<MachineId> candidateIds = new HashSet<>();
+    candidates.forEach(candidate -> candidateIds.add(candidate.id()));
+    bridgeDeadlines.keySet().removeIf(session -> session.getChannel().isClosed());
+    for (Session session : sessions) {
+      if (session == upstream
+          || !session.isTrusted()
+          || isNeededToVouch(session)
+          || uninformedHosts.stream().anyMatch(host -> host.id().equals(session.getPeer()))) {
+        session.getExchange().setRoute(sessions.createRoute(true, true));
+      } else if (session == sessionsByPeer.get(session.getPeerInstance())
+          && !isInSameTree(session)
+          && !isWithFormerHost(session)) {
+        long deadlineMillis =
+            bridgeDeadlines.computeIfAbsent(
+                session, unused -> loop.getNowMillis() + BRIDGE_DELAY_MILLIS);
+        session
+            .getExchange()
+            .setRoute(
+                sessions.createRoute(
+                    true,
+                    session.getRoute().getActive()
+                        || (opensBridge(session) && loop.isDue(deadlineMillis))));
+      } else {
+        bridgeDeadlines.remove(session);
+        Route route =
+            sessions.createRoute(
+                candidateIds.contains(session.getPeer()) || sources.needsSession(session), false);
+        session.getExchange().setRoute(tree.addAnnouncement(route, session));
+      }
+    }
+  }
+
+  /**
+   * Returns whether the upstream is all that this device needs. A host that has just been dialed
+   * has yet to learn which hosts it reaches, so after a fault the other paths stay for a while.
+   */
+  private boolean isSettled() {
+    if (relievingFounder) {
+      return true;
+    }
+    boolean sufficient =
+        upstream != null
+            && upstream.isPeerHost()
+            && !repair.isPending()
+            && upstream.getPeerRoute().getUnreachableHostsCount() == 0;
+    if (sufficient && requireNonNull(upstream).getPeerRoute().getCheckingHosts() && !settled) {
+      return false;
+    }
+    if (!sufficient) {
+      settledMillis =
+          hadUpstream || loop.isDue(startMillis + SLOWEST_CONNECT_MILLIS)
+              ? Long.MAX_VALUE
+              : settledMillis;
+      return false;
+    }
+    settledMillis = Math.min(settledMillis, loop.getNowMillis() + RedundancyWindow.DURATION_MILLIS);
+    return loop.isDue(settledMillis);
+  }
+
+  private void selectUpstream(Map<PeerInstance, Session> sessionsByPeer) {
+    Session previous = upstream;
+    PeerInstance best = getSelf();
+    for (PeerInstance peer : sessionsByPeer.keySet()) {
+      best = outranks(peer, best) ? peer : best;
+    }
+    Session donor = relief.findDonor();
+    relievingFounder = donor != null;
+    if (donor == null
+        && sessionsByPeer.get(best) != previous
+        && isWaitingForBetterPeer(best.id())) {
+      if (previous == null || !previous.getChannel().isClosed()) {
+        return;
+      }
+      best = getSelf();
+    } else {
+      switchMillis = Long.MAX_VALUE;
+    }
+    upstream = donor != null ? donor : sessionsByPeer.get(best);
+    Route.Builder route = Route.newBuilder().setInstance(getSelf().instance());
+    if (upstream != null) {
+      route.setUpstream(getHub().id().bytes()).setUpstreamInstance(getHub().instance());
+    }
+    sessions.setDefaultRoute(route.build());
+    hadUpstream |= upstream != null;
+  }
+
+  /**
+   * When a long partition heals, the dials succeed in random order. A switch to each better peer in
+   * turn would transfer the backlog each time.
+   */
+  private boolean isWaitingForBetterPeer(MachineId best) {
+    if (dials.getPeers().stream().noneMatch(peer -> outranks(peer, best))) {
+      return false;
+    }
+    switchMillis = Math.min(switchMillis, loop.getNowMillis() + DialTable.ANSWER_SPREAD_MILLIS);
+    return !loop.isDue(switchMillis);
+  }
+
+  /** An upstream that is a reader cannot pass on a former writer's commits; other writers can. */
+  private boolean isNeededToVouch(Session session) {
+    return upstream != null
+        && upstream.hasRefusedCommits()
+        && state.getMembership().isTrustedForwarder(session.getPeer());
+  }
+
+  /** Returns the announced upstream, or this device if it is the root of a tree. */
+  private PeerInstance getHub() {
+    if (upstream == null) {
+      return getSelf();
+    }
+    return relievingFounder ? upstream.getPeerHub() : upstream.getPeerInstance();
+  }
+
+  private PeerInstance getSelf() {
+    return new PeerInstance(state.getSelf(), sessions.getDefaultRoute().getInstance());
+  }
+
+  /** Returns whether active sessions other than {@code session} already connect its two ends. */
+  private boolean isInSameTree(Session session) {
+    PeerInstance peerHub = session.getPeerHub();
+    if (peerHub.equals(getHub()) || peerHub.equals(getSelf())) {
+      return true;
+    }
+    return upstream != null
+        && upstream.isPeerHost()
+        && state.getMembership().isHost(peerHub.id())
+        && !upstream.getPeerRoute().getUnreachableHostsList().contains(peerHub.id().bytes());
+  }
+
+  /** The end in the worse tree decides, because only it knows whether it is about to switch. */
+  private boolean opensBridge(Session session) {
+    return session.isPeerHost() || outranks(session.getPeerHub(), getHub());
+  }
+
+  /** Returns the peers to connect to, best first. An app open normally dials only one host. */
+  private List<Candidate> listCandidates() {
+    List<Candidate> candidates = Candidate.listOf(hosts, DialPriority.NORMAL);
+    if (!hadUpstream && !hosts.isEmpty()) {
+      if (!dials.hasFailed(hosts.get(0).id())
+          && !loop.isDue(startMillis + OTHER_HOSTS_DELAY_MILLIS)) {
+        return candidates.subList(0, 1);
+      }
+      if (!hosts.stream().map(Endpoint::id).allMatch(dials::hasFailed)
+          && !loop.isDue(startMillis + MEMBERS_DELAY_MILLIS)) {
+        return candidates;
+      }
+    }
+    candidates.addAll(memberSelector.selectMembers(upstream));
+    return candidates;
+  }
+
+  /** Returns whether {@code peer} is a host, and the better ones are probably unreachable. */
+  private boolean isExpectedHost(Endpoint peer) {
+    return hosts.contains(peer)
+        && (peer.id().equals(history.getPreviousUpstream())
+            || hosts.subList(0, hosts.indexOf(peer)).stream()
+                .map(Endpoint::id)
+                .allMatch(dials::hasFailed));
+  }
+
+  /** A former host passes its entries to the present hosts itself, so it needs no bridge. */
+  private boolean isWithFormerHost(Session session) {
+    return !session.isPeerHost() && state.getMembership().getRole(session.getPeer()) == null;
+  }
+
+  private boolean outranks(PeerInstance first, PeerInstance second) {
+    return first.id().equals(second.id())
+        ? first.instance() < second.instance()
+        : outranks(first.id(), second.id());
+  }
+
+  private boolean outranks(MachineId first, MachineId second) {
+    return rankOrder.compare(first, second) < 0;
+  }
+
+  private int getRankClass(MachineId machine) {
+    for (int index = 0; index < hosts.size(); index++) {
+      if (hosts.get(index).id().equals(machine)) {
+        return index;
+      }
+    }
+    // A reader's confirmation does not make a write replicated.
+    if (!state.getMembership().isWriter(machine)) {
+      return hosts.size() + 2;
+    }
+    return machine.equals(state.getMembership().getFounding().getFounder())
+        ? hosts.size()
+        : hosts.size() + 1;
+  }
+}

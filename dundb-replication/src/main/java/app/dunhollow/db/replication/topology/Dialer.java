@@ -1,0 +1,99 @@
+package app.dunhollow.db.replication.topology;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.channel.Candidate;
+import app.dunhollow.db.replication.channel.ChannelTable;
+import app.dunhollow.db.replication.channel.DialBackoff;
+import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.session.DialTable;
+import app.dunhollow.db.replication.session.LogSummarizer;
+import app.dunhollow.db.replication.session.OutgoingHandshake;
+import app.dunhollow.db.replication.session.Progress;
+import app.dunhollow.db.replication.session.SessionFactory;
+import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.state.ReplicaState;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Starts and ends dials, so that they match the peers that a topology has chosen. */
+public final class Dialer {
+  /** Limits the rate of streams to a peer that closes them at once. */
+  private static final long MIN_DIAL_INTERVAL_MILLIS = 1_000;
+
+  private final ReplicaState state;
+  private final EventLoop loop;
+  private final ChannelTable channels;
+  private final DialBackoff backoff;
+  private final SessionTable sessions;
+  private final DialTable dials;
+  private final SessionFactory sessionFactory;
+  private final Progress progress;
+  private final LogSummarizer summarizer;
+
+  public Dialer(
+      ReplicaState state,
+      EventLoop loop,
+      ChannelTable channels,
+      DialBackoff backoff,
+      SessionTable sessions,
+      DialTable dials,
+      SessionFactory sessionFactory,
+      Progress progress,
+      LogSummarizer summarizer) {
+    this.state = state;
+    this.loop = loop;
+    this.channels = channels;
+    this.backoff = backoff;
+    this.sessions = sessions;
+    this.dials = dials;
+    this.sessionFactory = sessionFactory;
+    this.progress = progress;
+    this.summarizer = summarizer;
+  }
+
+  /** Dials the {@code candidates} that are not {@code connected}, and ends all other dials. */
+  void updateDials(
+      List<Candidate> candidates, Set<MachineId> connected, Predicate<Candidate> startsActive) {
+    Set<Endpoint> endpoints = new HashSet<>();
+    candidates.forEach(candidate -> endpoints.add(candidate.endpoint()));
+    for (OutgoingHandshake dial : List.copyOf(dials.getHandshakes())) {
+      // If two machines dial each other, and each ended its dial for the other's, neither would
+      // connect.
+      if (!endpoints.contains(dial.getPeer()) && !connected.contains(dial.getPeer().id())) {
+        dial.getChannel().close();
+      }
+    }
+
+    for (Candidate peer : candidates) {
+      if (!connected.contains(peer.id())
+          && !dials.getPeers().contains(peer.id())
+          && backoff.isDialDue(peer.id())
+          && !isAwaitingConfirmation(peer.id())) {
+        backoff.postponeDial(peer.id(), MIN_DIAL_INTERVAL_MILLIS);
+        dials.add(
+            new OutgoingHandshake(
+                state,
+                loop,
+                channels,
+                backoff,
+                sessions,
+                dials,
+                sessionFactory,
+                progress,
+                summarizer,
+                peer,
+                sessions.createRoute(true, startsActive.test(peer))));
+      }
+    }
+    dials.updatePeerCount(connected);
+  }
+
+  /** A donor would otherwise dial each joiner, whose session is about to become usable. */
+  private boolean isAwaitingConfirmation(MachineId peer) {
+    return sessions.stream()
+        .anyMatch(session -> session.getPeer().equals(peer) && session.isAwaitingConfirmation());
+  }
+}

@@ -1,0 +1,289 @@
+package app.dunhollow.db.replication.topology;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.DialPriority;
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.HostPolicy;
+import app.dunhollow.db.replication.channel.Candidate;
+import app.dunhollow.db.replication.channel.DialBackoff;
+import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.fetch.RecordRepair;
+import app.dunhollow.db.replication.proto.Route;
+import app.dunhollow.db.replication.session.DialTable;
+import app.dunhollow.db.replication.session.Progress;
+import app.dunhollow.db.replication.session.Session;
+import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.state.ReplicaState;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Connects a host to the group's other hosts while devices use the group or a sync is requested.
+ *
+ * <p>A device that only reads a settled group causes no such session: a host that receives an entry
+ * dials the others itself. See journal/fleet-capacity.md.
+ */
+public final class HostTopology {
+  /** Covers a connection and a handshake at 900 ms of delay. */
+  static final long UNREACHABLE_TIMEOUT_MILLIS = 4_000;
+
+  private static final long SYNC_TIMEOUT_MILLIS = 10_000;
+
+  /** When each host that has no session counts as unreachable. */
+  private final Map<MachineId, Long> unreachableMillis = new HashMap<>();
+
+  private final ReplicaState state;
+  private final EventLoop loop;
+  private final DialBackoff backoff;
+  private final SessionTable sessions;
+  private final DialTable dials;
+  private final Progress progress;
+  private final RecordRepair repair;
+  private final List<HostSync> syncs = new ArrayList<>(0);
+  private final HostPolicy policy;
+  private final Dialer dialer;
+  private final BooleanSupplier hasParkedRequest;
+  private final BooleanSupplier isVoting;
+  private final HostCatchUp catchUp;
+  private boolean syncRequested;
+  private long syncDeadlineMillis;
+
+  /** {@link #computeContentVersion} at the latest pass. */
+  private long contentVersion;
+
+  public HostTopology(
+      ReplicaState state,
+      EventLoop loop,
+      DialBackoff backoff,
+      SessionTable sessions,
+      DialTable dials,
+      Progress progress,
+      RecordRepair repair,
+      Dialer dialer,
+      HostPolicy policy,
+      HostCatchUp catchUp,
+      BooleanSupplier hasParkedRequest,
+      BooleanSupplier isVoting) {
+    this.state = state;
+    this.loop = loop;
+    this.backoff = backoff;
+    this.sessions = sessions;
+    this.dials = dials;
+    this.progress = progress;
+    this.repair = repair;
+    this.dialer = dialer;
+    this.policy = policy;
+    contentVersion = computeContentVersion();
+    this.catchUp = catchUp;
+    this.hasParkedRequest = hasParkedRequest;
+    this.isVoting = isVoting;
+    catchUp.updateStage();
+    // A group under repair needs only one source.
+    if (!catchUp.canAdmit() && !policy.isAwaitingRepair(state.getGroupId())) {
+      requestSync();
+    }
+  }
+
+  /** Syncs with the other hosts once, even if no device is connected. */
+  public void requestSync() {
+
+    syncRequested = true;
+    syncDeadlineMillis = Long.MAX_VALUE;
+  }
+
+  /**
+   * Requests a sync if a device has added an entry or a snapshot or awaits a majority, or a record
+   * is corrupt.
+   */
+  public void detectChanges() {
+    long version = computeContentVersion();
+    if (!syncRequested
+        && sessions.wasUsedByDevice()
+        && (version != contentVersion || progress.getAwaitedPosition() > 0 || repair.isPending())) {
+      requestSync();
+      loop.markTopologyChanged();
+    }
+    // A parked join may await the commits of its inviter.
+    loop.markTopologyChangedIf(version != contentVersion && hasParkedRequest.getAsBoolean());
+    contentVersion = version;
+    sessions.resetDeviceUse();
+  }
+
+  public void addSync(HostSync sync) {
+    syncs.add(sync);
+    loop.markTopologyChanged();
+  }
+
+  public void completeSyncs() {
+    loop.markTopologyChangedIf(syncs.removeIf(HostSync::tryComplete));
+  }
+
+  public void abortSyncs() {
+    syncs.forEach(HostSync::abort);
+  }
+
+  /** Returns the prefix of this log that the other hosts are asked to confirm at once. */
+  public long getAwaitedPosition() {
+    long position = progress.getAwaitedPosition();
+    for (HostSync sync : syncs) {
+      position = Math.max(position, sync.getTargetPosition());
+    }
+    return position;
+  }
+
+  public boolean isSyncPending() {
+    return (syncRequested || !syncs.isEmpty()) && state.canSync();
+  }
+
+  /** Returns the prefix of this log that a majority of the group's hosts has stored. */
+  public long getMajorityPosition() {
+    List<Endpoint> hosts = state.getMembership().getHosts();
+    List<Session> hostSessions = new ArrayList<>(sessions);
+    hostSessions.removeIf(session -> !session.isPeerHost());
+    long[] positions = new long[hosts.size()];
+    for (int index = 0; index < positions.length; index++) {
+      MachineId host = hosts.get(index).id();
+      positions[index] = host.equals(state.getSelf()) ? state.getLog().getEnd() : 0;
+      for (Session session : hostSessions) {
+        if (session.getPeer().equals(host)) {
+          positions[index] =
+              Math.max(positions[index], session.getConfirmations().getPeerStoredPosition());
+        }
+      }
+    }
+    Arrays.sort(positions);
+    return positions.length == 0 ? 0 : positions[(positions.length - 1) / 2];
+  }
+
+  public void update() {
+    Map<MachineId, Session> sessionsByPeer = sessions.indexUsable();
+    List<Endpoint> otherHosts = state.getMembership().listOtherHosts(state.getSelf());
+    boolean inUse =
+        hasParkedRequest.getAsBoolean()
+            || isVoting.getAsBoolean()
+            || (sessions.stream().anyMatch(session -> session.isTrusted() && !session.isPeerHost())
+                && !canDeferSessions(otherHosts));
+    if (inUse) {
+      requestSync();
+    }
+    Route.Builder route = Route.newBuilder();
+    int caughtUpCount = 0;
+    for (Endpoint host : otherHosts) {
+      if (sessionsByPeer.containsKey(host.id())) {
+        unreachableMillis.put(host.id(), loop.getNowMillis());
+        caughtUpCount +=
+            sessions.stream()
+                    .anyMatch(
+                        session -> session.isCaughtUp() && session.getPeer().equals(host.id()))
+                ? 1
+                : 0;
+      } else if (isNeeded(host.id()) && isUnreachable(host.id())) {
+        route.addUnreachableHosts(host.id().bytes());
+      }
+    }
+    boolean reachableHostsCaughtUp =
+        caughtUpCount + route.getUnreachableHostsCount() == otherHosts.size();
+    Route newRoute = markIfChecking(route, otherHosts, sessionsByPeer.keySet());
+    // Each session compares its route with this one, which is fast for the same instance.
+    sessions.setDefaultRoute(
+        newRoute.equals(sessions.getDefaultRoute()) ? sessions.getDefaultRoute() : newRoute);
+    if (syncRequested) {
+      boolean settled =
+          !inUse
+              && caughtUpCount == otherHosts.size()
+              && otherHosts.stream().allMatch(this::hasSentAll);
+      policy.setSettled(state.getGroupId(), settled);
+      if (settled) {
+        // The next write must not wait for the minimum interval between dials.
+        otherHosts.forEach(host -> backoff.allowDial(host.id()));
+      }
+    }
+    if (syncRequested && !inUse) {
+      syncDeadlineMillis = Math.min(syncDeadlineMillis, loop.getNowMillis() + SYNC_TIMEOUT_MILLIS);
+      syncRequested = !reachableHostsCaughtUp && !loop.isDue(syncDeadlineMillis);
+      if (!syncRequested) {
+        progress.setAwaitedPosition(0);
+      }
+    }
+    unreachableMillis.keySet().removeIf(host -> !isNeeded(host));
+    otherHosts.removeIf(host -> !isNeeded(host.id()));
+    dialer.updateDials(
+        Candidate.listOf(otherHosts, DialPriority.NORMAL), sessionsByPeer.keySet(), host -> true);
+    catchUp.updateStage();
+    sessions.forEach(this::updateRoute);
+  }
+
+  /** Tells devices that this host has not reached another one since its start. */
+  private Route markIfChecking(
+      Route.Builder route, List<Endpoint> otherHosts, Set<MachineId> connected) {
+
+    for (Endpoint host : otherHosts) {
+      if (!connected.contains(host.id()) && isNeeded(host.id()) && !policy.hasReached(host.id())) {
+        route.setCheckingHosts(true);
+      }
+    }
+    return route.build();
+  }
+
+  private boolean isNeeded(MachineId host) {
+    return syncRequested || syncs.stream().anyMatch(sync -> sync.isTarget(host));
+  }
+
+  /** A device that announces new entries gets the sessions at once, which saves a round trip. */
+  private boolean canDeferSessions(List<Endpoint> otherHosts) {
+    return !syncRequested
+        && policy.isSettled(state.getGroupId(), otherHosts)
+        && sessions.stream().noneMatch(session -> session.getSender().hasUnknownPeerTips());
+  }
+
+  private boolean hasSentAll(Endpoint host) {
+    return sessions.stream()
+        .anyMatch(
+            session -> session.getPeer().equals(host.id()) && session.getSender().hasSentAll());
+  }
+
+  /** Returns a number that grows with every entry and snapshot. */
+  private long computeContentVersion() {
+    return state.getLog().getEnd() + state.getSnapshots().getCurrentWeight();
+  }
+
+  private void updateRoute(Session session) {
+    boolean active =
+        !session.isTrusted()
+            || (session.isPeerHost()
+                && !isRedundant(session)
+                && (isNeeded(session.getPeer()) || !session.isCaughtUp()));
+    session.getExchange().setRoute(sessions.createRoute(false, active));
+  }
+
+  /**
+   * When two hosts dialed each other, both keep the session that the greater id opened, once it has
+   * proved to work. The order of arrival cannot decide, because it differs between the two.
+   */
+  private boolean isRedundant(Session session) {
+    return !isOpenedByGreaterId(session)
+        && sessions.stream()
+            .anyMatch(
+                other ->
+                    other.getPeer().equals(session.getPeer())
+                        && isOpenedByGreaterId(other)
+                        && other.isCaughtUp());
+  }
+
+  private boolean isOpenedByGreaterId(Session session) {
+    return session.getChannel().isConnected() == (state.getSelf().compareTo(session.getPeer()) > 0);
+  }
+
+  private boolean isUnreachable(MachineId host) {
+
+    long deadlineMillis =
+        unreachableMillis.computeIfAbsent(
+            host, unused -> loop.getNowMillis() + UNREACHABLE_TIMEOUT_MILLIS);
+    return policy.isUnreachable(host) || dials.hasFailed(host) || loop.isDue(deadlineMillis);
+  }
+}

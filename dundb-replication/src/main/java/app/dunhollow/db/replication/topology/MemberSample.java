@@ -1,0 +1,102 @@
+package app.dunhollow.db.replication.topology;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.session.LogSummarizer;
+import app.dunhollow.db.replication.session.Session;
+import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.state.ReplicaState;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A rotating sample of the members that may be in another tree. A root's sample is large. Any other
+ * device needs one only where reachability is not transitive, so it dials a few, part of the time.
+ */
+final class MemberSample {
+  private static final int ROOT_SAMPLE_COUNT = 48;
+  private static final int SAMPLE_COUNT = 2;
+
+  /** Outlasts a sweep of low-priority dials and a connection at 900 ms. */
+  private static final long DURATION_MILLIS = 8_000;
+
+  private static final long PERIOD_MILLIS = 30_000;
+
+  /** A likely upstream normally answers before dials that start this late have connected. */
+  private static final long ROOT_DELAY_MILLIS = 2_000;
+
+  private static final long START_DELAY_MILLIS = 1_500;
+
+  private final ReplicaState state;
+  private final EventLoop loop;
+  private final SessionTable sessions;
+  private final LogSummarizer summarizer;
+  private final MemberTree tree;
+  private List<MachineId> sample = List.of();
+  private boolean root = true;
+  private final long startMillis;
+  private long endMillis;
+  private long nextMillis;
+
+  MemberSample(
+      ReplicaState state,
+      EventLoop loop,
+      SessionTable sessions,
+      LogSummarizer summarizer,
+      MemberTree tree) {
+    this.state = state;
+    this.loop = loop;
+    this.sessions = sessions;
+    this.summarizer = summarizer;
+    this.tree = tree;
+    startMillis = loop.getNowMillis();
+    nextMillis = startMillis + ROOT_DELAY_MILLIS;
+  }
+
+  void recordUpstream(@Nullable Session upstream) {
+    if (root != (upstream == null)) {
+      root = upstream == null;
+      sample = List.of();
+      long delayMillis =
+          upstream == null ? ROOT_DELAY_MILLIS : upstream.isPeerHost() ? 0 : PERIOD_MILLIS;
+      nextMillis = loop.getNowMillis() + delayMillis;
+    }
+  }
+
+  /** Returns whether this device has just started, and has no recent entries to deliver. */
+  boolean isStartingIdle() {
+    return summarizer.wasIdleAt(startMillis) && !loop.isDue(startMillis + START_DELAY_MILLIS);
+  }
+
+  /** Returns the sample of {@code members}. Sets no timer while it would not change. */
+  List<MachineId> selectMembers(Collection<MachineId> members) {
+    List<MachineId> absent = listAbsentMembers(members);
+    if (!absent.isEmpty() && loop.isDue(nextMillis)) {
+      if (root && absent.size() <= ROOT_SAMPLE_COUNT) {
+        return absent;
+      }
+      Collections.shuffle(absent, state.getMachine().environment().random());
+      sample =
+          List.copyOf(
+              absent.subList(0, root ? ROOT_SAMPLE_COUNT : Math.min(absent.size(), SAMPLE_COUNT)));
+      endMillis = loop.getNowMillis() + DURATION_MILLIS;
+      nextMillis = loop.getNowMillis() + (root ? DURATION_MILLIS : PERIOD_MILLIS);
+    }
+    return sample.isEmpty() || loop.isDue(endMillis) ? List.of() : sample;
+  }
+
+  private List<MachineId> listAbsentMembers(Collection<MachineId> members) {
+    Set<MachineId> connected = new HashSet<>();
+    sessions.stream()
+        .filter(Session::isUsable)
+        .forEach(session -> connected.add(session.getPeer()));
+    List<MachineId> absent = new ArrayList<>(members);
+    absent.removeIf(member -> connected.contains(member) || (!root && tree.containsMember(member)));
+    return absent;
+  }
+}
