@@ -32,6 +32,11 @@ public interface PacketChannel {
     return isReliable();
   }
 
+  /** Returns whether the local leg is a connection that needs round trips to reach its rate. */
+  default boolean hasSlowStart() {
+    return false;
+  }
+
   /** Returns 1 per TCP leg, plus {@link #RELAY_COST} for a relay. Sessions prefer the least. */
   default int getCost() {
     return isReliable() ? 1 : 0;

@@ -10,6 +10,7 @@ import app.dunhollow.db.transport.packet.PacketListener;
 import app.dunhollow.db.transport.packet.Protocol;
 import app.dunhollow.db.transport.packet.Requests;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,7 +39,20 @@ public final class ChannelSearch implements PacketListener {
   private static final int FIRST_FULL_ROUND = 2;
 
   /** TCP's slow start and its reaction to loss apply per connection. */
-  private static final int PARALLEL_CONNECTION_COUNT = 12;
+  private static final int MIN_PARALLEL_COUNT = 8;
+
+  private static final int MAX_PARALLEL_COUNT = 24;
+
+  /** Between those limits, one connection is opened for each such part of the round trip. */
+  private static final long ROUND_TRIP_MICROS_PER_CONNECTION = 50_000;
+
+  /** A connection that took longer has probably waited for the end of an outage. */
+  private static final long MAX_ROUND_TRIP_MICROS = 2_000_000;
+
+  private static final long MAX_NEARBY_CONNECT_MICROS = 20_000;
+
+  /** Half of the time after which a kernel repeats a SYN. */
+  private static final long LATE_CONNECT_MICROS = 500_000;
 
   /** An answer over UDP arrives at most this long after a TCP connection has opened. */
   private static final long PARALLEL_DELAY_MICROS = 30_000;
@@ -64,6 +78,10 @@ public final class ChannelSearch implements PacketListener {
     final long startMicros;
     long refusedMicros = Long.MIN_VALUE;
     long probedMicros;
+
+    /** How long TCP took to connect; -1 until then, for UDP and through a proxy. */
+    long connectMicros = -1;
+
     boolean open;
     boolean answered;
 
@@ -207,15 +225,62 @@ public final class ChannelSearch implements PacketListener {
     if (first == null || first.protocol != Protocol.STREAM) {
       return;
     }
+    long roundTripMicros = getMinConnectMicros(first.address);
+    long targetCount =
+        Math.max(
+            MIN_PARALLEL_COUNT,
+            Math.min(roundTripMicros / ROUND_TRIP_MICROS_PER_CONNECTION, MAX_PARALLEL_COUNT));
     // Earlier attempts may date from an outage, and never connect.
+    long minStartMicros =
+        first.startMicros + first.connectMicros - Math.min(roundTripMicros, MAX_ROUND_TRIP_MICROS);
     long count =
         attempts.values().stream()
-            .filter(attempt -> attempt.open || attempt.startMicros >= first.startMicros)
+            .filter(attempt -> attempt.open || attempt.startMicros >= minStartMicros)
             .filter(attempt -> areParallel(channel, attempt.channel))
             .count();
-    for (; count < PARALLEL_CONNECTION_COUNT; count++) {
+    for (; count < targetCount; count++) {
       openChannel(first.address, Protocol.STREAM);
     }
+  }
+
+  /** Returns whether a transfer that starts on {@code channel} will get parallel connections. */
+  public boolean expectsParallelConnections(PacketChannel channel) {
+    Attempt attempt = attempts.get(channel);
+    return attempt != null
+        && hasLongSlowStart(channel)
+        && (priority == DialPriority.BULK || anticipatesTransfer(attempt));
+  }
+
+  /** Excludes a connection that ends nearby, as at a transparent proxy before a satellite link. */
+  boolean hasLongSlowStart(PacketChannel channel) {
+    return channel.hasSlowStart() && getConnectMicros(channel) >= MAX_NEARBY_CONNECT_MICROS;
+  }
+
+  /** Returns whether the running rounds are for a large transfer. */
+  boolean isBulk() {
+    return priority == DialPriority.BULK;
+  }
+
+  /** Returns how long TCP took to connect, or -1 for UDP and through a proxy. */
+  long getConnectMicros(PacketChannel channel) {
+    Attempt attempt = attempts.get(channel);
+    return attempt == null ? -1 : attempt.connectMicros;
+  }
+
+  /** Requires that {@code channel} has opened. */
+  boolean usesProxy(PacketChannel channel) {
+    Attempt attempt = attempts.get(channel);
+    return attempt != null && attempt.protocol == Protocol.STREAM && attempt.connectMicros < 0;
+  }
+
+  /**
+   * Returns whether the kernel has repeated the SYN of {@code channel} more often than that of
+   * another connection. After two repetitions, its initial window is one segment instead of ten.
+   */
+  boolean hasConnectedLate(PacketChannel channel) {
+    Attempt attempt = attempts.get(channel);
+    return attempt != null
+        && attempt.connectMicros > getMinConnectMicros(attempt.address) + LATE_CONNECT_MICROS;
   }
 
   /** Returns whether both channels are connections to one address. */
@@ -270,19 +335,25 @@ public final class ChannelSearch implements PacketListener {
   }
 
   @Override
+  public void onConnect(PacketChannel channel) {
+    synchronized (lock) {
+      Attempt attempt = attempts.get(channel);
+      if (attempt != null) {
+        attempt.connectMicros = getNowMicros() - attempt.startMicros;
+        if (anticipatesTransfer(attempt)) {
+          long roundTripMicros = Math.min(attempt.connectMicros, MAX_ROUND_TRIP_MICROS);
+          parallelTimer.runAfter(PARALLEL_DELAY_MICROS + roundTripMicros / 16);
+        }
+      }
+    }
+  }
+
+  @Override
   public void onOpen(PacketChannel channel) {
     synchronized (lock) {
       Attempt attempt = attempts.get(channel);
       if (attempt != null) {
         attempt.open = true;
-        long connectMicros = getNowMicros() - attempt.startMicros;
-        // A backlog is usually small, so it needs them only where a round trip is long.
-        boolean needsParallelConnections =
-            priority == DialPriority.BULK
-                || (priority == DialPriority.HIGH && connectMicros >= DialPolicy.ROUND_MICROS);
-        if (needsParallelConnections && attempt.protocol == Protocol.STREAM) {
-          parallelTimer.runAfter(PARALLEL_DELAY_MICROS + connectMicros / 16);
-        }
         owner.onOpen(channel);
         owner.sendProbe(channel);
       }
@@ -408,14 +479,29 @@ public final class ChannelSearch implements PacketListener {
   /** Saves a join one round trip, where a direct connection has opened and UDP is still silent. */
   private void anticipateTransfer() {
     attempts.values().stream()
-        .filter(
-            attempt ->
-                attempt.open
-                    && attempt.protocol == Protocol.STREAM
-                    && !attempt.address.isRelayed()
-                    && dialer.supportsDatagrams(attempt.address))
-        .findFirst()
+        .filter(this::anticipatesTransfer)
+        .min(Comparator.comparingLong(attempt -> attempt.startMicros + attempt.connectMicros))
         .ifPresent(attempt -> openParallelConnections(attempt.channel));
+  }
+
+  /**
+   * A backlog is usually small, so it needs parallel connections only where a round trip is long.
+   */
+  private boolean anticipatesTransfer(Attempt attempt) {
+    return attempt.connectMicros >= 0
+        && !attempt.address.isRelayed()
+        && (priority == DialPriority.BULK
+            || (priority == DialPriority.HIGH
+                && getMinConnectMicros(attempt.address) >= DialPolicy.ROUND_MICROS));
+  }
+
+  /** Returns an upper bound of the round trip to {@code address}, or -1. */
+  private long getMinConnectMicros(Address address) {
+    return attempts.values().stream()
+        .filter(attempt -> attempt.connectMicros >= 0 && attempt.address.equals(address))
+        .mapToLong(attempt -> attempt.connectMicros)
+        .min()
+        .orElse(-1);
   }
 
   private void raceStreams() {

@@ -6,16 +6,25 @@ package app.dunhollow.db.transport.path;
  * follows the hidden congestion window: it grows while packets arrive without waiting for that.
  */
 public final class ConnectionWindow {
-  /** Just below TCP's initial window. */
-  private static final long INITIAL_BYTES = 12_000;
+  /**
+   * Eight of the ten TCP segments of an initial window; pings and acknowledgements need the rest.
+   */
+  private static final long INITIAL_BYTES = 11_000;
 
   private static final long MIN_BYTES = 4_000;
 
   /** About one TCP segment per round trip. */
   private static final long INCREMENT_BYTES = 1_500;
 
+  /** On a short path, a longer delay means that the connections together fill the link. */
+  private static final long MAX_QUEUE_MICROS = 25_000;
+
+  /** Three flights of slow start, by which time other connections have opened. */
+  private static final long STARTING_BYTES = 7 * INITIAL_BYTES;
+
   private long windowBytes = INITIAL_BYTES;
   private long bytesInFlight;
+  private long deliveredBytes;
   private boolean delayed;
 
   public void addBytesInFlight(int byteCount) {
@@ -26,7 +35,8 @@ public final class ConnectionWindow {
   public void recordDelivery(
       int byteCount, long elapsedMicros, long minRttMicros, long smoothedRttMicros) {
     delayed = false;
-    if (elapsedMicros <= minRttMicros * 3 / 2) {
+    deliveredBytes += byteCount;
+    if (elapsedMicros <= minRttMicros + Math.max(minRttMicros / 4, MAX_QUEUE_MICROS)) {
       windowBytes += byteCount;
     } else if (elapsedMicros <= smoothedRttMicros * 5 / 4) {
       // All connections wait alike, as behind a queue of the link, to which TCP itself reacts.
@@ -45,7 +55,12 @@ public final class ConnectionWindow {
     return delayed;
   }
 
-  boolean hasSpace() {
-    return bytesInFlight < windowBytes;
+  boolean isStarting() {
+    return deliveredBytes < STARTING_BYTES;
+  }
+
+  /** Returns how many bytes the connection may still get; not positive if it is full. */
+  public long getFreeBytes() {
+    return windowBytes - bytesInFlight;
   }
 }

@@ -18,6 +18,15 @@ public final class NetworkPath {
   boolean validated;
   boolean active;
 
+  /** Whether other active paths carry the data too. */
+  boolean parallel;
+
+  /** See {@link ChannelSearch#hasConnectedLate}. */
+  boolean connectedLate;
+
+  /** Whether the initiator has announced that it opens parallel connections for a transfer. */
+  boolean expectsParallel;
+
   /** The greatest round that has arrived on this path; -1 before any authenticated packet. */
   int receivedRound = -1;
 
@@ -25,6 +34,9 @@ public final class NetworkPath {
   int probedRound;
 
   long largestReceived = -1;
+
+  /** When the latest packet with {@code bulk} arrived. */
+  long bulkPacketMicros = Long.MIN_VALUE;
 
   NetworkPath(PacketChannel channel) {
     this.channel = channel;
@@ -46,6 +58,18 @@ public final class NetworkPath {
   /** Returns whether the session sends its data on this path. */
   public boolean isActive() {
     return active;
+  }
+
+  /**
+   * Returns whether {@link #getWindow} limits this path, which leaves data for other connections.
+   */
+  public boolean hasWindow() {
+    return parallel || awaitsParallelPaths();
+  }
+
+  /** Returns whether this path is alone, and leaves data for connections that are about to open. */
+  public boolean awaitsParallelPaths() {
+    return !parallel && expectsParallel && allowsParallelPaths() && window.isStarting();
   }
 
   public ConnectionWindow getWindow() {

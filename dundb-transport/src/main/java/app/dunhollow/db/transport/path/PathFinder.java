@@ -16,13 +16,18 @@ import java.util.stream.Collectors;
  */
 public final class PathFinder implements ChannelSearch.Owner {
   /** The head start of the active path, so that a costlier one wins only if that has failed. */
-  private static final long FALLBACK_DELAY_MICROS = 50_000;
+  private static final long MAX_FALLBACK_DELAY_MICROS = 50_000;
+
+  /** Directly after the handshake, that head start is an eighth of a round trip, or this. */
+  private static final long MIN_FALLBACK_DELAY_MICROS = 12_000;
 
   /** An unused channel stays this long after a search, to answer late or to take over at once. */
   private static final long STANDBY_MICROS = 5_000_000;
 
-  /** The gap between two full TCP packets at about 0.4 Mbit/s. */
-  private static final long MAX_BULK_GAP_MICROS = 100_000;
+  /** 0.4 Mbit/s. */
+  private static final long MAX_BULK_MICROS_PER_BYTE = 20;
+
+  private static final long MIN_PAUSE_MICROS = 150_000;
 
   private static final long MIN_UPGRADE_INTERVAL_MICROS = 15_000_000;
   private static final long MAX_UPGRADE_INTERVAL_MICROS = 300_000_000;
@@ -41,6 +46,7 @@ public final class PathFinder implements ChannelSearch.Owner {
   private final ChannelSearch search;
   private final PathSet paths;
   private final Listener session;
+  private final boolean bulkDial;
 
   private final DeadlineTimer fallbackTimer;
   private final DeadlineTimer standbyTimer;
@@ -51,6 +57,7 @@ public final class PathFinder implements ChannelSearch.Owner {
   private long lastBulkPacketMicros = Long.MIN_VALUE;
   private boolean searching;
   private boolean inBulkTransfer;
+  private boolean transferPaused;
 
   /** Whether the responder may have chosen another path, because this round offered several. */
   private boolean ambiguous;
@@ -65,6 +72,7 @@ public final class PathFinder implements ChannelSearch.Owner {
     fallbackTimer = new DeadlineTimer(environment, lock, this::probeFallbacks);
     standbyTimer = new DeadlineTimer(environment, lock, this::closeUnusedChannels);
     upgradeTimer = new DeadlineTimer(environment, lock, this::tryUpgrade);
+    bulkDial = search.isBulk();
     search.stop();
     search.setOwner(this);
   }
@@ -74,6 +82,7 @@ public final class PathFinder implements ChannelSearch.Owner {
     announcedCost = paths.getActiveCost();
     paths.startRound();
     offerParallelConnections();
+    search.listOpenChannels().forEach(this::onOpen);
     probeCostlierChannels();
     scheduleCleanUp();
   }
@@ -107,11 +116,23 @@ public final class PathFinder implements ChannelSearch.Owner {
     }
   }
 
-  /** Opens parallel connections once per transfer, unless the link is too slow to gain by them. */
-  public void recordBulkPacket(long nowMicros) {
-    boolean isFastLink = lastBulkPacketMicros > nowMicros - MAX_BULK_GAP_MICROS;
+  /**
+   * Opens parallel connections once per transfer, unless the link is too slow to gain by them. A
+   * proxy may hide slow start, so through one the transfer must also have paused.
+   */
+  public void recordBulkPacket(PacketChannel channel, int byteCount, long nowMicros) {
+    NetworkPath path = paths.getPath(channel);
+    boolean isFastLink = path.bulkPacketMicros > nowMicros - byteCount * MAX_BULK_MICROS_PER_BYTE;
+    transferPaused =
+        lastBulkPacketMicros > nowMicros - STANDBY_MICROS
+            && (transferPaused || lastBulkPacketMicros < nowMicros - MIN_PAUSE_MICROS);
     lastBulkPacketMicros = nowMicros;
-    if (isFastLink && !searching && !inBulkTransfer && !paths.getActivePaths().isEmpty()) {
+    path.bulkPacketMicros = nowMicros;
+    if (isFastLink
+        && (transferPaused || !search.usesProxy(channel))
+        && !searching
+        && !inBulkTransfer
+        && !paths.getActivePaths().isEmpty()) {
       inBulkTransfer = true;
       search.openParallelConnections(paths.getActivePaths().get(0).getChannel());
       offerParallelConnections();
@@ -148,7 +169,11 @@ public final class PathFinder implements ChannelSearch.Owner {
   public void sendProbe(PacketChannel channel) {
     if (channel.getCost() > paths.getActiveCost()) {
       fallbackChannels.add(channel);
-      fallbackTimer.runAfter(FALLBACK_DELAY_MICROS);
+      long delayMicros = Math.min(search.getConnectMicros(channel) / 8, MAX_FALLBACK_DELAY_MICROS);
+      fallbackTimer.runAfter(
+          searching || delayMicros <= 0
+              ? MAX_FALLBACK_DELAY_MICROS
+              : Math.max(delayMicros, MIN_FALLBACK_DELAY_MICROS));
     } else if (searching || isParallel(channel)) {
       // The session itself pings an active datagram path.
       if (channel.isReliable() || !paths.getPath(channel).isActive()) {
@@ -163,10 +188,16 @@ public final class PathFinder implements ChannelSearch.Owner {
   /** A new TCP connection has just worked both ways, so data need not wait for an answer on it. */
   @Override
   public void onOpen(PacketChannel channel) {
-    if (searching && channel.isReliable() && channel.getCost() <= paths.getActiveCost()) {
+    boolean isDirectParallel = isParallel(channel) && channel.getCost() < PacketChannel.RELAY_COST;
+    if ((searching || isDirectParallel)
+        && channel.isReliable()
+        && channel.getCost() <= paths.getActiveCost()) {
       NetworkPath path = paths.getPath(channel);
       paths.enterRound(path);
       paths.assumeAnswer(path);
+      paths
+          .getActivePaths()
+          .forEach(active -> active.connectedLate = search.hasConnectedLate(active.getChannel()));
       session.onOpen(channel);
     }
   }
@@ -188,8 +219,9 @@ public final class PathFinder implements ChannelSearch.Owner {
 
   /** Costs do not tell, because that of a relayed channel is unknown until its first answer. */
   private boolean isParallel(PacketChannel channel) {
-    return paths.getActivePaths().stream()
-        .anyMatch(path -> search.areParallel(channel, path.getChannel()));
+    return (inBulkTransfer || !search.usesProxy(channel))
+        && paths.getActivePaths().stream()
+            .anyMatch(path -> search.areParallel(channel, path.getChannel()));
   }
 
   /** These opened before the handshake ended, or were not the first to answer the last round. */
@@ -208,6 +240,9 @@ public final class PathFinder implements ChannelSearch.Owner {
   private void probeFallbacks() {
     fallbackChannels.retainAll(search.listOpenChannels());
     if (searching || paths.getActivePaths().stream().noneMatch(paths::hasAnswered)) {
+      if (bulkDial && !searching && fallbackChannels.stream().anyMatch(search::hasLongSlowStart)) {
+        paths.expectParallelPaths();
+      }
       fallbackChannels.forEach(this::offerChannel);
     }
     fallbackChannels.clear();
@@ -242,11 +277,15 @@ public final class PathFinder implements ChannelSearch.Owner {
       return;
     }
     inBulkTransfer = false;
+    if (paths.getActivePaths().size() > 1) {
+      // Packets may still be in flight on the others, so those close later.
+      paths.deactivateParallelPaths();
+      announceChoice();
+      standbyTimer.runAfter(STANDBY_MICROS);
+      return;
+    }
     List<PacketChannel> used =
-        paths.getActivePaths().stream()
-            .limit(1)
-            .map(NetworkPath::getChannel)
-            .collect(Collectors.toList());
+        paths.getActivePaths().stream().map(NetworkPath::getChannel).collect(Collectors.toList());
     search.closeChannels(channel -> !used.contains(channel));
     paths.listChannels().stream()
         .filter(channel -> !used.contains(channel))

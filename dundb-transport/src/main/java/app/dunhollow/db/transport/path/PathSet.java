@@ -20,14 +20,16 @@ import org.jspecify.annotations.Nullable;
  * on which the greatest round has arrived. TCP connections of equal cost are used together.
  */
 public final class PathSet {
-  private static final int MAX_PATH_COUNT = 32;
+  private static final int MAX_PATH_COUNT = 48;
 
   private final boolean initiator;
   private final Random random;
   private final Map<PacketChannel, NetworkPath> paths = new LinkedHashMap<>(4);
   private List<NetworkPath> activePaths = List.of();
   private int round;
+  private int selectionRound;
   private int nextIndex;
+  private boolean expectsParallelPaths;
 
   public PathSet(boolean initiator, Random random) {
     this.initiator = initiator;
@@ -48,8 +50,25 @@ public final class PathSet {
     return !activePaths.isEmpty() && activePaths.get(0).isReliable();
   }
 
+  /** Returns whether TCP carries the active paths for at least one of their legs. */
+  public boolean hasConnectionLeg() {
+    return !activePaths.isEmpty()
+        && getActiveCost() != 0
+        && getActiveCost() != PacketChannel.RELAY_COST;
+  }
+
   boolean allowsParallelPaths() {
     return !activePaths.isEmpty() && activePaths.get(0).allowsParallelPaths();
+  }
+
+  /** Limits the next active connection at its start, so that data remains for parallel ones. */
+  public void expectParallelPaths() {
+    expectsParallelPaths = true;
+  }
+
+  /** Returns the value of {@code Packet.parallel} for a ping on {@code path}. */
+  public boolean announcesParallelPaths(NetworkPath path) {
+    return initiator && expectsParallelPaths && !path.active;
   }
 
   /** Returns the value of {@code Packet.round} for a packet on {@code path}. */
@@ -95,6 +114,7 @@ public final class PathSet {
     } else if (initiator && number > path.largestReceived) {
       path.token = packet.getPathToken();
     }
+    expectsParallelPaths |= packet.getParallel();
     path.largestReceived = Math.max(path.largestReceived, number);
     if (packet.getRound() > path.receivedRound || !path.active) {
       path.receivedRound = Math.max(path.receivedRound, packet.getRound());
@@ -127,7 +147,7 @@ public final class PathSet {
     Predicate<NetworkPath> writable =
         path ->
             path.allowsBytes(PacketChannel.MAX_DATAGRAM_BYTES)
-                && (activePaths.size() == 1 || path.getWindow().hasSpace())
+                && (!path.hasWindow() || path.getWindow().getFreeBytes() > 0)
                 && path.getChannel().isWritable(onWritable);
     NetworkPath timely = findPath(path -> !path.getWindow().isDelayed() && writable.test(path));
     return timely != null ? timely : findPath(writable);
@@ -135,16 +155,23 @@ public final class PathSet {
 
   /** Returns an active path for an acknowledgement, in turn; else {@code onWritable} follows. */
   public @Nullable NetworkPath findControlPath(Runnable onWritable) {
-    nextIndex++;
+    rotatePaths();
     return findPath(path -> path.getChannel().isWritable(onWritable));
+  }
+
+  /** Makes the next search for a writable path start at another one. */
+  public void rotatePaths() {
+    nextIndex++;
   }
 
   /** Stays on one path while that passes {@code filter}, which keeps acknowledgements short. */
   private @Nullable NetworkPath findPath(Predicate<NetworkPath> filter) {
     for (int count = 0; count < activePaths.size(); count++, nextIndex++) {
       nextIndex %= activePaths.size();
-      if (filter.test(activePaths.get(nextIndex))) {
-        return activePaths.get(nextIndex);
+      NetworkPath path = activePaths.get(nextIndex);
+      if ((!path.connectedLate || activePaths.stream().allMatch(other -> other.connectedLate))
+          && filter.test(path)) {
+        return path;
       }
     }
     return null;
@@ -153,6 +180,12 @@ public final class PathSet {
   void startRound() {
     round++;
     activePaths.forEach(this::enterRound);
+  }
+
+  /** Keeps one of several active paths; the responder follows at the next round. */
+  void deactivateParallelPaths() {
+    setActivePaths(
+        List.of(Collections.min(activePaths, Comparator.comparing(path -> path.connectedLate))));
   }
 
   /** Makes the initiator's next packets on {@code path} offer it to the responder. */
@@ -172,10 +205,14 @@ public final class PathSet {
 
   /** An initiator's path of round 0 was never offered, so it is a candidate for an upgrade only. */
   private boolean isCandidate(NetworkPath path) {
+    if (!initiator || path.probedRound == round || path.getChannel().getCost() < getActiveCost()) {
+      return hasAnswered(path);
+    }
+    // The responder has moved to a fallback, although a new round has started here meanwhile.
     return hasAnswered(path)
-        && (!initiator
-            || path.probedRound == round
-            || path.getChannel().getCost() < getActiveCost());
+        && path.receivedRound > selectionRound
+        && path.getChannel().getCost() > getActiveCost()
+        && activePaths.stream().allMatch(active -> active.receivedRound < path.receivedRound);
   }
 
   private void selectPaths() {
@@ -209,7 +246,13 @@ public final class PathSet {
 
   private void setActivePaths(List<NetworkPath> selected) {
     activePaths.forEach(path -> path.active = false);
+    expectsParallelPaths &= selected.size() > 1 || activePaths.size() <= 1;
     activePaths = selected;
-    activePaths.forEach(path -> path.active = true);
+    selectionRound = round;
+    for (NetworkPath path : selected) {
+      path.active = true;
+      path.parallel = selected.size() > 1;
+      path.expectsParallel = expectsParallelPaths;
+    }
   }
 }

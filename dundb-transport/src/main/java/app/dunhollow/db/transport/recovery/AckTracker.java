@@ -46,6 +46,7 @@ public final class AckTracker {
   private long timedPacket;
   private long timedMicros;
   private int pendingCount;
+  private boolean peerDrained = true;
   private long dueMicros = Long.MAX_VALUE;
 
   public boolean isDuplicate(long number) {
@@ -61,8 +62,10 @@ public final class AckTracker {
   /** Records a packet that is not a duplicate; {@code overUdp} unless a TCP leg has carried it. */
   public void recordPacket(
       long number, Packet packet, int packetBytes, boolean overUdp, long nowMicros) {
+    peerDrained = isNewest(number) ? packet.getDrained() : peerDrained;
     addNumber(number);
-    limitRanges(packet.getDrained() ? MAX_IDLE_RANGES : MAX_RANGES);
+    // Parallel connections overtake each other, and a packet below the oldest range is discarded.
+    limitRanges(peerDrained && overUdp ? MAX_IDLE_RANGES : MAX_RANGES);
     trainMeter.recordPacket(number, packet.getTrain(), packetBytes, nowMicros);
     if (packet.getPing() || packet.getSegmentsCount() > 0 || packet.hasRepair()) {
       timedPacket = number;
@@ -79,6 +82,14 @@ public final class AckTracker {
   public void limitRanges(int maxCount) {
     while (rangesByStart.size() > maxCount) {
       floor = requireNonNull(rangesByStart.pollFirstEntry()).getValue().end;
+    }
+  }
+
+  /** Puts every range into the next acknowledgement, unless the peer awaits none. */
+  public void repeatRanges() {
+    if (!peerDrained) {
+      rangesByStart.values().forEach(range -> range.reportCount = 0);
+      pendingCount++;
     }
   }
 

@@ -140,6 +140,11 @@ final class LossDetector {
     return entry == null ? null : entry.getValue();
   }
 
+  /** Returns the size of the packets in flight whose number is at least {@code number}. */
+  long countBytesFrom(long number) {
+    return packets.tailMap(number).values().stream().mapToLong(SentPacket::byteCount).sum();
+  }
+
   private void removePacket(SentPacket packet) {
     packets.remove(packet.number());
     bytesInFlight -= packet.byteCount();

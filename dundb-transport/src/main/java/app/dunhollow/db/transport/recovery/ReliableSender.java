@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.path.NetworkPath;
 import app.dunhollow.db.transport.wire.Ack;
 import app.dunhollow.db.transport.wire.Packet;
@@ -21,6 +22,9 @@ public final class ReliableSender {
 
   /** A larger packet has less overhead, but is useless until all of it has arrived. */
   private static final int SEGMENTS_PER_RELIABLE_PACKET = 4;
+
+  /** So few bytes are worth repeating before TCP has had its chance. */
+  private static final int MAX_EARLY_REPEAT_BYTES = 16_000;
 
   /** A new connection sends less than this in the time that others need to open. */
   private static final int BULK_BYTES = 64_000;
@@ -40,6 +44,7 @@ public final class ReliableSender {
   private final RepairPolicy repairPolicy = new RepairPolicy();
   private final OutageDetector outages = new OutageDetector();
   private CongestionController congestion;
+  private ConnectionPacer pacer;
   private @Nullable NetworkPath dataPath;
   private @Nullable Cancellable transfer;
   private long lastDataMicros;
@@ -59,6 +64,7 @@ public final class ReliableSender {
     segments = new SegmentSender(source, this::countRepairs);
     losses = new LossDetector(rtt);
     congestion = new CongestionController(peer, rtt, bottlenecks, nowMicros);
+    pacer = new ConnectionPacer(rtt);
     lastDataMicros = nowMicros;
   }
 
@@ -96,7 +102,9 @@ public final class ReliableSender {
 
   /** After {@link #canSend} has refused: returns when to ask again, or {@link Long#MAX_VALUE}. */
   public long getSendMicros() {
-    return congestion.getSendMicros(losses.getBytesInFlight());
+    return isOnDatagrams()
+        ? congestion.getSendMicros(losses.getBytesInFlight())
+        : pacer.getSendMicros();
   }
 
   public void runDueWork(long nowMicros) {
@@ -114,9 +122,11 @@ public final class ReliableSender {
     }
     dataPath = path;
 
-    return path.isReliable()
-        || congestion.canSend(
-            path.getChannel().getRemoteHost(), losses.getBytesInFlight(), nowMicros);
+    if (path.isReliable()) {
+      return !path.hasWindow() || pacer.canSend(nowMicros);
+    }
+    return congestion.canSend(
+        path.getChannel().getRemoteHost(), losses.getBytesInFlight(), nowMicros);
   }
 
   /**
@@ -127,8 +137,7 @@ public final class ReliableSender {
   public Packet.Builder pollPayload(
       NetworkPath path, int maxSegmentBytes, boolean followsPayload, long nowMicros) {
     Packet.Builder packet = Packet.newBuilder();
-    segments.pollPayload(
-        packet, maxSegmentBytes, path.isReliable() ? SEGMENTS_PER_RELIABLE_PACKET : 1, nowMicros);
+    segments.pollPayload(packet, maxSegmentBytes, countPacketSegments(path), nowMicros);
     if (path.isReliable()) {
       segments.cancelRepairs();
     }
@@ -141,7 +150,7 @@ public final class ReliableSender {
     }
     return packet
         .setMore(more)
-        .setBulk(path.allowsParallelPaths() && source.countQueuedBytes() > BULK_BYTES)
+        .setBulk(needsParallelPaths(path))
         .setTrain(followsPayload && !path.isReliable() && congestion.isMeasuring());
   }
 
@@ -163,6 +172,8 @@ public final class ReliableSender {
             paced));
     if (controlled) {
       congestion.recordSent(packet, byteCount);
+    } else if (path.hasWindow() && packet.getSegmentsCount() > 0) {
+      pacer.recordSent(byteCount, !path.awaitsParallelPaths(), nowMicros);
     }
   }
 
@@ -190,6 +201,7 @@ public final class ReliableSender {
         repairPolicy.recordPacket(false);
       }
     }
+    pacer.recordAck(acknowledged, nowMicros - ack.getDelayMicros());
     if (dataPath != null && ack.getTrainGapCount() > 0) {
       congestion.recordTrainReport(ack, dataPath.getChannel().getRemoteHost(), nowMicros);
     }
@@ -211,11 +223,15 @@ public final class ReliableSender {
     if (source.hasSegment()) {
       return Long.MAX_VALUE;
     }
+    long delayMicros = rtt.getSmoothedMicros() * 5 / 4;
+    if (losses.countBytesFrom(repeatedEnd) > MAX_EARLY_REPEAT_BYTES) {
+      // TCP's fast retransmission has most of these acknowledged after two round trips.
+      delayMicros = Math.max(delayMicros, rtt.getMinMicros() * 9 / 4);
+    }
     for (SentPacket packet = losses.findPacketFrom(repeatedEnd);
         packet != null;
         packet = losses.findPacketFrom(repeatedEnd)) {
-      long dueMicros =
-          packet.sentMicros() + rtt.getSmoothedMicros() * 5 / 4 + 2 * AckTracker.MAX_DELAY_MICROS;
+      long dueMicros = packet.sentMicros() + delayMicros + 2 * AckTracker.MAX_DELAY_MICROS;
       if (dueMicros > nowMicros) {
         return dueMicros;
       }
@@ -235,6 +251,7 @@ public final class ReliableSender {
   public void restart(long nowMicros) {
     rtt.restart();
     congestion = new CongestionController(peer, rtt, bottlenecks, nowMicros);
+    pacer = new ConnectionPacer(rtt);
     lastDataMicros = nowMicros;
     endTransfer();
   }
@@ -245,6 +262,20 @@ public final class ReliableSender {
       transfer.cancel();
       transfer = null;
     }
+  }
+
+  private boolean needsParallelPaths(NetworkPath path) {
+    return path.allowsParallelPaths()
+        && (source.countQueuedBytes() > BULK_BYTES || (path.awaitsParallelPaths() && hasPayload()));
+  }
+
+  private int countPacketSegments(NetworkPath path) {
+    if (!path.isReliable() || (path.hasWindow() && !pacer.allowsLargePackets())) {
+      return 1;
+    }
+    long freeCount = 1 + path.getWindow().getFreeBytes() / PacketChannel.MAX_DATAGRAM_BYTES;
+    return (int)
+        Math.min(path.hasWindow() ? freeCount : Long.MAX_VALUE, SEGMENTS_PER_RELIABLE_PACKET);
   }
 
   private void detectLosses(boolean checkAll, long nowMicros) {

@@ -72,6 +72,11 @@ public record RelayDialer(ChannelDialer sockets, MachineId peer) implements Chan
     }
 
     @Override
+    public void onConnect(PacketChannel leg) {
+      listener.onConnect(this);
+    }
+
+    @Override
     public void onOpen(PacketChannel leg) {
       if (leg.isReliable()) {
         // A relay of another version would refuse a forwarded packet as malformed.

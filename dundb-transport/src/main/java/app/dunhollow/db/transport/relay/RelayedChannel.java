@@ -23,6 +23,11 @@ interface RelayedChannel extends PacketChannel {
   }
 
   @Override
+  default boolean hasSlowStart() {
+    return getLocalLeg().hasSlowStart();
+  }
+
+  @Override
   default int getCost() {
     return RELAY_COST + getLocalLeg().getCost() + (isRemoteLegReliable() ? 1 : 0);
   }

@@ -169,6 +169,7 @@ final class Dial implements ChannelSearch.Owner {
         firstProbeMicros.putIfAbsent(channel, nowMicros) == null && search.isFirstRound();
     boolean padded =
         first && !channel.isSourceValidated() && getPriority().compareTo(DialPriority.NORMAL) < 0;
+    writer.setParallel(search.expectsParallelConnections(channel));
     writer.sendFlight(channel, createEarlyData(), padded);
   }
 
@@ -205,6 +206,9 @@ final class Dial implements ChannelSearch.Owner {
     Session session =
         new Session(
             context, peer, new PacketCodec(completion.cipher(), response, true), nextStreamId, rtt);
+    if (search.expectsParallelConnections(channel)) {
+      session.expectParallelPaths();
+    }
     cancelledIds.stream()
         .filter(id -> id <= completion.lastStreamId())
         .forEach(session.getStreams()::sendClose);

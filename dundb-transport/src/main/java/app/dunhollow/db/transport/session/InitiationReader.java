@@ -30,7 +30,8 @@ final class InitiationReader {
   private static final int MAX_CHANNEL_COUNT = 8;
 
   /** An authenticated first flight. The network can replay it. */
-  record Accepted(long dialId, MachineId peer, PacketCodec codec, Segment earlyData) {}
+  record Accepted(
+      long dialId, MachineId peer, PacketCodec codec, Segment earlyData, boolean parallel) {}
 
   /** Any dialed address learns the dial id, so the parts of different channels stay apart. */
   private record FlightKey(long dialId, PacketChannel channel) {}
@@ -122,7 +123,7 @@ final class InitiationReader {
       ByteString bytes = ByteString.copyFrom(flight.parts.values());
       queue.addHandshake(
           bytes.size(),
-          () -> acceptFlight(dialId, bytes, channel, packet),
+          () -> acceptFlight(part, bytes, channel, packet),
           () -> refuseOverload(dialId, channel, packet));
     } else if (incompleteFlights.size() > MAX_INCOMPLETE_COUNT) {
       incompleteFlights.remove(incompleteFlights.keySet().iterator().next());
@@ -130,10 +131,12 @@ final class InitiationReader {
     return null;
   }
 
-  private void acceptFlight(long dialId, ByteString bytes, PacketChannel channel, byte[] packet) {
+  private void acceptFlight(
+      Initiation lastPart, ByteString bytes, PacketChannel channel, byte[] packet) {
+    long dialId = lastPart.getDialId();
     try {
       if (isQueued(dialId)) {
-        createSession.accept(computeHandshake(dialId, FirstFlight.parseFrom(bytes)));
+        createSession.accept(computeHandshake(lastPart, FirstFlight.parseFrom(bytes)));
       }
     } catch (IOException e) {
       refuseRequest(channel, packet, Failures.describeFailure(e));
@@ -146,7 +149,8 @@ final class InitiationReader {
     }
   }
 
-  private Accepted computeHandshake(long dialId, FirstFlight flight) throws IOException {
+  private Accepted computeHandshake(Initiation lastPart, FirstFlight flight) throws IOException {
+    long dialId = lastPart.getDialId();
     Handshaker.Acceptance acceptance = context.handshaker().acceptHandshake(flight.getHandshake());
     ByteString plaintext =
         acceptance.getEarlyKey().decrypt(flight.getEarlyData(), ByteString.EMPTY);
@@ -161,7 +165,8 @@ final class InitiationReader {
         dialId,
         acceptance.getPeer(),
         new PacketCodec(acceptance.createCipher(), response, false),
-        earlyData);
+        earlyData,
+        lastPart.getParallel());
   }
 
   /** The queue is shared with other readers, and calls this with its lock held. */

@@ -43,6 +43,7 @@ final class InitiationWriter {
   private @Nullable Segment earlyData;
   private ByteString flight = ByteString.EMPTY;
   private int revision;
+  private boolean parallel;
 
   /** Throws {@link IOException} if {@code peer} is not a usable key. */
   InitiationWriter(Handshaker handshaker, MachineId peer, Random random) throws IOException {
@@ -58,6 +59,11 @@ final class InitiationWriter {
 
   long getDialId() {
     return PacketCodec.deriveId(handshake.getMessage());
+  }
+
+  /** Sets {@code Initiation.parallel} for later flights. */
+  void setParallel(boolean newParallel) {
+    parallel = newParallel;
   }
 
   /** A {@code padded} flight repeats its parts in full-sized packets. */
@@ -92,6 +98,7 @@ final class InitiationWriter {
                 .setRevision(revision)
                 .setPartIndex(index)
                 .setPartCount(partCount)
+                .setParallel(parallel)
                 .setPart(part))
         .setPadding(
             Bytes.wrap(new byte[Math.max(0, (padded ? PART_BYTES : MIN_PART_BYTES) - part.size())]))

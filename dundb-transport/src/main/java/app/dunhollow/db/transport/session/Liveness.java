@@ -133,7 +133,7 @@ final class Liveness {
   void update(long ackOverdueMicros, PathSet paths, long nowMicros) {
     // TCP delays an acknowledgement behind queued data, which is itself a sign of life.
     long lateMicros =
-        paths.isReliable()
+        paths.hasConnectionLeg()
             ? Math.max(ackOverdueMicros, lastHeardMicros + rtt.getTimeoutMicros())
             : ackOverdueMicros;
     long silenceMicros =

@@ -12,7 +12,9 @@ import app.dunhollow.db.transport.wire.Segment;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -113,15 +115,14 @@ final class PacketExchange {
    */
   long sendPayloads(Runnable onWritable, long nowMicros) {
     // A burst is encrypted first, so that a slow processor does not look like a slow network.
-    List<byte[]> burst = new ArrayList<>();
-    long dueMicros = encodePayloads(burst, onWritable, nowMicros);
-    if (!burst.isEmpty()) {
-      paths.getActivePaths().get(0).getChannel().sendPackets(burst);
-    }
+    Map<NetworkPath, List<byte[]>> bursts = new LinkedHashMap<>(2);
+    long dueMicros = encodePayloads(bursts, onWritable, nowMicros);
+    bursts.forEach((path, packets) -> path.getChannel().sendPackets(packets));
     return dueMicros;
   }
 
-  private long encodePayloads(List<byte[]> burst, Runnable onWritable, long nowMicros) {
+  private long encodePayloads(
+      Map<NetworkPath, List<byte[]>> bursts, Runnable onWritable, long nowMicros) {
     long dueMicros =
         paths.getActivePaths().size() > 1 ? sender.repeatDelayedPackets(nowMicros) : Long.MAX_VALUE;
     boolean followsPayload = false;
@@ -145,10 +146,13 @@ final class PacketExchange {
         addAck(packet, nowMicros);
       }
       byte[] encoded = encodePacket(path, packet, true, nowMicros);
-      if (path.isReliable() || paths.getActivePaths().size() > 1) {
+      if (path.isReliable() && !path.hasWindow()) {
         path.sendPacket(encoded);
       } else if (path.chargeBytes(encoded.length)) {
-        burst.add(encoded);
+        bursts.computeIfAbsent(path, key -> new ArrayList<>()).add(encoded);
+      }
+      if (packet.getSegmentsCount() == 1) {
+        paths.rotatePaths(); // A run of paced packets would wait in the kernel, and leave at once.
       }
       followsPayload = true;
     }
@@ -177,9 +181,18 @@ final class PacketExchange {
 
   /** The silence of a path that is not active says nothing about the session. */
   void sendPing(NetworkPath path, long nowMicros) {
+    if (path.allowsParallelPaths()) {
+      // No timeout frees a connection's window if its acknowledgements were lost on another path.
+      acks.repeatRanges();
+    }
     path.sendPacket(
         encodePacket(
-            path, createControlPacket(nowMicros).setPing(true), path.isActive(), nowMicros));
+            path,
+            createControlPacket(nowMicros)
+                .setPing(true)
+                .setParallel(paths.announcesParallelPaths(path)),
+            path.isActive(),
+            nowMicros));
   }
 
   private Packet.Builder createControlPacket(long nowMicros) {

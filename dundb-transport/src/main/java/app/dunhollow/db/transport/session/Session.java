@@ -35,6 +35,9 @@ final class Session implements PathFinder.Listener {
   /** A process that was restored from a memory image would repeat its nonces. */
   private static final long MAX_CLOCK_JUMP_MILLIS = 5_000;
 
+  /** About what one connection delivers in its first round trip. */
+  private static final int MAX_SMALL_TRANSFER_SEGMENTS = 10;
+
   private static final int CONFIRMATION_COPY_COUNT = 2;
 
   private final SessionContext context;
@@ -125,6 +128,11 @@ final class Session implements PathFinder.Listener {
     }
   }
 
+  /** See {@link PathSet#expectParallelPaths}. */
+  void expectParallelPaths() {
+    paths.expectParallelPaths();
+  }
+
   /** Returns whether a repeated handshake belongs to this session. Needs no lock. */
   boolean acceptsInitiation() {
     return confirmed || context.getNowMicros() - startMicros < MAX_INITIATION_AGE_MICROS;
@@ -180,7 +188,7 @@ final class Session implements PathFinder.Listener {
         exchange.receivePacket(channel, decoded, encoded.length, nowMicros);
         renewValidatedAddress(channel, nowMicros);
         if (pathFinder != null && decoded.packet().getBulk()) {
-          pathFinder.recordBulkPacket(nowMicros);
+          pathFinder.recordBulkPacket(channel, encoded.length, nowMicros);
         }
       } catch (IOException e) {
         close("Protocol violation: " + e.getMessage());
@@ -209,7 +217,10 @@ final class Session implements PathFinder.Listener {
 
   @Override
   public boolean isTransferring() {
-    return streams.hasSegment() || liveness.expectsData() || exchange.hasGap();
+    return streams.hasSegment()
+        || sender.countUndeliveredSegments() > MAX_SMALL_TRANSFER_SEGMENTS
+        || liveness.expectsData()
+        || exchange.hasGap();
   }
 
   /** See {@link PathFinder#setAddresses}. */

@@ -177,6 +177,9 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
                   .acceptedSessions()
                   .addSession(accepted.dialId(), accepted.codec().getSessionId(), session));
           chargeSession(sessions.getPeer(), session);
+          if (accepted.parallel()) {
+            session.expectParallelPaths();
+          }
           try {
             session.getStreams().receiveSegment(accepted.earlyData());
           } catch (ProtocolException e) {

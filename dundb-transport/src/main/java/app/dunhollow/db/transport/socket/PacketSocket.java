@@ -6,6 +6,7 @@ import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.packet.PacketListener;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
@@ -15,6 +16,7 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -51,6 +53,7 @@ final class PacketSocket implements PacketChannel {
   private final AtomicBoolean authenticated = new AtomicBoolean();
   private final AtomicLong unsentBytes = new AtomicLong();
   private final Set<Runnable> waitingSenders = new LinkedHashSet<>(2);
+  private volatile boolean writingPaused;
 
   // Confined to the event loop.
   private @Nullable Channel channel;
@@ -94,7 +97,39 @@ final class PacketSocket implements PacketChannel {
     return loop;
   }
 
-  /** Tells the listener of a dialed socket that it has connected. Runs on the event loop. */
+  /** Calls {@link PacketListener#onConnect}. Runs on the event loop. */
+  void notifyConnect() {
+    if (closeReason == null) {
+      listener.onConnect(this);
+    }
+  }
+
+  /**
+   * Opens this socket, but writes nothing until {@link #resumeWriting}. Runs on the event loop.
+   *
+   * @return a copy of the first packets that the listener sends, of at most {@code maxByteCount}
+   */
+  byte[] openEarly(int maxByteCount) {
+    writingPaused = true;
+    notifyOpen();
+    ByteBuf buffer = Unpooled.buffer(0, maxByteCount);
+    for (byte[] packet : queuedPackets) {
+      if (buffer.maxWritableBytes() < LENGTH_BYTES + packet.length) {
+        break;
+      }
+      encodePacket(packet, buffer);
+    }
+    return ByteBufUtil.getBytes(buffer);
+  }
+
+  /** Runs on the event loop. */
+  void resumeWriting() {
+    writingPaused = false;
+    drainPackets();
+    notifyWritable();
+  }
+
+  /** Tells the listener of a dialed socket that it can send. Runs on the event loop. */
   void notifyOpen() {
     if (closeReason == null) {
       listener.onOpen(this);
@@ -114,13 +149,21 @@ final class PacketSocket implements PacketChannel {
 
   @Override
   public void sendPacket(byte[] packet) {
+    sendPackets(List.of(packet));
+  }
+
+  /** They share one write, because each partial TCP segment occupies the congestion window. */
+  @Override
+  public void sendPackets(List<byte[]> packets) {
     if (unsentBytes.get() > MAX_UNSENT_BYTES) {
       return;
     }
-    int costBytes = packet.length + PACKET_OVERHEAD_BYTES;
-    unsentBytes.addAndGet(costBytes);
-    account.addBytes(costBytes);
-    queuedPackets.add(packet);
+    for (byte[] packet : packets) {
+      int costBytes = packet.length + PACKET_OVERHEAD_BYTES;
+      unsentBytes.addAndGet(costBytes);
+      account.addBytes(costBytes);
+    }
+    queuedPackets.addAll(packets);
     if (!drainScheduled.getAndSet(true)) {
       EventLoops.submitTask(loop, this::drainPackets);
     }
@@ -128,6 +171,11 @@ final class PacketSocket implements PacketChannel {
 
   @Override
   public boolean isReliable() {
+    return true;
+  }
+
+  @Override
+  public boolean hasSlowStart() {
     return true;
   }
 
@@ -143,7 +191,7 @@ final class PacketSocket implements PacketChannel {
 
   @Override
   public synchronized boolean isWritable(Runnable onWritable) {
-    boolean writable = unsentBytes.get() < WRITABLE_BYTES;
+    boolean writable = !writingPaused && unsentBytes.get() < WRITABLE_BYTES;
     if (!writable) {
       waitingSenders.add(onWritable);
     }
@@ -171,7 +219,7 @@ final class PacketSocket implements PacketChannel {
         () -> {
           drainPackets();
           Channel open = channel;
-          if (open == null || unsentBytes.get() == 0 || !open.isActive()) {
+          if (open == null || writingPaused || unsentBytes.get() == 0 || !open.isActive()) {
             abort("Closed locally");
           } else if (closeReason == null) {
             closeReason = "Closed locally";
@@ -187,7 +235,7 @@ final class PacketSocket implements PacketChannel {
       queuedPackets.clear();
       return;
     }
-    while (!queuedPackets.isEmpty()) {
+    while (!writingPaused && !queuedPackets.isEmpty()) {
       writeBatch(channel);
     }
     channel.flush();
@@ -197,8 +245,7 @@ final class PacketSocket implements PacketChannel {
     ByteBuf buffer = target.alloc().ioBuffer((int) Math.min(unsentBytes.get(), 2 * WRITABLE_BYTES));
     int packetCount = 0;
     while (!queuedPackets.isEmpty() && buffer.readableBytes() < WRITABLE_BYTES) {
-      byte[] packet = queuedPackets.remove();
-      buffer.writeInt(packet.length).writeBytes(packet);
+      encodePacket(queuedPackets.remove(), buffer);
       packetCount++;
     }
     int costBytes = buffer.readableBytes() + packetCount * (PACKET_OVERHEAD_BYTES - LENGTH_BYTES);
@@ -217,6 +264,10 @@ final class PacketSocket implements PacketChannel {
                 EventLoops.submitTask(loop, this::notifyWritable);
               }
             });
+  }
+
+  private static void encodePacket(byte[] packet, ByteBuf buffer) {
+    buffer.writeInt(packet.length).writeBytes(packet);
   }
 
   /** A sender that fills the buffer again goes to the end of the line. */

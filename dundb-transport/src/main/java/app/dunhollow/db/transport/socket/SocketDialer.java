@@ -126,7 +126,11 @@ public final class SocketDialer implements ChannelDialer {
     loop.register(channel);
     Runnable notifyOpen = () -> EventLoops.submitTask(loop, socket::notifyOpen);
     if (target.usesWebSocket()) {
-      WebSocketCodec.addClientHandlers(channel.pipeline(), target.uri(), notifyOpen);
+      WebSocketCodec.addClientHandlers(
+          channel.pipeline(),
+          target.uri(),
+          () -> socket.openEarly(WebSocketCodec.MAX_EARLY_DATA_BYTES),
+          () -> EventLoops.submitTask(loop, socket::resumeWriting));
     }
     socket.attachChannel(channel);
     Runnable onConnected = target.usesWebSocket() ? () -> {} : notifyOpen;
@@ -145,6 +149,7 @@ public final class SocketDialer implements ChannelDialer {
           if (result.isSuccess()) {
             streamSelector.recordSuccess(hop.getAddress());
             if (proxy == null) {
+              EventLoops.submitTask(loop, socket::notifyConnect);
               onConnected.run();
             }
           } else {

@@ -2,12 +2,15 @@ package app.dunhollow.db.transport.socket;
 
 import app.dunhollow.db.transport.packet.PacketChannel;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.MessageToMessageCodec;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
@@ -21,10 +24,18 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
 import java.net.URI;
+import java.util.Base64;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Carries a byte stream in binary WebSocket messages, whose boundaries have no meaning. */
 final class WebSocketCodec extends MessageToMessageCodec<WebSocketFrame, ByteBuf> {
+  /** In Base64, this leaves room in the 8 KB of headers that reverse proxies accept. */
+  static final int MAX_EARLY_DATA_BYTES = 4 * 1024;
+
+  /** RFC 6455, section 4.1, forbids frames before the response to the upgrade. */
+  private static final String EARLY_DATA_HEADER = "Dundb-Early-Data";
+
   private static final int MAX_FRAME_BYTES = 2 * PacketChannel.MAX_PACKET_BYTES;
 
   /** Only an error page has a body. */
@@ -37,15 +48,27 @@ final class WebSocketCodec extends MessageToMessageCodec<WebSocketFrame, ByteBuf
     this.onUpgraded = onUpgraded;
   }
 
-  /** Appends the handlers of a client. Bytes may be written once {@code onUpgraded} runs. */
-  static void addClientHandlers(ChannelPipeline pipeline, URI uri, Runnable onUpgraded) {
+  /**
+   * Appends the handlers of a client.
+   *
+   * @param getEarlyData returns at most {@link #MAX_EARLY_DATA_BYTES} for the upgrade request
+   * @param onUpgraded runs once bytes may be written
+   */
+  static void addClientHandlers(
+      ChannelPipeline pipeline, URI uri, Supplier<byte[]> getEarlyData, Runnable onUpgraded) {
+    HttpHeaders headers = new DefaultHttpHeaders();
     WebSocketClientProtocolConfig config =
         WebSocketClientProtocolConfig.newBuilder()
             .webSocketUri(uri)
+            .customHeaders(headers)
             .maxFramePayloadLength(MAX_FRAME_BYTES)
             .forceCloseTimeoutMillis(0)
             .build();
     pipeline.addLast(
+        new UpgradeActivation(
+            () ->
+                headers.set(
+                    EARLY_DATA_HEADER, Base64.getEncoder().encodeToString(getEarlyData.get()))),
         new HttpClientCodec(),
         new HttpObjectAggregator(MAX_HTTP_BODY_BYTES),
         new PingFilter(),
@@ -73,6 +96,9 @@ final class WebSocketCodec extends MessageToMessageCodec<WebSocketFrame, ByteBuf
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event == ClientHandshakeStateEvent.HANDSHAKE_COMPLETE) {
       onUpgraded.run();
+    } else if (event instanceof WebSocketServerProtocolHandler.HandshakeComplete upgrade) {
+      String earlyData = upgrade.requestHeaders().get(EARLY_DATA_HEADER, "");
+      context.fireChannelRead(Unpooled.wrappedBuffer(Base64.getDecoder().decode(earlyData)));
     }
     context.fireUserEventTriggered(event);
   }

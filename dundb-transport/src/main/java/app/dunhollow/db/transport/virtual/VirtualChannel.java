@@ -60,6 +60,9 @@ abstract class VirtualChannel implements PacketChannel {
   }
 
   final void notifyOpen() {
+    if (isReliable() && !isClosed()) {
+      dispatchEvent(() -> listener.onConnect(this));
+    }
     if (!isClosed()) {
       dispatchEvent(() -> listener.onOpen(this));
     }

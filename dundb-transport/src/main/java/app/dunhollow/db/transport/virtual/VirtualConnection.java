@@ -11,7 +11,10 @@ import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One end of a TCP connection, without slow start or packet loss. It opens in one round trip. */
+/**
+ * One end of a TCP connection without packet loss, and with slow start only on request. It opens in
+ * one round trip.
+ */
 final class VirtualConnection extends VirtualChannel {
   private static final int SEND_BUFFER_BYTES = 64 * 1024;
 
@@ -26,10 +29,14 @@ final class VirtualConnection extends VirtualChannel {
   private boolean transmitting;
   private boolean broken;
 
+  /** What the congestion window allows now. */
+  private long freeWindowBytes;
+
   VirtualConnection(
       VirtualTransport owner, VirtualTransport target, Address address, PacketListener listener) {
     super(owner, target, address, listener);
     link = network.getLink(owner, target);
+    freeWindowBytes = network.getInitialWindowBytes();
   }
 
   /** A relay answers the first round trip itself, whatever the state of the link. */
@@ -76,6 +83,11 @@ final class VirtualConnection extends VirtualChannel {
   }
 
   @Override
+  public boolean hasSlowStart() {
+    return network.getInitialWindowBytes() > 0;
+  }
+
+  @Override
   public boolean isWritable(Runnable onWritable) {
     if (bufferedBytes >= SEND_BUFFER_BYTES) {
       waitingSenders.add(onWritable);
@@ -113,10 +125,14 @@ final class VirtualConnection extends VirtualChannel {
     transmitting = true;
     while (!sendBuffer.isEmpty()) {
       int byteCount = sendBuffer.element().byteCount();
+      if (hasSlowStart() && byteCount > freeWindowBytes) {
+        break;
+      }
       if (!link.admitPacket(byteCount)) {
         link.runAfterStall(this::transmitPackets);
         return;
       }
+      freeWindowBytes -= byteCount;
       long durationMillis =
           link.reserveBytes(byteCount) - network.getScheduler().getMonotonicMillis();
       if (durationMillis > 0) {
@@ -133,6 +149,13 @@ final class VirtualConnection extends VirtualChannel {
       propagatePacket();
     }
     transmitting = false;
+  }
+
+  private void growWindow(int acknowledgedBytes) {
+    freeWindowBytes += 2L * acknowledgedBytes;
+    if (!transmitting) {
+      transmitPackets();
+    }
   }
 
   private void propagatePacket() {
@@ -152,6 +175,9 @@ final class VirtualConnection extends VirtualChannel {
           broken |= cutAtDeparture || link.isCut();
           if (!broken) {
             packet.delivery().run();
+            if (hasSlowStart()) {
+              scheduler.schedule(link.getDelayMillis(), () -> growWindow(packet.byteCount()));
+            }
           }
         });
   }

@@ -30,6 +30,7 @@ public final class VirtualNetwork {
   private final List<VirtualLink> links = new ArrayList<>();
   private final Set<Address> stoppedRelays = new HashSet<>();
   private long defaultDelayMillis = 50;
+  private int initialWindowBytes;
   private long datagramLimit = Long.MAX_VALUE;
 
   /** Creates a network in which {@code random} chooses between clones that share an address. */
@@ -60,6 +61,16 @@ public final class VirtualNetwork {
   public void setDelayMillis(VirtualTransport first, VirtualTransport second, long oneWayMillis) {
     getLink(first, second).setDelayMillis(oneWayMillis);
     getLink(second, first).setDelayMillis(oneWayMillis);
+  }
+
+  /** Gives later connections a window of {@code byteCount} that doubles each round trip. */
+  public void emulateSlowStart(int byteCount) {
+    initialWindowBytes = byteCount;
+  }
+
+  /** Returns 0 if connections have no slow start. */
+  int getInitialWindowBytes() {
+    return initialWindowBytes;
   }
 
   /** Discards every datagram, on present and later links. */

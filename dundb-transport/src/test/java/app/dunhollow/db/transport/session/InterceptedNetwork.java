@@ -64,6 +64,11 @@ final class InterceptedNetwork implements PacketNetwork {
   private PacketListener wrapListener(PacketListener listener) {
     return new PacketListener() {
       @Override
+      public void onConnect(PacketChannel channel) {
+        listener.onConnect(channel);
+      }
+
+      @Override
       public void onOpen(PacketChannel channel) {
         listener.onOpen(channel);
       }

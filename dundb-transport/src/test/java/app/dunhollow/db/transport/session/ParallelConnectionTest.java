@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** Large transfers with UDP blocked. */
 class ParallelConnectionTest extends SlowLinkFixture {
-  private static final int CONNECTION_COUNT = 12;
+  private static final int CONNECTION_COUNT = 24;
   private static final int MAX_CONTROL_PACKET_BYTES = 1_000;
 
   private final ByteString content = generateBytes(4 * MEBIBYTE);
