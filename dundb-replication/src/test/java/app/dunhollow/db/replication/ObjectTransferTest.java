@@ -107,6 +107,22 @@ class ObjectTransferTest {
   }
 
   @Test
+  void laterCommitWaitsForPartThatWasDamagedDuringItsDownload() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine writer = group.addMember();
+    limitRate(group, writer, group.founder, 2);
+    writer.writeRows("large", 1, 500_000);
+    ByteString key = createLastPartKey(writer);
+    writer.writeRow("later");
+    group.assertWithin(2_000, () -> group.founder.disk.get(key) != null);
+
+    group.founder.disk.corruptRecord(key);
+
+    group.assertWithin(10_000, () -> group.founder.disk.getRows().contains("later"));
+    assertThat(group.founder.disk.getRows().equals(writer.disk.getRows())).isTrue();
+  }
+
+  @Test
   void corruptPartIsFetchedFromPeer() {
     TestGroup group = new TestGroup(3, 50);
     group.founder.disk.buildsNoSnapshots = true;

@@ -9,6 +9,7 @@ import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.objects.CommitParts;
+import app.dunhollow.db.replication.objects.StoredObjects;
 import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.CommitOffer;
 import app.dunhollow.db.replication.proto.LogSummary;
@@ -136,12 +137,22 @@ public final class LogReceiver {
       sender.markHeldByPeer(commit.getId());
       return;
     }
+    StoredObjects parts = state.getParts().beginDownload(commit);
     // If its merge fails, the parts of the commit need not be downloaded again.
     messages.awaitObjects(
-        state.getParts().beginDownload(commit),
+        parts,
         offer.getPushedCount(),
         () -> {},
-        () -> messages.resumeAfterCommit(() -> appendEntries(entries)));
+        () -> messages.resumeAfterCommit(() -> appendIfIntact(commit, parts)));
+  }
+
+  /** The next session fetches a part that was damaged on this disk. */
+  private void appendIfIntact(Entry commit, StoredObjects parts) {
+    if (parts.verifyObjects()) {
+      appendEntries(List.of(commit));
+    } else {
+      channel.close();
+    }
   }
 
   private void appendEntries(List<Entry> entries) {

@@ -178,6 +178,10 @@ public final class SnapshotReceiver {
             ? offeredKey
             : state.getKeyRing().findKey(snapshot.getManifest().getKeyId());
     if (!snapshot.getState().getComplete() && !state.appendSnapshot(snapshot, controls, key)) {
+      if (!snapshot.getState().getInLog()) {
+        // As a partial download, it would be preferred to a valid one.
+        state.getSnapshots().deleteSnapshot(snapshot);
+      }
       filter.refuseInvalidSnapshot(snapshot.getManifest());
     }
     state.appendControls(controls);
