@@ -467,7 +467,9 @@ public final class ChannelSearch implements PacketListener {
             && (datagram == null || !datagram.answered))) {
       return;
     }
-    if (datagram == null || (full && !datagram.answered)) {
+    if (datagram == null
+        || (full && !datagram.answered)
+        || policy.precedesNetworkChange(datagram.startMicros)) {
       // A new socket resolves the name again, and moves on to its next IP address.
       openChannel(address, Protocol.DATAGRAM);
     } else if (datagram.open) {

@@ -53,6 +53,7 @@ public final class DialPolicy {
   private long cutOffTickIndex;
   private long nextCutOffTickMicros = Long.MIN_VALUE;
   private Protocol latestProtocol = Protocol.DATAGRAM;
+  private long networkChangeMicros = Long.MIN_VALUE;
   private long lowPriorityStartMicros = Long.MIN_VALUE;
   private volatile boolean foreground = true;
 
@@ -93,6 +94,7 @@ public final class DialPolicy {
 
   /** Forgets what has worked, and repeats every search at once. */
   public synchronized void notifyNetworkChanged() {
+    networkChangeMicros = environment.clock().getMonotonicMicros();
     workingProtocols.clear();
     latestProtocol = Protocol.DATAGRAM;
     resumeSearches();
@@ -140,6 +142,11 @@ public final class DialPolicy {
   /** Returns whether {@link #doubtDatagrams} was called since the last call or success. */
   synchronized boolean takeDoubt(Address address) {
     return doubtedAddresses.remove(address);
+  }
+
+  /** Returns whether a socket from {@code openedMicros} may be bound to an address that is gone. */
+  synchronized boolean precedesNetworkChange(long openedMicros) {
+    return openedMicros < networkChangeMicros;
   }
 
   synchronized boolean hasWorkingDatagrams(Address address) {

@@ -94,6 +94,17 @@ class OutageTest extends SlowLinkFixture {
   }
 
   @Test
+  void dialOnAReportedNewNetworkGetsItsBacklogInOneRoundTrip() {
+    RecordedStream redialed = redialDuringOutage(10_000);
+    client.transport.setPublicHost("another address");
+    virtualNetwork.healAllLinks();
+
+    client.network.notifyNetworkChanged();
+
+    waitUntil(() -> redialed.receivedBytes == BACKLOG_BYTES, ROUND_TRIP_MILLIS + 10);
+  }
+
+  @Test
   void earlyAnswerSavesMostLowPriorityHandshakes() {
     virtualNetwork.setDefaultDelayMillis(50);
     List<TestPeer> peers = new ArrayList<>();
