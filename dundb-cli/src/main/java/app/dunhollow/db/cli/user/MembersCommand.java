@@ -64,12 +64,28 @@ public final class MembersCommand extends DeviceCommand {
     for (String deviceId : removedDeviceIds) {
       session.sendRequest("DELETE", devicesPath + URLEncoder.encode(deviceId, UTF_8), null);
     }
-    printMembers(session.sendRequest("GET", path, null));
     if (!rolesByMemberId.isEmpty()
         || !removedMemberIds.isEmpty()
         || !removedDeviceIds.isEmpty()
         || !confirmedDeviceIds.isEmpty()) {
       awaitReplication(session, groupId);
+    }
+    JsonNode result = session.sendRequest("GET", path, null);
+    printMembers(result);
+    reportPendingRemovals(result);
+  }
+
+  private void reportPendingRemovals(JsonNode result) {
+    for (JsonNode deviceIds : result.findValues("device_ids")) {
+      for (JsonNode deviceId : deviceIds) {
+        if (removedDeviceIds.contains(deviceId.asText())) {
+          getErr()
+              .println(
+                  "Device "
+                      + deviceId.asText()
+                      + " stays a member until a majority of the hosts, or else another admin, has stored its removal.");
+        }
+      }
     }
   }
 

@@ -41,6 +41,18 @@ public final class SyncCommand extends DeviceCommand {
               + " s; see `dundb status`"
               + errors);
     }
+    for (JsonNode status : session.listGroups()) {
+      String state = status.path("state").asText();
+      if (state.equals("REMOVED") || state.equals("REJECTED")) {
+        getErr()
+            .println(
+                "Skipped group "
+                    + status.path("group_id").asText()
+                    + ", whose state is "
+                    + state
+                    + ".");
+      }
+    }
     printResult(result, "Synced.");
   }
 }
