@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.state.TableRebuild;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -55,6 +56,23 @@ class WrongSnapshotTest {
     assertThat(device.disk.getRows()).contains("unsent").isEqualTo(group.founder.disk.getRows());
     assertThat(device.getStatus().replicated()).isTrue();
     assertThat(device.disk.get(RecordType.HISTORY.createKey(0))).isNull();
+  }
+
+  @Test
+  void snapshotStaysUntilEveryPartOfItsCommitsIsStored() {
+    TestMachine device = joinFromWrongSnapshot(Role.READER);
+    group.founder.writeRows("second", 20, 10_000);
+    group.assertWithin(30_000, () -> device.getStatus().lastError() != null);
+    group.getLink(host, device).stallAfterBytes(700_000);
+    group.partition(List.of(device), List.of(group.founder));
+    group.waitUntilQuiet();
+    Machine machine = device.replica.getMachine();
+    device.powerOff();
+
+    device.disk.clear();
+    new TableRebuild(machine, group.groupId, device.disk, device.disk).rebuildTables(true);
+
+    assertThat(device.disk.getRows()).contains("wrong").containsAll(group.founder.disk.getRows());
   }
 
   private TestMachine joinFromWrongSnapshot(Role role) {

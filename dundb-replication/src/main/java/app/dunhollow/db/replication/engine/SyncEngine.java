@@ -137,7 +137,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
     snapshotDemand = new SnapshotDemand(state, loop, sessions, expiryClock);
     hiddenAncestors = new HiddenAncestors(state, sessions);
     digests = new DigestComparison(state, loop, sessions);
-    history = new HistoryTransfer(state, sessions, repair);
+    history = new HistoryTransfer(state, sessions, repair, fetchScheduler);
     snapshotScheduler =
         new SnapshotScheduler(state, loop, sessions, snapshotDemand, hiddenAncestors, digests);
     recovery = new LostItemRecovery(state, loop, snapshotScheduler);

@@ -2,24 +2,30 @@ package app.dunhollow.db.replication.maintenance;
 
 import static app.dunhollow.db.replication.log.RefusedInputException.checkInput;
 
+import app.dunhollow.db.replication.fetch.FetchScheduler;
 import app.dunhollow.db.replication.fetch.RecordRepair;
 import app.dunhollow.db.replication.log.Ancestry;
 import app.dunhollow.db.replication.log.Coverage;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.objects.CommitParts;
 import app.dunhollow.db.replication.proto.HistoryReply;
 import app.dunhollow.db.replication.proto.HistoryRequest;
 import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.ObjectPurpose;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.session.Session;
 import app.dunhollow.db.replication.session.SessionTable;
 import app.dunhollow.db.replication.state.EntryValidator;
+import app.dunhollow.db.replication.state.ObjectLookup;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.AbstractList;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -33,9 +39,13 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryTransfer {
   private static final int REPLY_BYTES = 512 * 1024;
 
+  /** Bounds the split commits of a reply, which its receiver handles recursively. */
+  private static final int REPLY_PART_BYTES = 8 * 1024 * 1024;
+
   private final ReplicaState state;
   private final SessionTable sessions;
   private final RecordRepair repair;
+  private final FetchScheduler fetchScheduler;
   private final Set<Session> askedSessions = new HashSet<>(0);
 
   private @Nullable Session source;
@@ -43,7 +53,15 @@ public final class HistoryTransfer {
   private final Set<EntryId> missingTips = new HashSet<>(0);
   private int entryCount;
 
-  public HistoryTransfer(ReplicaState state, SessionTable sessions, RecordRepair repair) {
+  /** The split commits of the latest reply whose parts are not yet stored. */
+  private final Deque<Entry> incompleteCommits = new ArrayDeque<>(0);
+
+  public HistoryTransfer(
+      ReplicaState state,
+      SessionTable sessions,
+      RecordRepair repair,
+      FetchScheduler fetchScheduler) {
+    this.fetchScheduler = fetchScheduler;
     this.state = state;
     this.sessions = sessions;
     this.repair = repair;
@@ -67,6 +85,7 @@ public final class HistoryTransfer {
         missingTips.clear();
         missingTips.addAll(tips);
         entryCount = 0;
+        incompleteCommits.clear();
         sendRequest(session, 0);
         return;
       }
@@ -74,7 +93,7 @@ public final class HistoryTransfer {
   }
 
   public void handleReply(Session session, HistoryReply reply) {
-    if (session != source || missingTips.isEmpty()) {
+    if (session != source || missingTips.isEmpty() || !incompleteCommits.isEmpty()) {
       return;
     }
     for (Entry entry :
@@ -87,14 +106,45 @@ public final class HistoryTransfer {
           entry.getAuthor());
       state.getStore().putBytes(RecordType.HISTORY.createKey(entryCount++), entry.toByteString());
       missingTips.remove(entry.getId());
+      if (entry.getPartBytes() > 0
+          && ObjectLookup.findById(state, CommitParts.createSetId(entry.getId())) == null) {
+        incompleteCommits.add(entry);
+      }
     }
-    if (missingTips.isEmpty()) {
+    continueTransfer(session, reply.getPosition());
+  }
+
+  private void continueTransfer(Session session, long nextPosition) {
+    if (!incompleteCommits.isEmpty()) {
+      fetchNextParts(session, nextPosition);
+    } else if (missingTips.isEmpty()) {
       state.getRewrite().replaceSnapshots(new StoredEntries());
-    } else if (reply.getPosition() == 0) {
+    } else if (nextPosition == 0) {
       source = null;
     } else {
-      sendRequest(session, reply.getPosition());
+      sendRequest(session, nextPosition);
     }
+  }
+
+  private void fetchNextParts(Session session, long nextPosition) {
+    fetchScheduler.addSource(
+        state.getParts().beginDownload(incompleteCommits.element()),
+        session.getChannel(),
+        ObjectPurpose.REPAIR,
+        0,
+        /* urgent= */ true,
+        new FetchScheduler.Listener() {
+          @Override
+          public void onComplete() {
+            state.getParts().endDownload(incompleteCommits.remove());
+            continueTransfer(session, nextPosition);
+          }
+
+          @Override
+          public void onFailure() {
+            source = null;
+          }
+        });
   }
 
   public void answerRequest(Session session, HistoryRequest request) {
@@ -127,7 +177,12 @@ public final class HistoryTransfer {
       return HistoryReply.getDefaultInstance();
     }
     HistoryReply.Builder reply = HistoryReply.newBuilder();
+    long partBytes = 0;
     for (LogItem item : log.readItems(position + 1, REPLY_BYTES)) {
+      if (partBytes > REPLY_PART_BYTES) {
+        break;
+      }
+      partBytes += item.getPartBytes();
       position++;
       if (coverage.containsItem(item)) {
         if (item.getSnapshotSlot() != 0) {
