@@ -70,6 +70,11 @@ record CountingNetwork(PeerNetwork network, BiConsumer<MachineId, ByteString> co
       }
 
       @Override
+      public void onStallChanged(boolean stalled) {
+        listener.onStallChanged(stalled);
+      }
+
+      @Override
       public void onSuspicionChanged(boolean suspected) {
         listener.onSuspicionChanged(suspected);
       }

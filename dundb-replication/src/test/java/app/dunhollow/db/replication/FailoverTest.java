@@ -11,16 +11,33 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** How soon members converge on other links after a silent cut of their upstream. */
 class FailoverTest {
+  private static final long ROUND_TRIP_MILLIS = 1_800;
+  private static final long STALL_MILLIS = 1_500;
+
   @Test
   void nextHostSendsTheMissedEntriesInItsFirstAnswer() {
     TestGroup group = new TestGroup(3, 900);
     TestMachine member = group.addMember();
+    exchangeData(group);
     group.partition(List.of(member), List.of(group.hosts.get(0), group.founder));
     group.founder.writeRow("row");
 
-    group.assertWithin(5_000, () -> member.getStatus().connectedPeerCount() == 0);
+    group.assertConvergence(STALL_MILLIS + ROUND_TRIP_MILLIS, List.of(group.founder, member));
+  }
 
-    group.assertConvergence(2_000, List.of(group.founder, member));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneWayCutStartsOtherDialsBeforeTheSuspicion(boolean towardMember) {
+    TestGroup group = new TestGroup(1, 900);
+    TestMachine member = group.addMember();
+    TestMachine host = group.hosts.get(0);
+    exchangeData(group);
+
+    (towardMember ? group.getLink(host, member) : group.getLink(member, host)).cut();
+    member.writeRow("row");
+
+    // One delay for the packets in flight, a dial, and one delay for the entry.
+    group.assertConvergence(STALL_MILLIS + 2 * ROUND_TRIP_MILLIS, List.of(group.founder, member));
   }
 
   @Test
@@ -77,5 +94,10 @@ class FailoverTest {
     group.founder.writeRow("row");
 
     group.assertConvergence(10_000, List.of(group.founder, members.get(9)));
+  }
+
+  private static void exchangeData(TestGroup group) {
+    group.founder.writeRow("earlier row");
+    group.scheduler.advanceTime(10_000);
   }
 }

@@ -31,6 +31,12 @@ public interface StreamListener {
   void onWritable();
 
   /**
+   * While {@code stalled}, several expected packets in a row are missing. On a long path this
+   * precedes a suspicion by over a second, in which the receiver can dial other peers.
+   */
+  default void onStallChanged(boolean stalled) {}
+
+  /**
    * While {@code suspected}, the peer does not answer. The stream resumes without a gap if it
    * answers within the session timeout.
    */

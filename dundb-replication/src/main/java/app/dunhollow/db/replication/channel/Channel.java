@@ -43,6 +43,7 @@ public final class Channel implements StreamListener {
   private @Nullable String dialFailure;
   private boolean closed;
   private boolean closedByPeer;
+  private boolean stalled;
   private boolean suspected;
   private boolean confirmed;
   private long receivedBytes;
@@ -139,6 +140,11 @@ public final class Channel implements StreamListener {
   /** Returns whether this is the transfer of a join whose other end has stopped answering. */
   public boolean isSuspected() {
     return suspected;
+  }
+
+  /** See {@link StreamListener#onStallChanged}. */
+  public boolean isStalled() {
+    return stalled;
   }
 
   public boolean wasClosedByPeer() {
@@ -301,6 +307,15 @@ public final class Channel implements StreamListener {
         () -> {
           dispatchMessage(message);
           getStream().releaseBytes(message.size());
+        });
+  }
+
+  @Override
+  public void onStallChanged(boolean newStalled) {
+    queueEvent(
+        () -> {
+          stalled = newStalled;
+          getTable().getLoop().markTopologyChanged();
         });
   }
 

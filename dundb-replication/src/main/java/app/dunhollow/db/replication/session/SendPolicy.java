@@ -119,7 +119,7 @@ public final class SendPolicy {
   }
 
   private static boolean isSendingAll(Session session) {
-    return session.isUsable()
+    return session.isResponsive()
         && session.getSendPolicy().sending
         && session.getSendPolicy().limit == NO_LIMIT;
   }

@@ -186,6 +186,11 @@ public final class Session implements ChannelHandler {
     return trusted && channel.isBidirectional();
   }
 
+  /** Returns whether this session is usable, and shows no sign of a cut. */
+  public boolean isResponsive() {
+    return isUsable() && !channel.isStalled();
+  }
+
   /** Returns whether this session is too new to have shown that both directions work. */
   public boolean isAwaitingConfirmation() {
     return !loop.isDue(startMillis + CONFIRMATION_MILLIS);

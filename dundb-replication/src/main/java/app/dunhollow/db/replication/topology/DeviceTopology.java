@@ -113,7 +113,7 @@ public final class DeviceTopology {
     hosts = state.getMembership().getHosts();
     Map<PeerInstance, Session> sessionsByPeer = new LinkedHashMap<>();
     sessions.stream()
-        .filter(Session::isUsable)
+        .filter(Session::isResponsive)
         .forEach(session -> sessionsByPeer.putIfAbsent(session.getPeerInstance(), session));
 
     selectUpstream(sessionsByPeer);
@@ -133,6 +133,9 @@ public final class DeviceTopology {
     candidates.forEach(candidate -> candidateIds.add(candidate.id()));
     bridgeDeadlines.keySet().removeIf(session -> session.getChannel().isClosed());
     for (Session session : sessions) {
+      if (session.getChannel().isStalled()) {
+        continue; // It keeps its route, in case it recovers.
+      }
       if (session == upstream
           || !session.isTrusted()
           || isNeededToVouch(session)

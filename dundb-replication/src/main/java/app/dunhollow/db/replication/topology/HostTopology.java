@@ -174,7 +174,8 @@ public final class HostTopology {
     Route.Builder route = Route.newBuilder();
     int caughtUpCount = 0;
     for (Endpoint host : otherHosts) {
-      if (sessionsByPeer.containsKey(host.id())) {
+      if (sessions.stream()
+          .anyMatch(session -> session.isResponsive() && session.getPeer().equals(host.id()))) {
         unreachableMillis.put(host.id(), loop.getNowMillis());
         caughtUpCount +=
             sessions.stream()

@@ -88,6 +88,12 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
       }
 
       @Override
+      public void onStallChanged(boolean stalled) {
+        printLine(prefix, "stalled=" + stalled);
+        listener.onStallChanged(stalled);
+      }
+
+      @Override
       public void onSuspicionChanged(boolean suspected) {
         printLine(prefix, "suspected=" + suspected);
         listener.onSuspicionChanged(suspected);

@@ -38,6 +38,11 @@ public final class ChannelSearch implements PacketListener {
   private static final int ROUNDS_PER_FULL_ROUND = 5;
   private static final int FIRST_FULL_ROUND = 2;
 
+  /**
+   * An outage often ends on a network with another firewall, so a new dial tries TCP more often.
+   */
+  private static final int RACING_ROUND_COUNT = 30;
+
   /** TCP's slow start and its reaction to loss apply per connection. */
   private static final int MIN_PARALLEL_COUNT = 8;
 
@@ -64,6 +69,11 @@ public final class ChannelSearch implements PacketListener {
 
     /** Every attempt at {@code address} has failed. The rounds continue. */
     default void onRefusal(Address address, String reason) {}
+
+    /** Returns whether the search is for a new session, so that no path is known to work. */
+    default boolean isDial() {
+      return false;
+    }
 
     /** Returns whether the other machine is a relay of this one. */
     default boolean isRegistration() {
@@ -408,15 +418,21 @@ public final class ChannelSearch implements PacketListener {
   }
 
   private void runRound() {
-    boolean urgent = roundCount == 0 && priority != DialPriority.LOW;
-    if (!urgent && policy.suspendRounds(getNowMicros())) {
+    boolean first = roundCount == 0;
+    if ((!first || priority == DialPriority.LOW) && policy.suspendRounds(getNowMicros())) {
       return;
     }
     probeAddresses(addresses);
     if (priority == null) {
       return; // The owner has ended during a probe.
     }
-    if (urgent) {
+    boolean races =
+        first
+            || (owner.isDial()
+                && roundCount % 2 == 1
+                && roundCount < RACING_ROUND_COUNT
+                && priority != DialPriority.LOW);
+    if (races && policy.allowsStreamRace(priority)) {
       streamTimer.runAt(policy.getStreamRaceMicros(roundMicros));
     }
     long nextRoundMicros = policy.computeNextRoundMicros(this, roundCount, roundMicros);
@@ -508,7 +524,7 @@ public final class ChannelSearch implements PacketListener {
 
   private void raceStreams() {
     for (Address address : addresses) {
-      if (!policy.hasWorkingDatagrams(address)
+      if ((owner.isDial() || !policy.hasWorkingDatagrams(address))
           && findLatest(
                   address,
                   attempt ->

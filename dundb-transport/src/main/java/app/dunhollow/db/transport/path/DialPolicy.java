@@ -41,6 +41,7 @@ public final class DialPolicy {
   /** The owner usually ends the other searches at the first answer, if those are still pending. */
   private static final long LOW_PRIORITY_START_GAP_MICROS = 25_000;
 
+  private static final int MAX_RACING_SEARCH_COUNT = 20;
   private static final int MAX_REMEMBERED_ADDRESSES = 1_024;
 
   private final Environment environment;
@@ -157,6 +158,12 @@ public final class DialPolicy {
     return workingProtocols.getOrDefault(address, latestProtocol);
   }
 
+  /** A large sweep of low-priority searches would open too many connections. */
+  synchronized boolean allowsStreamRace(DialPriority priority) {
+    return priority != DialPriority.LOW
+        || Collections.frequency(searches.values(), DialPriority.LOW) <= MAX_RACING_SEARCH_COUNT;
+  }
+
   /** Returns when a new search may open TCP connections beside its datagrams. */
   long getStreamRaceMicros(long nowMicros) {
     return Math.min(silentSinceMicros, nowMicros) + STREAM_DELAY_MICROS;
@@ -190,6 +197,10 @@ public final class DialPolicy {
       environment.scheduler().execute(relayCheck);
     }
     if (searches.get(search) != DialPriority.LOW) {
+      // Probes that leave together are answered together, so the owner can choose the best peer.
+      if (!mayBeCutOff && roundCount * ROUND_MICROS > RELAY_CHECK_MICROS) {
+        return (Math.floorDiv(nowMicros, ROUND_MICROS) + 1) * ROUND_MICROS;
+      }
       return (mayBeCutOff ? getTickStartMicros(nowMicros) : nowMicros) + ROUND_MICROS;
     }
     long sweepMicros =

@@ -174,6 +174,11 @@ final class Dial implements ChannelSearch.Owner {
   }
 
   @Override
+  public boolean isDial() {
+    return true;
+  }
+
+  @Override
   public void onRefusal(Address address, String reason) {
     for (PendingStream pending : streamsById.values()) {
       boolean allRefused =

@@ -28,10 +28,16 @@ final class Liveness {
   private static final long PING_INTERVAL_MICROS = 2_000_000;
 
   /**
-   * A suspicion takes two timeouts after the first unanswered ping. On a slow path that is most of
-   * the 10-second budget, so a session that has recently carried data pings more often there.
+   * A suspicion takes two timeouts after the first unanswered ping, which lets a session survive a
+   * new address. Above this round-trip time that is too much of the 10-second budget, so a session
+   * that has recently carried data pings often, and reports their silence as a stall.
    */
-  private static final long ACTIVE_PING_INTERVAL_MICROS = 1_000_000;
+  private static final long LONG_PATH_MICROS = 1_000_000;
+
+  private static final long ACTIVE_PING_INTERVAL_MICROS = 450_000;
+
+  /** Three lost pings in a row. */
+  private static final long STALL_MICROS = 1_450_000;
 
   private static final long ACTIVE_PERIOD_MICROS = 30_000_000;
 
@@ -61,6 +67,12 @@ final class Liveness {
   private long lastRequestMicros;
   private List<NetworkPath> activePaths = List.of();
   private long activeEndMicros = Long.MIN_VALUE;
+
+  /** Since when a packet is expected in every active ping interval, or {@link Long#MAX_VALUE}. */
+  private long frequentSinceMicros = Long.MAX_VALUE;
+
+  private long stallMicros = Long.MAX_VALUE;
+  private boolean stalled;
   private int retryCount;
   private boolean extended;
   private boolean expectsData;
@@ -80,6 +92,10 @@ final class Liveness {
     return state;
   }
 
+  boolean isStalled() {
+    return stalled;
+  }
+
   boolean isSuspected() {
     return state == State.SUSPECTED;
   }
@@ -93,6 +109,9 @@ final class Liveness {
     if (newest) {
       peerInBackground = packet.getBackground();
       expectsData = packet.getMore();
+      if (!initiator) {
+        expectFrequentPackets(packet.getPingsOften(), nowMicros);
+      }
     }
     if (acknowledges || !packet.getOverdue()) {
       lastHeardMicros = nowMicros;
@@ -103,6 +122,11 @@ final class Liveness {
   void stampPacket(Packet.Builder packet, boolean needsAnswer, long nowMicros) {
     packet.setBackground(isInBackground()).setOverdue(state != State.HEALTHY);
     recordData(packet.getSegmentsCount(), nowMicros);
+    if (initiator) {
+      // The flag ends before the pings do, because the packet that clears it may be lost.
+      packet.setPingsOften(pingsOftenAt(nowMicros + STALL_MICROS));
+      expectFrequentPackets(packet.getPingsOften(), nowMicros + rtt.getSmoothedMicros());
+    }
     if (needsAnswer) {
       if (announcedBackground && !packet.getBackground() && state == State.HEALTHY) {
         lastHeardMicros = nowMicros; // The silence so far was agreed.
@@ -131,6 +155,16 @@ final class Liveness {
 
   /** Updates the state. {@code ackOverdueMicros} is when the awaited acknowledgement is late. */
   void update(long ackOverdueMicros, PathSet paths, long nowMicros) {
+    // Over TCP, one lost ping holds back the later ones for a round trip.
+    long toleranceMicros =
+        paths.isReliable()
+            ? rtt.getTimeoutMicros() + 2 * ACTIVE_PING_INTERVAL_MICROS
+            : STALL_MICROS;
+    stallMicros =
+        frequentSinceMicros == Long.MAX_VALUE
+            ? Long.MAX_VALUE
+            : Math.max(frequentSinceMicros, lastHeardMicros) + toleranceMicros;
+    stalled = nowMicros >= stallMicros;
     // TCP delays an acknowledgement behind queued data, which is itself a sign of life.
     long lateMicros =
         paths.hasConnectionLeg()
@@ -191,24 +225,33 @@ final class Liveness {
     if (!initiator) {
       return Long.MAX_VALUE;
     }
-    boolean pingsOften =
-        lastRequestMicros < activeEndMicros
-            && !announcedBackground
-            && !expectsData
-            && rtt.getSmoothedMicros() > ACTIVE_PING_INTERVAL_MICROS;
     long pingMicros =
         isBackgroundAgreed()
             ? DialPolicy.getBackgroundKeepaliveMicros(lastRequestMicros)
-            : lastRequestMicros + (pingsOften ? ACTIVE_PING_INTERVAL_MICROS : PING_INTERVAL_MICROS);
+            : lastRequestMicros
+                + (pingsOftenAt(lastRequestMicros)
+                    ? ACTIVE_PING_INTERVAL_MICROS
+                    : PING_INTERVAL_MICROS);
     // Only the initiator can replace a path that fails in the middle of the peer's transfer.
     return expectsData && lastRequestMicros <= lastHeardMicros
         ? Math.min(pingMicros, lastHeardMicros + rtt.getTimeoutMicros())
         : pingMicros;
   }
 
-  /** Returns when the state changes unless a packet arrives. */
+  /** Returns when the state changes or a stall begins, unless a packet arrives. */
   long getStateEndMicros() {
-    return stateEndMicros;
+    return stalled ? stateEndMicros : Math.min(stateEndMicros, stallMicros);
+  }
+
+  private boolean pingsOftenAt(long micros) {
+    return micros < activeEndMicros
+        && !isInBackground()
+        && !expectsData
+        && rtt.getSmoothedMicros() > LONG_PATH_MICROS;
+  }
+
+  private void expectFrequentPackets(boolean expected, long startMicros) {
+    frequentSinceMicros = expected ? Math.min(frequentSinceMicros, startMicros) : Long.MAX_VALUE;
   }
 
   private void recordData(int segmentCount, long nowMicros) {

@@ -345,6 +345,7 @@ final class Session implements PathFinder.Listener {
     if (pathFinder != null) {
       pathFinder.setSearching(state != Liveness.State.HEALTHY);
     }
+    streams.setStalled(liveness.isStalled());
     streams.setSuspected(liveness.isSuspected());
     if (usable == liveness.isSuspected()) {
       usable = !usable;

@@ -37,6 +37,7 @@ public final class StreamMultiplexer implements SegmentSource {
   private long roundTripMicros;
   private boolean confirmed;
   private long outOfOrderBytes;
+  private boolean stalled;
   private boolean suspected;
 
   /**
@@ -121,6 +122,16 @@ public final class StreamMultiplexer implements SegmentSource {
   public void markConfirmed() {
     confirmed = true;
     streams.values().forEach(stream -> stream.notifyListener(StreamListener::onConfirmed));
+  }
+
+  public void setStalled(boolean newStalled) {
+    if (stalled != newStalled) {
+      stalled = newStalled;
+      streams
+          .values()
+          .forEach(
+              stream -> stream.notifyListener(listener -> listener.onStallChanged(newStalled)));
+    }
   }
 
   public void setSuspected(boolean newSuspected) {

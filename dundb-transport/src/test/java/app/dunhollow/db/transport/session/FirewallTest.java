@@ -2,6 +2,7 @@ package app.dunhollow.db.transport.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.core.net.DialPriority;
 import app.dunhollow.db.transport.packet.PacketChannel;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FirewallTest extends SlowLinkFixture {
@@ -34,6 +36,18 @@ class FirewallTest extends SlowLinkFixture {
     assertThat(dialCount).isLessThanOrEqualTo(1);
     assertThat(opened.isAnswered()).isTrue();
     assertThat(opened.closeReason).isNull();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NORMAL", "LOW"})
+  void dialTriesTcpPromptlyWhereUdpOnceWorked(DialPriority priority) {
+    connectClient().stream.close();
+    scheduler.advanceTime(20_000);
+    getLink(client, server).blockDatagramsAfter(0);
+
+    RecordedStream opened = client.open(server.transport.getEndpoint(), priority, () -> REPLY);
+
+    waitUntil(opened::isAnswered, 300 + 2 * ROUND_TRIP_MILLIS);
   }
 
   @Test
