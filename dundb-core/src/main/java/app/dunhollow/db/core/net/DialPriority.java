@@ -9,7 +9,7 @@ public enum DialPriority {
    * answer of 48 KB.
    */
   HIGH,
-  /** About one attempt a second. */
+  /** About one attempt a second. The first allows an answer of 14 KB. */
   NORMAL,
   /** Like {@link #NORMAL} for a few peers. Many such peers share one rate of attempts. */
   LOW

@@ -167,10 +167,20 @@ final class Dial implements ChannelSearch.Owner {
     long nowMicros = context.getNowMicros();
     boolean first =
         firstProbeMicros.putIfAbsent(channel, nowMicros) == null && search.isFirstRound();
-    boolean padded =
-        first && !channel.isSourceValidated() && getPriority().compareTo(DialPriority.NORMAL) < 0;
     writer.setParallel(search.expectsParallelConnections(channel));
-    writer.sendFlight(channel, createEarlyData(), padded);
+    writer.sendFlight(
+        channel,
+        createEarlyData(),
+        first && !channel.isSourceValidated() ? countPaddedPackets() : 0);
+  }
+
+  /** The first answer may be three times as large as these packets. */
+  private int countPaddedPackets() {
+    return switch (getPriority()) {
+      case BULK, HIGH -> 14; // 48 KB even if one packet is lost
+      case NORMAL -> 4; // The peer's frontier and a few commits
+      case LOW -> 2;
+    };
   }
 
   @Override

@@ -31,9 +31,6 @@ final class InitiationWriter {
   /** Leaves room for the Noise message, the nonce and the tags. */
   static final int MAX_EARLY_DATA_BYTES = MAX_PART_COUNT * PART_BYTES - 256;
 
-  /** Allows an answer of 48 KB even if one packet is lost. */
-  private static final int PADDED_PACKET_COUNT = 14;
-
   /** Allows an answer of one empty and one full-sized packet. */
   private static final int MIN_PART_BYTES = 430;
 
@@ -66,8 +63,10 @@ final class InitiationWriter {
     parallel = newParallel;
   }
 
-  /** A {@code padded} flight repeats its parts in full-sized packets. */
-  void sendFlight(PacketChannel channel, Segment newEarlyData, boolean padded) {
+  /**
+   * With a {@code paddedCount} above 0, the parts repeat in at least that many full-sized packets.
+   */
+  void sendFlight(PacketChannel channel, Segment newEarlyData, int paddedCount) {
     if (!newEarlyData.equals(earlyData)) {
       earlyData = newEarlyData;
       revision++;
@@ -80,10 +79,10 @@ final class InitiationWriter {
     }
     int partCount = (flight.size() + PART_BYTES - 1) / PART_BYTES;
     byte[][] packets = new byte[partCount][];
-    Arrays.setAll(packets, index -> createPacket(index, partCount, padded));
+    Arrays.setAll(packets, index -> createPacket(index, partCount, paddedCount > 0));
     // A short queue always drops the end of a flight, so attempts start at different parts.
     int firstIndex = partCount == 1 ? 0 : random.nextInt(partCount);
-    for (int count = 0; count < (padded ? PADDED_PACKET_COUNT : partCount); count++) {
+    for (int count = 0; count < Math.max(paddedCount, partCount); count++) {
       channel.sendPacket(packets[(firstIndex + count) % partCount]);
     }
   }

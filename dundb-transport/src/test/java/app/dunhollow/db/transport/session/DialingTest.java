@@ -16,6 +16,16 @@ class DialingTest extends SlowLinkFixture {
   private static final String RELAY = "relay+tcp://relay:1";
 
   @ParameterizedTest
+  @CsvSource({"NORMAL, 12000", "LOW, 5000"})
+  void firstAttemptAllowsASmallAnswerInOneRoundTrip(DialPriority priority, int byteCount) {
+    serve(generateBytes(byteCount));
+
+    RecordedStream opened = client.open(server.transport.getEndpoint(), priority, () -> REPLY);
+
+    waitUntil(() -> opened.receivedBytes == byteCount, ROUND_TRIP_MILLIS + 100);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "DATAGRAM, NORMAL, 1800",
     "DATAGRAM, BULK, 1800",

@@ -28,7 +28,7 @@ final class ModifiedInitiator {
             fixture.server.identity.getId(),
             fixture.random);
     RecordedChannel flight = new RecordedChannel(protocol);
-    writer.sendFlight(flight, Segment.newBuilder().addFrames(createOpenFrame(1)).build(), false);
+    writer.sendFlight(flight, Segment.newBuilder().addFrames(createOpenFrame(1)).build(), 0);
     flight.packets.forEach(this::sendBytes);
     ByteString response = PacketCodec.readResponse(channel.packets.get(0));
     codec =
