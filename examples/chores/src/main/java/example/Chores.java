@@ -1,5 +1,6 @@
 package example;
 
+import app.dunhollow.db.Transaction;
 import app.dunhollow.db.Device;
 import app.dunhollow.db.Group;
 import app.dunhollow.db.GroupState;
@@ -13,14 +14,27 @@ import java.util.Scanner;
 
 /** A shared list of chores in the terminal. */
 public final class Chores {
-  private static final String HELP = "Commands: add TITLE, done TITLE, invite, quit";
+  private static final String HELP = "Commands: add TITLE, done TITLE, find WORD, invite, quit";
+  private static final String MIGRATIONS_TABLE = "CREATE TABLE IF NOT EXISTS migrations (number INTEGER PRIMARY KEY)";
   private static final List<String> SCHEMA =
       List.of(
           """
           CREATE TABLE chores (
             id TEXT PRIMARY KEY DEFAULT (uuid()),
             title TEXT NOT NULL CHECK (title <> ''),
-            done INTEGER NOT NULL DEFAULT 0)""");
+            is_done INTEGER NOT NULL DEFAULT 0)""",
+          "CREATE VIRTUAL TABLE search USING fts5(title, content=chores)",
+          MIGRATIONS_TABLE);
+
+  /** The first release created its table with {@code ensureSchema}, and recorded no migration. */
+  private static final List<String> MIGRATIONS =
+      List.of(
+          """
+          CREATE TABLE IF NOT EXISTS chores (
+            id TEXT PRIMARY KEY DEFAULT (uuid()),
+            title TEXT NOT NULL CHECK (title <> ''),
+            done INTEGER NOT NULL DEFAULT 0)""",
+          "ALTER TABLE chores RENAME COLUMN done TO is_done");
 
   public static void main(String[] arguments) {
     if (arguments.length < 2) {
@@ -34,15 +48,26 @@ public final class Chores {
         System.err.println("Cannot write: " + status.state() + ", " + status.lastError());
         return;
       }
-      group.ensureSchema(SCHEMA);
-      group.watchQuery("SELECT title FROM chores WHERE NOT done ORDER BY title", Chores::printList);
+      group.runTransaction(Chores::runMigrations);
+ group.ensureSchema(SCHEMA);
+      group.watchQuery("SELECT title FROM chores WHERE NOT is_done ORDER BY title", result -> printTitles("To do", result));
       readCommands(group);
     }
   }
 
   private static Group openOwnGroup(Device device) {
     List<Group> groups = device.getGroups();
-    return groups.isEmpty() ? device.createGroup("Chores", SCHEMA) : groups.get(0);
+    return groups.isEmpty() ? device.createGroup("Chores", List.of()) : groups.get(0);
+  }
+
+  /** Several devices can run a migration at once, and older releases keep their column names. */
+  private static void runMigrations(Transaction transaction) {
+    transaction.execute(MIGRATIONS_TABLE);
+    for (int number = 0; number < MIGRATIONS.size(); number++) {
+      if (transaction.execute("INSERT OR IGNORE INTO migrations VALUES (?)", number).changedRowCount() > 0) {
+        transaction.execute(MIGRATIONS.get(number));
+      }
+    }
   }
 
   private static GroupStatus waitForJoin(Group group) {
@@ -60,8 +85,9 @@ public final class Chores {
       try {
         switch (words[0]) {
           case "add" -> group.execute("INSERT INTO chores (title) VALUES (?)", title);
-          case "done" -> group.execute("UPDATE chores SET done = 1 WHERE title = ?", title);
-          case "invite" -> System.out.println("Invitation: " + group.createInvitation().text());
+          case "done" -> group.execute("UPDATE chores SET is_done = 1 WHERE title = ?", title);
+          case "find" -> printMatches(group, title);
+ case "invite" -> System.out.println("Invitation: " + group.createInvitation().text());
           case "quit" -> {
             return;
           }
@@ -77,8 +103,14 @@ public final class Chores {
     System.out.println(status.state() + ", " + status.bytesReceived() + " bytes received");
   }
 
-  private static void printList(QueryResult result) {
+  private static void printMatches(Group group, String words) {
+    // The quotes keep the words from being read as FTS5 operators.
+    String prefixQuery = "\"" + words.replace("\"", "\"\"") + "\"*";
+    printTitles("Found", group.query("SELECT title FROM search(?) ORDER BY rank", prefixQuery));
+  }
+
+  private static void printTitles(String label, QueryResult result) {
     List<String> titles = result.rows().stream().map(row -> row.getString("title")).toList();
-    System.out.println("To do: " + (titles.isEmpty() ? "nothing" : String.join(", ", titles)));
+    System.out.println(label + ": " + (titles.isEmpty() ? "nothing" : String.join(", ", titles)));
   }
 }

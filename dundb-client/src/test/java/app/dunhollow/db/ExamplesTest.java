@@ -54,6 +54,10 @@ class ExamplesTest {
     sendLine(bob, "add Sweep");
 
     assertThat(readUntil(alice, "To do: Cook, ")).isEqualTo("Sweep");
+    sendLine(bob, "find \"coo");
+    assertThat(readUntil(bob, "Found: ")).isEqualTo("Cook");
+    sendLine(bob, "done Cook");
+    assertThat(readUntil(alice, "To do: ")).isEqualTo("Sweep");
   }
 
   private Process startProgram(String... arguments) throws IOException {
