@@ -86,6 +86,7 @@ public final class RocksDbEngine implements HostStorage {
   }
 
   private final Path directory;
+  private final NativeDirectory nativeDirectory;
   private final Deque<AbstractNativeReference> nativeResources = new ArrayDeque<>();
   private final RocksDB database;
   private final WriteOptions syncedWrite;
@@ -102,11 +103,14 @@ public final class RocksDbEngine implements HostStorage {
   public RocksDbEngine(Path directory) {
     this.directory = directory;
     loadNativeLibrary(directory);
+    nativeDirectory = new NativeDirectory(directory);
     syncedWrite = registerResource(new WriteOptions()).setSync(true);
     unsyncedWrite = registerResource(new WriteOptions());
     unloggedWrite = registerResource(new WriteOptions()).setDisableWAL(true);
     try {
-      database = registerResource(WalRecovery.openDatabase(createOptions(), directory));
+      database =
+          registerResource(
+              WalRecovery.openDatabase(createOptions(), directory, nativeDirectory.getName()));
       WalRecovery.verifySequence(database, directory);
       groupCount.set(scanRange(GROUP_PREFIX, DATA_PREFIX, (key, value) -> true));
     } catch (RocksDBException e) {
@@ -215,6 +219,7 @@ public final class RocksDbEngine implements HostStorage {
     while (!nativeResources.isEmpty()) {
       nativeResources.pop().close();
     }
+    nativeDirectory.close();
   }
 
   /**

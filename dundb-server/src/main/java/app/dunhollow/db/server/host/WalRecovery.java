@@ -27,12 +27,12 @@ final class WalRecovery {
 
   private WalRecovery() {}
 
-  static RocksDB openDatabase(Options options, Path directory)
+  static RocksDB openDatabase(Options options, Path directory, String nativeName)
       throws RocksDBException, IOException {
     try {
       // This mode ignores only an incomplete last record, which a crash can leave.
       options.setWalRecoveryMode(WALRecoveryMode.TolerateCorruptedTailRecords);
-      return RocksDB.open(options, directory.toString());
+      return RocksDB.open(options, nativeName);
     } catch (RocksDBException e) {
       if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.Corruption) {
         throw e;
@@ -40,7 +40,7 @@ final class WalRecovery {
       // First, because the second attempt deletes the evidence.
       reportLoss(directory, String.valueOf(e.getMessage()));
       options.setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery);
-      return RocksDB.open(options, directory.toString());
+      return RocksDB.open(options, nativeName);
     }
   }
 

@@ -2,6 +2,7 @@ package app.dunhollow.db.server.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
@@ -30,6 +31,22 @@ class RocksDbEngineTest {
 
   @TempDir Path directory;
   private final Random random = new Random(1);
+
+  @Test
+  void directoryNameCanHaveAnEmoji() {
+    assumeTrue(
+        System.getProperty("sun.jnu.encoding").equals("UTF-8"),
+        "The locale has no such file names");
+    SortedMap<ByteString, ByteString> changes = new TreeMap<>(Bytes.ORDER);
+    changes.put(ByteString.copyFromUtf8("key"), ByteString.copyFromUtf8("value"));
+    try (StorageEngine engine = new RocksDbEngine(directory.resolve("🏠"))) {
+      engine.getStore(createGroupId(0)).commit(changes);
+    }
+    try (StorageEngine engine = new RocksDbEngine(directory.resolve("🏠"))) {
+      assertThat(changes).containsValue(engine.getStore(createGroupId(0)).get(changes.firstKey()));
+    }
+    assertThat(directory.toFile().list()).containsExactly("🏠");
+  }
 
   @Test
   void eachGroupMatchesItsOwnMemoryStoreAcrossRestarts() {
