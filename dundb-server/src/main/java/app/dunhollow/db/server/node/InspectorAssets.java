@@ -27,7 +27,16 @@ final class InspectorAssets {
   InspectorAssets() {
     loadAsset("", "index.html", "text/html");
     loadAsset("inspector.css", "inspector.css", "text/css");
-    for (String script : List.of("inspector.js", "api.js", "dom.js", "group-view.js")) {
+    for (String script :
+        List.of(
+            "inspector.js",
+            "api.js",
+            "dom.js",
+            "group-view.js",
+            "sql-view.js",
+            "membership-view.js",
+            "conflict-view.js",
+            "values.js")) {
       loadAsset(script, script, "text/javascript");
     }
   }

@@ -58,13 +58,17 @@ abstract class ApiFixture {
   void startServer() {
     founder = Device.builder(directory.resolve("0")).listen("127.0.0.1:0").open();
     second = Device.builder(directory.resolve("1")).open();
-    server =
-        new ApiServer(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            new ApiToken(TOKEN),
-            Map.of("", founder, SECOND, second));
+    server = createServer();
     group = founder.createGroup("test", List.of(NOTES_TABLE));
     groupPath = "/v1/groups/" + group.getId();
+  }
+
+  ApiServer createServer() {
+    return new ApiServer(
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+        
+        new ApiToken(TOKEN),
+        Map.of("", founder, SECOND, second));
   }
 
   @AfterEach

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import app.dunhollow.db.Device;
+import app.dunhollow.db.Group;
+import app.dunhollow.db.GroupState;
+import app.dunhollow.db.InvitationOptions;
 import com.google.zxing.BinaryBitmap;
 import com.google.zxing.DecodeHintType;
 import com.google.zxing.RGBLuminanceSource;
@@ -12,6 +15,10 @@ import com.google.zxing.qrcode.QRCodeReader;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayInputStream;
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Base64;
@@ -155,6 +162,99 @@ class InspectorTest extends ApiFixture {
     waitForText("#result", "newer");
     browser.executeAsyncScript("deliver(); setTimeout(arguments[0])");
     assertThat(findVisible("#result").getText()).contains("newer");
+  }
+
+  @Test
+  void resultIsLiveAndPaged() {
+    group.execute(
+        "WITH n(i) AS (SELECT 1000 UNION ALL SELECT i + 1 FROM n LIMIT 150) INSERT INTO notes SELECT i, x'00ff' FROM n");
+    browser.get(server.getLocalUrl() + "/#token=" + TOKEN);
+    submitQuery("/* ' */ SELECT * FROM notes WHERE id <> '--' ORDER BY id DESC; -- all");
+    waitForText("#sql-summary", "rows 1–100 of 150");
+    findVisible("#next-page").click();
+    waitForText("#sql-summary", "rows 101–150 of 150");
+    waitForText("#result tbody tr", "1049 x'00ff' (2 B)");
+
+    group.execute("INSERT INTO notes VALUES ('1049a', CAST('hi' AS BLOB))");
+    waitForText("#result tbody tr", "1049a x'6869' (2 B, \"hi\")");
+    group.execute("DELETE FROM notes WHERE id > '1009'");
+    waitForText("#sql-summary", "rows 1–10 of 10");
+  }
+
+  @Test
+  void adminManagesMembersAndTheRemovedDeviceExplainsItsState() {
+    Group joined =
+        second.joinGroup(group.createInvitation(InvitationOptions.DEFAULT.withMaxUses(3)).text());
+    joined.whenWritable().join();
+    browser.get(server.getLocalUrl() + "/#token=" + TOKEN);
+    waitForText("#invitations", "Can read and write");
+    waitForText("#invitations", "1/3");
+    clickAndConfirm("#invitations button");
+    waitForText("#invitations", "revoked");
+    clickAndConfirm("#members tr:not(:has(button)) option");
+    waitForText("#member-error", "admin");
+    WebElement outdatedRow = findVisible("#members tr:has(button)");
+    clickAndConfirm("#members tr:has(button) option");
+    createWait().until(driver -> joined.getStatus().state() == GroupState.READ_ONLY);
+    createWait().until(ExpectedConditions.stalenessOf(outdatedRow));
+    clickAndConfirm("#members button");
+    createWait().until(driver -> group.getMembers().size() == 1);
+
+    browser.get(server.getLocalUrl() + SECOND + "/#token=" + TOKEN);
+    waitForText("#explanation", "was removed from the group");
+    group.delete();
+    browser.get(server.getLocalUrl() + "/#token=" + TOKEN);
+    waitForText("#explanation", "has deleted this group");
+    waitForText("#groups", "(deleted)");
+  }
+
+  @Test
+  void conflictShowsItsLostValuesUntilDismissed() {
+    Group joined = second.joinGroup(group.createInvitation().text());
+    joined.whenWritable().join();
+    group.runTransaction(
+        transaction -> {
+          transaction.execute("INSERT INTO notes VALUES ('a', x'01')");
+          joined.execute("INSERT INTO notes VALUES ('a', x'02')");
+        });
+    createWait().until(driver -> group.getConflicts().size() + joined.getConflicts().size() > 0);
+    boolean founderWon = group.getConflicts().isEmpty();
+    browser.get(server.getLocalUrl() + (founderWon ? SECOND : "") + "/#token=" + TOKEN);
+
+    waitForText("#conflicts", "A concurrent write replaced");
+    waitForText("#conflicts", "notes 'a' body = " + (founderWon ? "x'02'" : "x'01'"));
+    clickAndConfirm("#conflicts button");
+    waitForText("#conflicts", "None.");
+  }
+
+  @Test
+  void explainsAnUnreadableGroupAndAnUnresponsiveNode() throws IOException {
+    server.close();
+    founder.close();
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(directory.resolve("0/groups"), "*.db")) {
+      Files.writeString(files.iterator().next(), "x".repeat(8_192));
+    }
+    founder = Device.builder(directory.resolve("0")).open();
+    server = createServer();
+    browser.get(server.getLocalUrl() + "/#token=" + TOKEN);
+    waitForText("#groups", "(unreadable)");
+    findVisible("#unreadable-reason");
+
+    browser.executeScript(
+        """
+        const send = window.fetch;
+        const resumed = new Promise((resolve) => (window.resume = resolve));
+        window.fetch = (url, options) => resumed.then(() => send(url, options));
+        """);
+    WebElement notice = findVisible("#unresponsive");
+    browser.executeScript("resume()");
+    createWait().until(ExpectedConditions.invisibilityOf(notice));
+  }
+
+  private void clickAndConfirm(String selector) {
+    findVisible(selector).click();
+    createWait().until(ExpectedConditions.alertIsPresent()).accept();
   }
 
   private void submitQuery(String sql) {

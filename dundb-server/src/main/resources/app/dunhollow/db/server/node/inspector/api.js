@@ -31,7 +31,7 @@ export async function sendRequest(method, path, body) {
     headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
     body: JSON.stringify(body),
   });
-  const result = JSON.parse(await response.text(), preserveDigits);
+  const result = JSON.parse((await response.text()) || "null", preserveDigits);
   if (response.status === 401) {
     sessionStorage.removeItem(TOKEN_KEY);
     throw new Error("The node refused this token.");

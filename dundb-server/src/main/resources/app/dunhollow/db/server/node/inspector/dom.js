@@ -48,14 +48,25 @@ export function handleSubmit(formId, errorId, action) {
       event.preventDefault();
     }
   });
-  getElement(formId).addEventListener("submit", async (event) => {
+  getElement(formId).addEventListener("submit", (event) => {
     event.preventDefault();
-    getElement(errorId).textContent = "";
-    try {
-      await action(event);
-    } catch (error) {
-      getElement(errorId).textContent = error.message;
-      getElement(errorId).scrollIntoView({ block: "nearest" });
-    }
+    return runAction(errorId, () => action(event));
   });
+}
+
+/** Returns a button that runs `action` once the user has confirmed `question`. */
+export function createButton(label, errorId, question, action) {
+  const onclick = () => confirm(question) && runAction(errorId, action);
+  return createElement("button", { className: "secondary", onclick }, label);
+}
+
+/** Shows the failure of `action` in the element `errorId`. */
+export async function runAction(errorId, action) {
+  getElement(errorId).textContent = "";
+  try {
+    await action();
+  } catch (error) {
+    getElement(errorId).textContent = error.message;
+    getElement(errorId).scrollIntoView({ block: "nearest" });
+  }
 }

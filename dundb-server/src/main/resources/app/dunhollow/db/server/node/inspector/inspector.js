@@ -2,36 +2,56 @@
 
 import { hasToken, sendRequest, setToken } from "./api.js";
 import { createElement, createShortId, getElement, handleSubmit, renderIfChanged } from "./dom.js";
-import { showGroup } from "./group-view.js";
+import { selectGroupView, showGroup } from "./group-view.js";
 
 // Polling, because an event stream per tab would use up the browser's six connections per host.
 const REFRESH_INTERVAL_MILLIS = 500;
+const UNRESPONSIVE_NOTICE_MILLIS = 3000;
 
 let selectedGroupId = null;
 
 async function refreshGroups() {
-  const [device, { groups }] = await Promise.all([
+  const [device, listing] = await Promise.all([
     sendRequest("GET", "device"),
     sendRequest("GET", "groups"),
   ]);
+  const groups = [
+    ...listing.groups,
+    ...listing.unreadable_group_ids.map((id) => ({ group_id: id, state: "UNREADABLE" })),
+  ];
   const selected = groups.find((group) => group.group_id === selectedGroupId) ?? groups[0];
   selectedGroupId ??= selected?.group_id;
-  const entries = groups.map((group) => [group.group_id, group.name, group === selected]);
+  const entries = groups.map((group) => [group.group_id, getLabel(group), group === selected]);
   renderIfChanged("device-id", device.device_id, () => [createShortId(device.device_id)]);
   renderIfChanged("groups", entries, () =>
     entries.map(([id, name, ariaCurrent]) =>
-      createElement("button", { ariaCurrent, onclick: () => selectGroup(id) }, name || id),
+      createElement("button", { ariaCurrent, onclick: () => selectGroup(id) }, name),
     ),
   );
   getElement("device").hidden = false;
   getElement("no-groups").hidden = Boolean(selected);
-  getElement("group").hidden = !selected;
-  if (selected) {
+  const isUnreadable = selected?.state === "UNREADABLE";
+  getElement("unreadable").hidden = !isUnreadable;
+  getElement("group").hidden = !selected || isUnreadable;
+  selectGroupView(selected?.group_id ?? null);
+  if (isUnreadable) {
+    await sendRequest("GET", `groups/${selected.group_id}/status`).catch(({ message }) =>
+      renderIfChanged("unreadable-reason", message, () => [message]),
+    );
+  } else if (selected) {
     await showGroup(selected);
   }
 }
 
+function getLabel({ group_id: id, name, state, last_error: error }) {
+  const note = error?.code === "GROUP_DELETED" ? "deleted" : state.toLowerCase();
+  const hasNote = ["REJECTED", "REMOVED", "UNREADABLE"].includes(state);
+  return `${name || id.slice(0, 10)}${hasNote ? ` (${note})` : ""}`;
+}
+
 async function refreshPage() {
+  const notice = getElement("unresponsive");
+  const noticeTimer = setTimeout(() => (notice.hidden = false), UNRESPONSIVE_NOTICE_MILLIS);
   try {
     if (hasToken()) {
       await refreshGroups();
@@ -40,9 +60,12 @@ async function refreshPage() {
   } catch (error) {
     getElement("refresh-error").textContent = `Cannot load from the node: ${error.message}`;
   }
+  clearTimeout(noticeTimer);
+  notice.hidden = true;
   getElement("token-form").hidden = hasToken();
   if (!hasToken()) {
-    ["device", "no-groups", "group"].forEach((id) => (getElement(id).hidden = true));
+    selectGroupView(null);
+    ["device", "no-groups", "unreadable", "group"].forEach((id) => (getElement(id).hidden = true));
   }
 }
 

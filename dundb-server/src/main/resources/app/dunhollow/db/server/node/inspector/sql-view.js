@@ -1,0 +1,147 @@
+// The SQL panel: writes, and one live query whose result is read page by page.
+
+import { sendRequest } from "./api.js";
+import { createElement, createTable, getElement, handleSubmit, renderIfChanged } from "./dom.js";
+import { createCell } from "./values.js";
+
+const PAGE_ROW_COUNT = 100;
+const MIN_REFRESH_DELAY_MILLIS = 500;
+
+/** The delay between two runs of a query is at least this multiple of its duration. */
+const REFRESH_DELAY_FACTOR = 5;
+
+/** A comment, which is captured, or a quoted text, or one character other than a semicolon. */
+const TOKEN = /(--.*|\/\*[^]*?(?:\*\/|$))|'[^']*'|"[^"]*"|`[^`]*`|\[[^\]]*\]|[^\s;]/g;
+
+let groupId = null;
+
+/** The latest query or write. Only its response is shown. */
+let currentRequest = null;
+
+export function selectSqlGroup(newGroupId) {
+  groupId = newGroupId;
+  startRequest(null);
+}
+
+export function showTables(names) {
+  renderIfChanged("tables", names, () => names.map(createTableButton));
+}
+
+function createTableButton(name) {
+  const onclick = () => {
+    getElement("sql").value = `SELECT * FROM "${name.replaceAll('"', '""')}"`;
+    getElement("query").click();
+  };
+  return createElement("button", { onclick, title: name }, name);
+}
+
+function startRequest(request) {
+  currentRequest = request;
+  renderResult(null, request ? "Running…" : "");
+  getElement("sql-error").textContent = "";
+  return request;
+}
+
+function renderResult(result, summary) {
+  renderIfChanged("result", result, () =>
+    result ? [createTable(result.columns, result.rows.map((row) => row.map(createCell)))] : [],
+  );
+  renderIfChanged("sql-summary", summary, () => [summary]);
+  getElement("paging").hidden = true;
+}
+
+/** Returns `sql` without the comments and semicolons around it, so that it can be a subquery. */
+function trimStatement(sql) {
+  const tokens = [...sql.matchAll(TOKEN)].filter((match) => match[1] === undefined);
+  const last = tokens.at(-1);
+  return last ? sql.slice(tokens[0].index, last.index + last[0].length) : sql;
+}
+
+async function fetchPage({ path, sql, pageIndex }) {
+  const runQuery = (text) => sendRequest("POST", `${path}/query`, { sql: text });
+  const subquery = trimStatement(sql);
+  if (!/^(SELECT|VALUES|WITH)\b/i.test(subquery)) {
+    const result = await runQuery(sql);
+    return { result, offset: 0, rowCount: result.rows.length };
+  }
+  const [[rowCount]] = (await runQuery(`SELECT count(*) FROM (${subquery})`)).rows;
+  const lastPageIndex = Math.max(0, Math.ceil(rowCount / PAGE_ROW_COUNT) - 1);
+  const offset = Math.min(pageIndex, lastPageIndex) * PAGE_ROW_COUNT;
+  const pageSql = `SELECT * FROM (${subquery}) LIMIT ${PAGE_ROW_COUNT} OFFSET ${offset}`;
+  return { result: await runQuery(pageSql), offset, rowCount };
+}
+
+function renderPage(query, { result, offset, rowCount }) {
+  const end = offset + result.rows.length;
+  renderResult(result, end > offset ? `Showing rows ${offset + 1}–${end} of ${rowCount}` : "No rows");
+  query.pageIndex = offset / PAGE_ROW_COUNT;
+  getElement("paging").hidden = offset === 0 && end >= rowCount;
+  getElement("previous-page").disabled = offset === 0;
+  getElement("next-page").disabled = end >= rowCount;
+}
+
+/** Shows the latest result or failure of `query`, until another request replaces it. */
+async function watchQuery(query) {
+  let failure = "";
+  while (currentRequest === query) {
+    const startMillis = performance.now();
+    const page = await fetchPage(query).catch((error) => ({ error }));
+    if (currentRequest !== query) {
+      return;
+    }
+    if (page.error) {
+      renderResult(null, "");
+    } else {
+      renderPage(query, page);
+    }
+    if (failure || page.error) {
+      failure = page.error?.message ?? "";
+      getElement("sql-error").textContent = failure;
+    }
+    const delayMillis = REFRESH_DELAY_FACTOR * (performance.now() - startMillis);
+    do {
+      await new Promise((resolve) => setTimeout(resolve, MIN_REFRESH_DELAY_MILLIS + delayMillis));
+    } while (document.hidden);
+  }
+}
+
+async function executeWrite(write) {
+  getElement("execute").disabled = true;
+  try {
+    const body = { statements: [{ sql: write.sql }] };
+    const [result] = (await sendRequest("POST", `${write.path}/execute`, body)).results;
+    if (currentRequest === write) {
+      const rows = result.rows.slice(0, PAGE_ROW_COUNT);
+      const shown = rows.length ? `. Showing ${rows.length} of ${result.rows.length} rows` : "";
+      renderResult({ ...result, rows }, `Committed. Changed rows: ${result.changed_rows}${shown}`);
+    }
+  } catch (error) {
+    if (currentRequest !== write) {
+      throw new Error(`An earlier write failed: ${error.message}`);
+    }
+    renderResult(null, "");
+    throw error;
+  } finally {
+    getElement("execute").disabled = false;
+  }
+}
+
+function changePage(step) {
+  const pageIndex = Math.max(0, currentRequest.pageIndex + step);
+  currentRequest = { ...currentRequest, pageIndex };
+  getElement("result").scrollTop = 0;
+  return watchQuery(currentRequest);
+}
+
+handleSubmit("sql-form", "sql-error", (event) => {
+  const sql = getElement("sql").value;
+  const request = startRequest({ path: `groups/${groupId}`, sql, pageIndex: 0 });
+  return event.submitter.id === "execute" ? executeWrite(request) : watchQuery(request);
+});
+getElement("previous-page").addEventListener("click", () => changePage(-1));
+getElement("next-page").addEventListener("click", () => changePage(1));
+getElement("sql").addEventListener("keydown", (event) => {
+  if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
+    getElement("query").click();
+  }
+});
