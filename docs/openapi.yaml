@@ -779,4 +779,5 @@ components:
         code: {type: string}
         message: {type: string}
         retryable: {type: boolean}
+        statement_index: {type: integer}
         status: {$ref: '#/components/schemas/Status'}

@@ -49,7 +49,8 @@ public interface Device extends AutoCloseable {
   RecoverableGroup createRecoverableGroup(String name, List<String> schema);
 
   /**
-   * Founds a group that holds the tables, indexes, views and rows of a SQLite database.
+   * Founds a group that holds the tables, indexes, views and rows of a SQLite database, or of the
+   * output of sqlite3's {@code .dump}.
    *
    * @throws app.dunhollow.db.error.UnsupportedSchemaException lists every definition that cannot be
    *     replicated; no group was created

@@ -58,6 +58,14 @@ class ImportExportTest {
   }
 
   @Test
+  void importSkipsAndroidMetadata() {
+    Path source =
+        createDatabase("CREATE TABLE android_metadata (locale TEXT)", "CREATE TABLE notes (body)");
+    assertThat(devices.openDevice("founder").importGroup("Home", source).getTableNames())
+        .containsExactly("notes");
+  }
+
+  @Test
   void assignedKeysAndUniqueKeysSurviveImportAndExport() {
     Path source =
         createDatabase(

@@ -19,6 +19,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,6 +29,27 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 class UserCommandsTest {
+  private static final String DUMP =
+      """
+      PRAGMA foreign_keys=OFF;
+      BEGIN TRANSACTION;
+      CREATE TABLE android_metadata(locale);
+      INSERT INTO android_metadata VALUES('en');
+      CREATE TABLE notes(id integer primary key autoincrement, body text, saves);
+      INSERT INTO notes VALUES(7,replace('Äpfel;\\nBirnen','\\n',char(10)),0);
+      PRAGMA writable_schema=ON;
+      INSERT INTO sqlite_schema(type,name,tbl_name,rootpage,sql)VALUES('table','search','search',0,'CREATE VIRTUAL TABLE search using fts5(body,content=notes)');
+      CREATE TABLE IF NOT EXISTS 'search_data'(id INTEGER PRIMARY KEY, block BLOB);
+      INSERT INTO search_data VALUES(1,X'0102');
+      DELETE FROM sqlite_sequence;
+      INSERT INTO sqlite_sequence VALUES('notes',7);
+      CREATE TRIGGER saved after insert on notes begin
+        update notes set saves = saves + 1;
+      end;
+      PRAGMA writable_schema=OFF;
+      COMMIT;
+      """;
+
   @TempDir Path directory;
 
   @BeforeEach
@@ -56,6 +78,59 @@ class UserCommandsTest {
 
     assertThat(runOn("founder", "sql", "--json", "select * from chores").requireSuccess())
         .isEqualTo("{\"columns\":[\"id\",\"title\"],\"rows\":[[\"d\",\"a;b\"]]}");
+  }
+
+  @Test
+  void dumpLoadsByImportAndAsAScript() throws IOException {
+    String dump = Files.writeString(directory.resolve("dump.sql"), DUMP).toString();
+    runOn("importer", "import", dump).requireSuccess();
+    runOn("founder", "sql", "--file", dump).requireSuccess();
+
+    for (String device : List.of("importer", "founder")) {
+      assertThat(
+              runOn(
+                      device,
+                      "sql",
+                      "--json",
+                      "SELECT notes.* FROM notes JOIN search('äpfel') ON id = search.rowid")
+                  .requireSuccess())
+          .endsWith("[[7,\"Äpfel;\\nBirnen\",0]]}");
+      assertThat(runOn(device, "sql", ".tables").requireSuccess())
+          .doesNotContain("android", "search_");
+    }
+  }
+
+  @Test
+  void importRefusesATruncatedDumpAndNamesTheLineOfAnInvalidOne() throws IOException {
+    Map<String, String> messagesByEnd =
+        Map.of(
+            "", "lacks its COMMIT",
+            "ROLLBACK;", "line 17",
+            "ATTACH ':memory:' AS other;", "line 17",
+            "INSERT INTO notes VALUES(8,upper('a'),0);", "line 17: the INSERT has an expression",
+            "INSERT INTO notes VALUES(7,'',0);", "line 17: UNIQUE",
+            "CREATE TABLE t(a REAL PRIMARY KEY);\nINSERT INTO t VALUES(1);\nCOMMIT;", "line 17");
+    for (Map.Entry<String, String> entry : messagesByEnd.entrySet()) {
+      Path dump =
+          Files.writeString(directory.resolve("dump.sql"), DUMP.replace("COMMIT;", entry.getKey()));
+      runOn("importer", "import", dump.toString())
+          .assertFailure(ExitCode.INVALID_INPUT, entry.getValue());
+    }
+    assertThat(directory.resolve("importer/groups")).isEmptyDirectory();
+  }
+
+  @Test
+  void errorInAFileNamesItsLine() throws IOException {
+    String file =
+        Files.writeString(
+                directory.resolve("invalid.sql"),
+                "-- CREATE INDEX i ON t (b);\r\nCREATE TABLE t (\r\n  a);\r\n\r\nCREATE INDEX i ON t (b);\r\nCREATE TABLE u (a);")
+            .toString();
+    runOn("founder", "sql", "--file", file)
+        .assertFailure(ExitCode.INVALID_INPUT, "line 5: INVALID_SQL: no such column");
+    runOn("founder", "create", "Other", "--schema", file)
+        .assertFailure(ExitCode.INVALID_INPUT, "line 5: INVALID_SQL: no such column");
+    runOn("founder", "sql", "SELECT 1;\nSELECT b").assertFailure(ExitCode.INVALID_INPUT, "line 2");
   }
 
   @Test

@@ -9,6 +9,7 @@ public abstract class DunDbException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
   private final ErrorCode code;
+  private @Nullable Integer statementIndex;
 
   protected DunDbException(ErrorCode code, String message, @Nullable Throwable cause) {
     super(message, cause);
@@ -17,6 +18,17 @@ public abstract class DunDbException extends RuntimeException {
 
   public ErrorCode getCode() {
     return code;
+  }
+
+  /** Returns the position from 0 of the statement that failed in a batch or a schema, or null. */
+  public @Nullable Integer getStatementIndex() {
+    return statementIndex;
+  }
+
+  /** Sets the result of {@link #getStatementIndex}, and returns this exception. */
+  public DunDbException initStatementIndex(int index) {
+    statementIndex = index;
+    return this;
   }
 
   /** Returns whether nothing was changed and the same call can succeed later. */

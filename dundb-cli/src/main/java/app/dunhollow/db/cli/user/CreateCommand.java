@@ -1,6 +1,6 @@
 package app.dunhollow.db.cli.user;
 
-import app.dunhollow.db.SqlStatement;
+import app.dunhollow.db.ScriptStatement;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -33,21 +33,29 @@ public final class CreateCommand extends DeviceCommand {
 
   @Override
   void runCommand(DeviceSession session) throws IOException {
-    List<String> schema =
-        schemaFile == null ? List.of() : SqlStatement.splitScript(SqlRunner.readScript(schemaFile));
+    List<ScriptStatement> schema =
+        schemaFile == null
+            ? List.of()
+            : ScriptStatement.parseScript(SqlRunner.readScript(schemaFile));
     // The creation is one transaction anyway, so a dump's BEGIN and COMMIT are redundant.
-    List<String> definitions =
+    List<ScriptStatement> definitions =
         schema.stream()
             .filter(
-                sql ->
+                statement ->
                     !Set.of(StatementType.BEGIN, StatementType.COMMIT)
-                        .contains(StatementType.classify(sql)))
+                        .contains(StatementType.classify(statement)))
             .toList();
-    JsonNode status =
-        session.sendRequest(
-            "POST",
-            "/v1/groups",
-            Map.of("name", name, "schema", definitions, "recoverable", recoverable));
+    List<String> texts = definitions.stream().map(ScriptStatement::sql).toList();
+    JsonNode status;
+    try {
+      status =
+          session.sendRequest(
+              "POST",
+              "/v1/groups",
+              Map.of("name", name, "schema", texts, "recoverable", recoverable));
+    } catch (ApiException e) {
+      throw e.withLineNumber(definitions);
+    }
     String groupId = status.path("group_id").asText();
     printResult(
         status, recoverable ? groupId + "\n" + status.path("recovery_key").asText() : groupId);

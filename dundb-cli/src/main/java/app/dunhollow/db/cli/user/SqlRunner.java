@@ -1,5 +1,6 @@
 package app.dunhollow.db.cli.user;
 
+import app.dunhollow.db.ScriptStatement;
 import app.dunhollow.db.SqlStatement;
 import app.dunhollow.db.error.ErrorCode;
 import app.dunhollow.db.error.InvalidSqlException;
@@ -24,7 +25,7 @@ final class SqlRunner {
   private final DeviceSession session;
   private final String groupId;
   private final ResultPrinter printer;
-  private @Nullable List<String> openTransaction;
+  private @Nullable List<ScriptStatement> openTransaction;
   private boolean committed;
 
   SqlRunner(DeviceSession session, String groupId, ResultPrinter printer) {
@@ -52,7 +53,7 @@ final class SqlRunner {
 
   /** Runs {@code script}, as one transaction unless it has its own transaction statements. */
   void runScript(String script) throws IOException {
-    List<String> statements = SqlStatement.splitScript(script);
+    List<ScriptStatement> statements = ScriptStatement.parseScript(script);
     List<StatementType> types = statements.stream().map(StatementType::classify).toList();
     boolean controlsTransactions =
         !Collections.disjoint(
@@ -77,50 +78,60 @@ final class SqlRunner {
     }
   }
 
-  private void runStatement(String sql, StatementType type) throws IOException {
-    List<String> transaction = openTransaction;
+  private void runStatement(ScriptStatement statement, StatementType type) throws IOException {
+    List<ScriptStatement> transaction = openTransaction;
     if (type == StatementType.BEGIN) {
       if (transaction != null) {
-        throw new InvalidSqlException("BEGIN inside a transaction");
+        throw new InvalidSqlException(
+            "line " + statement.lineNumber() + ": BEGIN inside a transaction");
       }
       openTransaction = new ArrayList<>();
     } else if (type == StatementType.COMMIT || type == StatementType.ROLLBACK) {
       if (transaction == null) {
-        throw new InvalidSqlException(type + " without BEGIN");
+        throw new InvalidSqlException(
+            "line " + statement.lineNumber() + ": " + type + " without BEGIN");
       }
       openTransaction = null;
       if (type == StatementType.COMMIT && !transaction.isEmpty()) {
         executeTransaction(transaction);
       }
     } else if (transaction != null) {
-      transaction.add(sql);
+      transaction.add(statement);
     } else if (type == StatementType.WRITE) {
-      executeTransaction(List.of(sql));
+      executeTransaction(List.of(statement));
     } else {
-      runQuery(sql, type);
+      runQuery(statement, type);
     }
   }
 
-  private void runQuery(String sql, StatementType type) throws IOException {
+  private void runQuery(ScriptStatement statement, StatementType type) throws IOException {
     InputStream result;
     try {
       result =
           session.openResponse(
-              "POST", ApiClient.getGroupPath(groupId, "query"), Map.of("sql", sql));
+              "POST", ApiClient.getGroupPath(groupId, "query"), Map.of("sql", statement.sql()));
     } catch (ApiException e) {
       if (type == StatementType.QUERY || !e.hasCode(ErrorCode.INVALID_SQL)) {
-        throw e;
+        throw e.withLineNumber(List.of(statement));
       }
-      executeTransaction(List.of(sql));
+      executeTransaction(List.of(statement));
       return;
     }
     printer.printResponse(result);
   }
 
-  private void executeTransaction(List<String> statements) throws IOException {
-    Object body = Map.of("statements", statements.stream().map(sql -> Map.of("sql", sql)).toList());
-    InputStream acknowledgement =
-        session.openResponse("POST", ApiClient.getGroupPath(groupId, "execute"), body);
+  private void executeTransaction(List<ScriptStatement> statements) throws IOException {
+    Object body =
+        Map.of(
+            "statements",
+            statements.stream().map(statement -> Map.of("sql", statement.sql())).toList());
+    InputStream acknowledgement;
+    try {
+      acknowledgement =
+          session.openResponse("POST", ApiClient.getGroupPath(groupId, "execute"), body);
+    } catch (ApiException e) {
+      throw e.withLineNumber(statements);
+    }
     committed = true;
     printer.printResponse(acknowledgement);
   }

@@ -1,6 +1,6 @@
 package app.dunhollow.db.cli.user;
 
-import app.dunhollow.db.SqlStatement;
+import app.dunhollow.db.ScriptStatement;
 import app.dunhollow.db.error.InvalidSqlException;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -18,9 +18,8 @@ enum StatementType {
 
   private static final Pattern FIRST_KEYWORD = Pattern.compile("\\w+");
 
-  /** {@code sql} is from {@link SqlStatement#splitScript}, so no comment precedes its keyword. */
-  static StatementType classify(String sql) {
-    Matcher matcher = FIRST_KEYWORD.matcher(sql);
+  static StatementType classify(ScriptStatement statement) {
+    Matcher matcher = FIRST_KEYWORD.matcher(statement.sql());
     return switch (matcher.lookingAt() ? matcher.group().toUpperCase(Locale.ROOT) : "") {
       case "SELECT", "VALUES", "EXPLAIN" -> QUERY;
       case "WITH" -> COMMON_TABLE_EXPRESSION;
@@ -29,7 +28,9 @@ enum StatementType {
       case "ROLLBACK" -> ROLLBACK;
       case "SAVEPOINT", "RELEASE" ->
           throw new InvalidSqlException(
-              "Savepoints are not supported; use BEGIN, COMMIT and ROLLBACK");
+              "line "
+                  + statement.lineNumber()
+                  + ": Savepoints are not supported; use BEGIN, COMMIT and ROLLBACK");
       default -> WRITE;
     };
   }

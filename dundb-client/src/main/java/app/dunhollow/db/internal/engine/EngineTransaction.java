@@ -3,6 +3,7 @@ package app.dunhollow.db.internal.engine;
 import app.dunhollow.db.QueryResult;
 import app.dunhollow.db.SqlStatement;
 import app.dunhollow.db.Transaction;
+import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.PermissionDeniedException;
 import app.dunhollow.db.error.StorageException;
@@ -86,12 +87,16 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
     checkNotEnded();
     results = new ArrayList<>(statements.size());
     for (SqlStatement statement : statements) {
-      results.add(
-          GroupReader.toQueryResult(
-              transaction.execute(
-                  database.parseStatement(statement.sql(), statement.parameters()),
-                  statement.parameters(),
-                  memory)));
+      try {
+        results.add(
+            GroupReader.toQueryResult(
+                transaction.execute(
+                    database.parseStatement(statement.sql(), statement.parameters()),
+                    statement.parameters(),
+                    memory)));
+      } catch (DunDbException e) {
+        throw e.initStatementIndex(results.size());
+      }
     }
     hasLargeResults = memory.isLarge();
     return results;

@@ -3,7 +3,6 @@ package app.dunhollow.db.internal.transfer;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.error.InvalidRequestException;
-import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.error.UnsupportedSchemaException;
 import app.dunhollow.db.internal.engine.EngineTransaction;
 import app.dunhollow.db.internal.engine.GroupEngine;
@@ -12,9 +11,13 @@ import app.dunhollow.db.tables.row.Values;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Definition;
 import app.dunhollow.db.tables.schema.SchemaStatement;
+import app.dunhollow.db.tables.sql.DumpFilter;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.storage.RowCursor;
 import app.dunhollow.db.tables.storage.SqlConnection;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,7 +28,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Copies a plain SQLite database into a new group, from one consistent state. */
+/** Copies a plain SQLite database or its dump into a new group, from one consistent state. */
 public final class DatabaseImporter implements AutoCloseable {
   /**
    * Counts every value as at least this size, which also bounds the rows and values of a commit.
@@ -38,30 +41,62 @@ public final class DatabaseImporter implements AutoCloseable {
   private static final int COMMIT_DEFINITION_COUNT = 100;
 
   private static final String SELECT_DEFINITIONS =
-      "SELECT type, name, sql FROM sqlite_master"
-          + " WHERE sql NOTNULL AND name NOT GLOB 'sqlite_*'"
+      "SELECT tbl_name, type || ' ' || name, sql FROM sqlite_master"
+          + " WHERE sql NOTNULL "
           + " AND name NOT IN (SELECT name FROM pragma_table_list WHERE type = 'shadow') ORDER BY type <> 'table', rowid";
 
   private final SqlConnection source;
-  private final List<List<Object>> definitions;
 
-  /** Opens {@code file} read-only; throws {@link InvalidRequestException} if it is no database. */
+  /** The CREATE statements, each by the description that an error gives for it. */
+  private final Map<String, String> definitions;
+
+  /**
+   * Opens {@code file} read-only; throws {@link InvalidRequestException} if it is neither a
+   * database nor a dump.
+   */
   public DatabaseImporter(Path file, Environment environment) {
-    if (Files.notExists(file)) {
-      throw new InvalidRequestException("Cannot import " + file + ": the file does not exist");
+    if (!Files.isRegularFile(file)) {
+      throw new InvalidRequestException(
+          "Cannot import " + file + ": the file does not exist, or is a directory or a pipe");
     }
     SqlConnection connection = null;
     try {
-      connection = new SqlConnection(file, true, environment);
-      connection.execute("BEGIN");
-      definitions = connection.queryRows(SELECT_DEFINITIONS);
-    } catch (StorageException e) {
+      boolean isDump = isDump(file);
+      connection =
+          isDump
+              ? SqlConnection.openTemporary(environment)
+              : new SqlConnection(file, true, environment);
+      definitions =
+          isDump ? new DumpLoader(connection).loadFile(file) : readDefinitions(connection);
+    } catch (DunDbException | IOException e) {
       if (connection != null) {
         connection.close();
       }
       throw new InvalidRequestException("Cannot import " + file + ": " + e.getMessage(), e);
     }
     source = connection;
+  }
+
+  private static boolean isDump(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      for (byte expected : ByteString.copyFromUtf8("SQLite format 3")) {
+        if (input.read() != expected) {
+          return Files.size(file) > 0;
+        }
+      }
+      return false;
+    }
+  }
+
+  private static Map<String, String> readDefinitions(SqlConnection database) {
+    database.execute("BEGIN");
+    Map<String, String> definitions = new LinkedHashMap<>();
+    for (List<Object> row : database.queryRows(SELECT_DEFINITIONS)) {
+      if (!DumpFilter.isSystemTable((String) row.get(0))) {
+        definitions.put((String) row.get(1), (String) row.get(2));
+      }
+    }
+    return definitions;
   }
 
   /**
@@ -75,15 +110,15 @@ public final class DatabaseImporter implements AutoCloseable {
     }
     List<String> schema = new ArrayList<>();
     List<String> problems = new ArrayList<>();
-    for (List<Object> definition : definitions) {
+    for (Map.Entry<String, String> definition : definitions.entrySet()) {
       try {
-        Definition parsed = SchemaStatement.parseMergedDefinition((String) definition.get(2));
+        Definition parsed = SchemaStatement.parseMergedDefinition(definition.getValue());
         for (Definition part :
             parsed instanceof Definition.Table table ? table.splitIntoParts() : List.of(parsed)) {
           schema.add(SchemaStatement.parseDefinition(part.toSql()).toSql());
         }
       } catch (DunDbException e) {
-        problems.add(definition.get(0) + " " + definition.get(1) + ": " + e.getMessage());
+        problems.add(definition.getKey() + ": " + e.getMessage());
       }
     }
     if (!problems.isEmpty()) {

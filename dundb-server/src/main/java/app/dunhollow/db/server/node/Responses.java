@@ -19,7 +19,8 @@ final class Responses {
       String code,
       String message,
       boolean retryable,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable NamedStatus status) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable NamedStatus status,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer statementIndex) {}
 
   private Responses() {}
 
@@ -35,7 +36,8 @@ final class Responses {
     String message =
         "Expected the header \"Authorization: Bearer TOKEN\", with the value of DUNDB_API_TOKEN or of the file api-token in the data directory";
     return createJson(
-            HttpResponseStatus.UNAUTHORIZED, new ErrorBody("UNAUTHENTICATED", message, false, null))
+            HttpResponseStatus.UNAUTHORIZED,
+            new ErrorBody("UNAUTHENTICATED", message, false, null, null))
         .setHeader("WWW-Authenticate", "Bearer");
   }
 
@@ -53,11 +55,15 @@ final class Responses {
   static ErrorBody createErrorBody(Throwable failure, @Nullable NamedStatus groupStatus) {
     if (failure instanceof DunDbException known) {
       return new ErrorBody(
-          known.getCode().name(), known.getMessage(), known.isRetryable(), groupStatus);
+          known.getCode().name(),
+          known.getMessage(),
+          known.isRetryable(),
+          groupStatus,
+          known.getStatementIndex());
     }
     LOG.error("An HTTP request failed", failure);
     return new ErrorBody(
-        "INTERNAL_ERROR", "Internal error; the node's log has the cause", false, null);
+        "INTERNAL_ERROR", "Internal error; the node's log has the cause", false, null, null);
   }
 
   private static HttpResponseStatus getHttpStatus(ErrorCode code) {

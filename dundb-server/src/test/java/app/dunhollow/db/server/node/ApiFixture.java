@@ -66,7 +66,6 @@ abstract class ApiFixture {
   ApiServer createServer() {
     return new ApiServer(
         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-        
         new ApiToken(TOKEN),
         Map.of("", founder, SECOND, second));
   }

@@ -173,6 +173,10 @@ public final class LocalTransaction {
 
   public void ensureSchema(List<String> statements, SchemaScope scope) {
     checkStatementCount(statements);
+    savepoints.runLocatingFailure(statements, part -> declareSchema(part, scope));
+  }
+
+  private void declareSchema(List<String> statements, SchemaScope scope) {
     List<Definition> definitions = new ArrayList<>();
     LocalSchemaEditor localEditor = new LocalSchemaEditor(store);
     List<Definition> localDefinitions = localEditor.splitSchema(statements, definitions::add);

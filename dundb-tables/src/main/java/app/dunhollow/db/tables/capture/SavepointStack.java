@@ -1,10 +1,13 @@
 package app.dunhollow.db.tables.capture;
 
+import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.storage.TableStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The savepoints that an application has set in one transaction. */
@@ -42,6 +45,45 @@ public final class SavepointStack {
   /** Ends the savepoint {@code handle} and all later ones, and keeps their changes. */
   public void releaseSavepoint(Object handle) {
     releaseFrom(findIndex(handle));
+  }
+
+  /**
+   * Runs the atomic {@code action}. Its failure gets the index of the statement that ends the
+   * shortest prefix of {@code statements} with the same failure.
+   */
+  void runLocatingFailure(List<String> statements, Consumer<List<String>> action) {
+    try {
+      action.accept(statements);
+    } catch (DunDbException e) {
+      if (e instanceof StorageException
+          || statements.isEmpty()
+          || store.getConnection().isAborted()) {
+        throw e;
+      }
+      int low = 0;
+      for (int high = statements.size() - 1; low < high; ) {
+        int middle = (low + high) / 2;
+        if (failsWith(e.getMessage(), () -> action.accept(statements.subList(0, middle + 1)))) {
+          high = middle;
+        } else {
+          low = middle + 1;
+        }
+      }
+      throw e.initStatementIndex(low);
+    }
+  }
+
+  private boolean failsWith(String message, Runnable trial) {
+    addSavepoint(trial);
+    try {
+      trial.run();
+      return false;
+    } catch (DunDbException e) {
+      return e.getMessage().equals(message);
+    } finally {
+      rollBackTo(trial);
+      releaseSavepoint(trial);
+    }
   }
 
   void releaseAll() {

@@ -1,5 +1,6 @@
 package app.dunhollow.db.tables.guard;
 
+import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.error.LimitExceededException;
@@ -10,7 +11,6 @@ import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.schema.Definition;
 import app.dunhollow.db.tables.schema.GeneratedColumn;
-import app.dunhollow.db.tables.schema.Generator;
 import app.dunhollow.db.tables.schema.TableConstraint;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
@@ -111,13 +111,18 @@ public final class SqlGuard {
   }
 
   /**
-   * Throws {@link InvalidSqlException} for a {@code generator} that would fail every statement on
-   * its table. The result depends on no other definition, so all devices agree.
+   * Throws {@link InvalidSqlException} for an unsafe expression {@code sql}. The result depends on
+   * no definition, so all devices agree.
    */
-  public static void checkGenerator(GroupId groupId, Generator generator) {
+  public static void checkIsolatedExpression(String sql) {
     try {
-      new SqlGuard(new Catalog(groupId, List.of(), Set.of(), id -> false))
-          .checkExpression(generator.sql());
+      new SqlGuard(
+              new Catalog(
+                  new GroupId(Hashes.computeHash("dundb/no-group/1")),
+                  List.of(),
+                  Set.of(),
+                  id -> false))
+          .checkExpression(sql);
     } catch (LimitExceededException e) {
       throw new InvalidSqlException(e.getMessage(), e);
     }

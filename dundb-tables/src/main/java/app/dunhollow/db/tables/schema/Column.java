@@ -152,6 +152,20 @@ public record Column(
         generator);
   }
 
+  public Column withoutConstraints() {
+    return new Column(
+        name,
+        id,
+        type,
+        affinity,
+        collation,
+        defaultSql,
+        constantDefault,
+        false,
+        List.of(),
+        generator);
+  }
+
   Column withGenerator(Generator newGenerator) {
     return new Column(
         name,

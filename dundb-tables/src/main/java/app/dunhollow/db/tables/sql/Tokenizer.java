@@ -3,6 +3,7 @@ package app.dunhollow.db.tables.sql;
 import app.dunhollow.db.error.InvalidSqlException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Splits SQL at the same quotes and comments as SQLite does. The driver has no authorizer, so every
@@ -24,6 +25,14 @@ public final class Tokenizer {
    */
   public static List<String> splitScript(String script) {
     List<String> statements = new ArrayList<>();
+    splitScript(script, (sql, lineNumber) -> statements.add(sql));
+    return statements;
+  }
+
+  /** Passes each part to {@code visitor}, with the number of its first line. */
+  public static void splitScript(String script, ObjIntConsumer<String> visitor) {
+    int lineNumber = 1;
+    int countedEnd = 0;
     Tokenizer tokenizer = new Tokenizer(script);
     StatementBoundary boundary = new StatementBoundary();
     for (Token token = tokenizer.readToken();
@@ -36,11 +45,13 @@ public final class Tokenizer {
           token = tokenizer.readToken()) {
         end = token.end();
       }
+      for (; countedEnd < start; countedEnd++) {
+        lineNumber += script.charAt(countedEnd) == '\n' ? 1 : 0;
+      }
       if (end > start) {
-        statements.add(script.substring(start, end));
+        visitor.accept(script.substring(start, end), lineNumber);
       }
     }
-    return statements;
   }
 
   /** Returns whether the last token of {@code script} ends a statement. */

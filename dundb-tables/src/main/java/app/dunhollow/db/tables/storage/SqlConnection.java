@@ -130,6 +130,11 @@ public final class SqlConnection implements AutoCloseable {
     return new SqlConnection(file.toUri() + "?immutable=1", true, environment, DamageListener.NONE);
   }
 
+  /** Opens an empty database, whose file SQLite deletes at the close. */
+  public static SqlConnection openTemporary(Environment environment) {
+    return new SqlConnection("file:", false, environment, DamageListener.NONE);
+  }
+
   /** Tells the listener that the file is damaged, and returns the exception to throw. */
   public StorageException reportDamage(String message, @Nullable Throwable cause) {
     return reportIfDamage(

@@ -172,7 +172,7 @@ public final class TableStore {
           SqlGuard.checkNesting(column.name(), column.toSql());
           String inputsSql = "";
           if (column.generator() != null) {
-            SqlGuard.checkGenerator(groupId, column.generator());
+            SqlGuard.checkIsolatedExpression(column.generator().sql());
             inputsSql =
                 ", _dundb_ordinary"
                     + Names.joinSql(
