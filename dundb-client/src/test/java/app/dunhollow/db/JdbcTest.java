@@ -42,6 +42,24 @@ class JdbcTest {
   @RegisterExtension final TestDevices devices = new TestDevices(() -> directory);
 
   @Test
+  void everyMetadataMethodAnswers() throws Exception {
+    Map<Class<?>, Object> arguments =
+        Map.of(int.class, 0, boolean.class, false, String.class, "chores");
+    try (Connection connection = devices.foundGroup().getDataSource().getConnection()) {
+      DatabaseMetaData metadata = connection.getMetaData();
+      assertThat(DatabaseMetaData.class.getDeclaredMethods())
+          .allSatisfy(
+              method ->
+                  method.invoke(
+                      metadata,
+                      Arrays.stream(method.getParameterTypes()).map(arguments::get).toArray()));
+      ResultSet key = metadata.getBestRowIdentifier(null, null, "chores", 0, false);
+      assertThat(key.next()).isTrue();
+      assertThat(key.getString("COLUMN_NAME")).isEqualTo("id");
+    }
+  }
+
+  @Test
   void jdbiTransactionsAndBatchesReplicate() throws Exception {
     Group founder = devices.foundGroup();
     Jdbi jdbi =

@@ -44,11 +44,18 @@ class SearchIndexTest extends TwoDeviceFixture {
         CHORES,
         INDEX,
         "CREATE TRIGGER copied AFTER INSERT ON chores BEGIN UPDATE chores SET points = 2; INSERT INTO search (rowid, id, title) VALUES (NEW.rowid, NEW.id, NEW.title); END",
-        INSERT);
+        INSERT,
+        "INSERT INTO search (search) VALUES ('rebuild')",
+        "INSERT INTO search (id, title) SELECT id, title FROM chores");
 
     assertSyncedRows(QUERY, "[[a]]");
     for (String sql :
-        List.of("DELETE FROM search", "DELETE FROM search_data", "SELECT rowid FROM search")) {
+        List.of(
+            "DELETE FROM search",
+            "INSERT INTO search (search) VALUES ('delete-all')",
+            "INSERT INTO search VALUES ('b', 'rebuild')",
+            "DELETE FROM search_data",
+            "SELECT rowid FROM search")) {
       assertThatThrownBy(() -> first.execute(sql)).isInstanceOf(InvalidSqlException.class);
     }
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import app.dunhollow.db.error.DunDbException;
+import app.dunhollow.db.tables.schema.Definition;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.sql.Tokenizer;
 import java.util.List;
@@ -64,6 +65,9 @@ class SqlRefusalTest extends TwoDeviceFixture {
           INSERT INTO '_dundb_store' VALUES (1, 2)                  | no such table
           SELECT * FROM [_DUNDB_store]                              | reserved
           SELECT * FROM chores, /* ' */ ('_dundb_store')            | reserved
+          SELECT * FROM chores JOIN (chores, ('_dundb_store'))      | reserved
+          SELECT * FROM chores JOIN chores ON (SELECT 1 WHERE 1), '_dundb_store' | reserved
+          CREATE TABLE t (n INT COUNTER DEFAULT 0)                  | INTEGER COUNTER
           SELECT (1, 2) IN '_dundb_store'                           | reserved
           SELECT 1 IN (SELECT 1 FROM chores, '_dundb_store')        | reserved
           SELECT 1 IN (SELECT 1 FROM ('_dundb_store'))              | reserved
@@ -96,6 +100,10 @@ class SqlRefusalTest extends TwoDeviceFixture {
   @Test
   void reservedNameIsTextInAValueList() {
     first.execute(CHORES, "INSERT INTO chores VALUES ('a', 'sqlite_sequence', 1)");
+    first.execute(
+        "CREATE VIEW v AS SELECT id FROM chores WHERE instr(title, 'sqlite_') UNION SELECT ('dbstat')");
+    assertThat(first.database.getCatalog().findDefinition("v")).matches(Definition::isExtended);
+    assertSyncedRows("SELECT * FROM v", "[[a], [dbstat]]");
     assertThat(
             first.query("SELECT id FROM chores WHERE title NOT IN ('sqlite_sequence', 'dbstat')"))
         .isEqualTo("[]");

@@ -15,7 +15,8 @@ final class Capabilities {
           """
       allTablesAreSelectable isCatalogAtStart nullPlusNonNullIsNull nullsAreSortedLow
       storesMixedCaseIdentifiers storesMixedCaseQuotedIdentifiers usesLocalFiles
-      generatedKeyAlwaysReturned supportsAlterTableWithAddColumn supportsANSI92EntryLevelSQL
+      generatedKeyAlwaysReturned supportsAlterTableWithAddColumn
+      supportsAlterTableWithDropColumn supportsANSI92EntryLevelSQL
       supportsBatchUpdates supportsColumnAliasing supportsCoreSQLGrammar
       supportsCorrelatedSubqueries supportsDataDefinitionAndDataManipulationTransactions
       supportsExpressionsInOrderBy supportsFullOuterJoins supportsGetGeneratedKeys
@@ -68,6 +69,7 @@ final class Capabilities {
       case "getSQLStateType" -> DatabaseMetaData.sqlStateSQL;
       case "getRowIdLifetime" -> RowIdLifetime.ROWID_UNSUPPORTED;
       // For a limit, JDBC defines 0 as unknown.
+      case "getMaxLogicalLobSize" -> 0L;
       default -> name.startsWith("getMax") ? (Object) 0 : findEmptyResult(name);
     };
   }
@@ -80,6 +82,16 @@ final class Capabilities {
           case "getSchemas" -> "TABLE_SCHEM TABLE_CATALOG";
           case "getProcedures" ->
               "PROCEDURE_CAT PROCEDURE_SCHEM PROCEDURE_NAME RESERVED1 RESERVED2 RESERVED3 REMARKS PROCEDURE_TYPE SPECIFIC_NAME";
+          case "getProcedureColumns" ->
+              "PROCEDURE_CAT PROCEDURE_SCHEM PROCEDURE_NAME COLUMN_NAME COLUMN_TYPE DATA_TYPE TYPE_NAME PRECISION LENGTH SCALE RADIX NULLABLE REMARKS COLUMN_DEF SQL_DATA_TYPE SQL_DATETIME_SUB CHAR_OCTET_LENGTH ORDINAL_POSITION IS_NULLABLE SPECIFIC_NAME";
+          case "getFunctions" ->
+              "FUNCTION_CAT FUNCTION_SCHEM FUNCTION_NAME REMARKS FUNCTION_TYPE SPECIFIC_NAME";
+          case "getFunctionColumns" ->
+              "FUNCTION_CAT FUNCTION_SCHEM FUNCTION_NAME COLUMN_NAME COLUMN_TYPE DATA_TYPE TYPE_NAME PRECISION LENGTH SCALE RADIX NULLABLE REMARKS CHAR_OCTET_LENGTH ORDINAL_POSITION IS_NULLABLE SPECIFIC_NAME";
+          case "getPseudoColumns" ->
+              "TABLE_CAT TABLE_SCHEM TABLE_NAME COLUMN_NAME DATA_TYPE COLUMN_SIZE DECIMAL_DIGITS NUM_PREC_RADIX COLUMN_USAGE REMARKS CHAR_OCTET_LENGTH IS_NULLABLE";
+          case "getAttributes" ->
+              "TYPE_CAT TYPE_SCHEM TYPE_NAME ATTR_NAME DATA_TYPE ATTR_TYPE_NAME ATTR_SIZE DECIMAL_DIGITS NUM_PREC_RADIX NULLABLE REMARKS ATTR_DEF SQL_DATA_TYPE SQL_DATETIME_SUB CHAR_OCTET_LENGTH ORDINAL_POSITION IS_NULLABLE SCOPE_CATALOG SCOPE_SCHEMA SCOPE_TABLE SOURCE_DATA_TYPE";
           case "getUDTs" -> "TYPE_CAT TYPE_SCHEM TYPE_NAME CLASS_NAME DATA_TYPE REMARKS BASE_TYPE";
           case "getSuperTables" -> "TABLE_CAT TABLE_SCHEM TABLE_NAME SUPERTABLE_NAME";
           case "getSuperTypes" ->

@@ -175,6 +175,27 @@ final class JdbcDatabaseMetaData extends JdbcObject<DatabaseMetaData> {
     return rows.toResultSet();
   }
 
+  public ResultSet getBestRowIdentifier(
+      String catalog, String schema, String tableName, int scope, boolean nullable) {
+    MetadataRows rows =
+        new MetadataRows(
+            "SCOPE COLUMN_NAME DATA_TYPE TYPE_NAME COLUMN_SIZE BUFFER_LENGTH DECIMAL_DIGITS PSEUDO_COLUMN");
+    for (DeclaredSchema.TableColumn column : DeclaredSchema.listColumns(connection)) {
+      if (column.keyPosition() > 0 && matchesName(column.table(), tableName)) {
+        rows.addRow(
+            DatabaseMetaData.bestRowSession,
+            column.name(),
+            toSqlType(column.affinity()),
+            column.type(),
+            null,
+            null,
+            null,
+            DatabaseMetaData.bestRowNotPseudo);
+      }
+    }
+    return rows.toResultSet();
+  }
+
   public ResultSet getIndexInfo(
       String catalog, String schema, String tableName, boolean onlyUnique, boolean approximate) {
     MetadataRows rows =

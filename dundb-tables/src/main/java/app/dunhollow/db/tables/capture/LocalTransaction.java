@@ -28,6 +28,7 @@ import app.dunhollow.db.tables.schema.TableCopy;
 import app.dunhollow.db.tables.sql.Parameters;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.storage.MemoryBudget;
+import app.dunhollow.db.tables.storage.SearchIndexes;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import app.dunhollow.db.tables.storage.StoredRow;
 import app.dunhollow.db.tables.storage.TableRows;
@@ -133,6 +134,11 @@ public final class LocalTransaction {
       return runner.runStatement(statement, parameters, memory, () -> {});
     }
     if (statement.kind() != ParsedStatement.Kind.SCHEMA_CHANGE) {
+      if (store.getCatalog().findDefinition(statement.table())
+          instanceof Definition.SearchIndex index) {
+        SearchIndexes.checkRedundantWrite(index, statement);
+        return StatementResult.EMPTY;
+      }
       return copies.runWrite(statement, write -> changeRows(write, parameters, memory));
     }
     SchemaStatement schemaStatement = SchemaStatement.parse(statement.sql());

@@ -185,6 +185,11 @@ final class SchemaValidator {
       new SqlGuard(store.getCatalog()).checkColumn(column);
       connection.checkCompiles("SELECT " + column.toDefaultSql());
     }
+    if (!column.isCounter()
+        && List.of(Names.normalize(column.type()).split("\\W", -1)).contains("counter")) {
+      throw createRefusal(
+          tableName, column, "its type is " + column.type() + ", expected INTEGER COUNTER");
+    }
     if (column.isCounter()
         && !(column.constantDefault()
             && connection.queryValue("SELECT " + column.toDefaultSql()) instanceof Long)) {

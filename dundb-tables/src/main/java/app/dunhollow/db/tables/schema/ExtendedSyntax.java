@@ -19,7 +19,12 @@ final class ExtendedSyntax {
     return (definition instanceof Definition.Index index && index.unique())
         || definition instanceof Definition.Trigger
         || definition instanceof Definition.SearchIndex
-        || namesRowid(definition.toSql());
+        || namesRowid(definition.toSql())
+        || hasReservedText(definition.toSql());
+  }
+
+  private static boolean hasReservedText(String sql) {
+    return Names.normalize(sql).contains("from") && new TokenStream(sql).hasReservedText();
   }
 
   private static boolean namesRowid(String sql) {

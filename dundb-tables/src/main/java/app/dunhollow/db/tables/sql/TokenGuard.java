@@ -22,8 +22,10 @@ final class TokenGuard {
   private boolean hasFromClause;
   private int depth;
 
-  /** The depths at which the open parenthesis follows IN and has no FROM clause so far. */
-  private final BitSet valueListDepths = new BitSet();
+  /** The depths of parentheses at which a comma can separate row sources. */
+  private final BitSet sourceListDepths = new BitSet();
+
+  private boolean hasReservedText;
 
   /** The caller appends each token that has passed {@link #checkToken} to {@code tokens}. */
   TokenGuard(String sql, List<Token> tokens) {
@@ -56,45 +58,58 @@ final class TokenGuard {
               + " contains a no-break space (U+00A0); use a plain space, or quote the name");
     }
 
-    trackValueLists(token);
     hasFromClause |= token.matches("FROM");
-    // SQLite accepts a string where it expects a name.
-    if (token.isIdentifier() || (token.type() == Token.Type.STRING && canStartTableName())) {
-      String name = Names.normalize(token.value());
-      if (RESERVED_NAMES.contains(name)
-          || (RESERVED_PREFIXES.stream().anyMatch(name::startsWith)
-              && !ALLOWED_NAMES.contains(name)
-              && name.indexOf(' ') < 0)) {
+    if ((token.isIdentifier() || token.type() == Token.Type.STRING) && isReserved(token.value())) {
+      // SQLite accepts a string where it expects a name.
+      if (token.isIdentifier() || canStartTableName(sourceListDepths.get(depth))) {
         throw new InvalidSqlException(
             "The name "
-                + name
+                + Names.normalize(token.value())
                 + " is reserved for internal use; to use it as text, pass it as a parameter");
       }
+      hasReservedText |= canStartTableName(hasFromClause);
     }
+    trackSourceLists(token);
   }
 
-  /** Skips definitions, because all releases must agree on whether a replicated one is valid. */
-  private void trackValueLists(Token token) {
-    if (tokens.isEmpty()
-        || !tokens.get(0).matchesAny("SELECT", "WITH", "INSERT", "REPLACE", "UPDATE", "DELETE")) {
-      return;
-    }
+  /**
+   * Returns whether a string has passed that the first payload format treats as a reserved name.
+   */
+  boolean hasReservedText() {
+    return hasReservedText;
+  }
+
+  private static boolean isReserved(String text) {
+    String name = Names.normalize(text);
+    return RESERVED_NAMES.contains(name)
+        || (RESERVED_PREFIXES.stream().anyMatch(name::startsWith)
+            && !ALLOWED_NAMES.contains(name)
+            && name.indexOf(' ') < 0);
+  }
+
+  private void trackSourceLists(Token token) {
     if (token.matches("(")) {
-      valueListDepths.set(++depth, tokens.get(tokens.size() - 1).matches("IN"));
+      sourceListDepths.set(
+          depth + 1,
+          sourceListDepths.get(depth)
+              && tokens.get(tokens.size() - 1).matchesAny("FROM", "JOIN", ",", "("));
+      depth++;
     } else if (token.matches(")")) {
       depth = Math.max(0, depth - 1);
-    } else if (token.matches("FROM")) {
-      valueListDepths.clear(depth);
+    } else if (token.matchesAny("FROM", "JOIN")) {
+      sourceListDepths.set(depth);
+    } else if (token.matchesAny("SELECT", "VALUES", "SET", "WHERE", "HAVING", "ORDER")) {
+      sourceListDepths.clear(depth);
     }
   }
 
   /** The target of a write needs no check here, because only the catalog can resolve it. */
-  private boolean canStartTableName() {
+  private boolean canStartTableName(boolean inSourceList) {
     if (tokens.isEmpty()) {
       return false;
     }
     Token previous = tokens.get(tokens.size() - 1);
     return previous.matchesAny("FROM", "JOIN", "IN", ".", "TABLE", "VIEW", "INDEX", "EXISTS", "ON")
-        || (hasFromClause && !valueListDepths.get(depth) && previous.matchesAny(",", "("));
+        || (inSourceList && previous.matchesAny(",", "("));
   }
 }

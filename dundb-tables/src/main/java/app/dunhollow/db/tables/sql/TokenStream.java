@@ -13,6 +13,7 @@ public final class TokenStream {
 
   private final String sql;
   private final List<Token> tokens = new ArrayList<>();
+  private final boolean hasReservedText;
   private int index;
 
   public TokenStream(String sql) {
@@ -41,6 +42,12 @@ public final class TokenStream {
       }
     }
     tokens.add(token);
+    hasReservedText = guard.hasReservedText();
+  }
+
+  /** See {@link TokenGuard#hasReservedText}. */
+  public boolean hasReservedText() {
+    return hasReservedText;
   }
 
   public Token peek() {

@@ -5,6 +5,9 @@ import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Definition;
 import app.dunhollow.db.tables.sql.Names;
+import app.dunhollow.db.tables.sql.ParsedStatement;
+import app.dunhollow.db.tables.sql.Token;
+import app.dunhollow.db.tables.sql.TokenStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -158,6 +161,24 @@ public final class SearchIndexes {
                     Names.joinSql(rows, ", ", row -> row + "." + rowNumber),
                     copySql,
                     rowNumber)));
+  }
+
+  /**
+   * Refuses a {@code write} to {@code index}, unless it would only do what the device does anyway.
+   */
+  public static void checkRedundantWrite(Definition.SearchIndex index, ParsedStatement write) {
+    for (TokenStream tokens = new TokenStream(write.sql());
+        write.kind() == ParsedStatement.Kind.INSERT && !tokens.isAtEnd(); ) {
+      Token token = tokens.next();
+      if (write.insertedColumns().contains(write.table())
+          ? token.type() == Token.Type.STRING
+              && List.of("rebuild", "optimize").contains(token.value())
+          : token.matches("FROM") && Names.normalize(tokens.peek().value()).equals(index.table())) {
+        return;
+      }
+    }
+    throw new InvalidSqlException(
+        "Each device maintains search index " + index.name() + "; write to table " + index.table());
   }
 
   private static List<Definition.SearchIndex> listUsableIndexes(Catalog catalog) {
