@@ -54,7 +54,8 @@ After an invalid snapshot a joiner asked for the log, and a member that had lost
 tables then showed the deleted values. A linked device had no requirement at all. The rule now sits in the log sender of every
 machine, for every device of the member: no such commit leaves before the peer holds a snapshot that meets the requirement.
 The peer names the snapshots that it found invalid, and a host then asks for another. Builds that gain no weight are 10 s
-apart, which bounds the cost of a false report.
+apart, which bounds the cost of a false report. In seed 706567, a reader without a snapshot kept waiting after its peer had got one
+elsewhere; a device now tells the peers that it waits for about each new snapshot.
 
 ## Peers that missed the deletion
 
@@ -96,7 +97,7 @@ them, deleted values included. The alternative is a wrong answer for good.
 **No writer is left.** A host has an invitation but no valid snapshot. It cannot tell a writer that is offline from one that is
 gone, and sending the log would deliver the deleted values. So the join waits, and says so. The inviter's `replicated` stays false
 until the snapshot is stored, and a recovery key requires none. Uploading the snapshot before the invitation would only rename the
-wait, and would delay every later write and removal. The simulator had required such a join to end, and now requires its report.
+wait, and would delay every later write and removal. The simulator had required such a join to end, and now does so only while a writer remains.
 
 ## What remains
 

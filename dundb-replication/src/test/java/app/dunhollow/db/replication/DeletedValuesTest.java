@@ -217,6 +217,64 @@ class DeletedValuesTest {
   }
 
   @Test
+  void readerWithoutASnapshotContinuesOnceTheMemberHasOneFromElsewhere() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine reader = group.addMember(group.founder, Role.READER);
+    TestMachine member = group.addMember();
+    TestDisk backup = backUpAndInviteAgain(group, member);
+    group.partition(List.of(group.founder), List.of(member, reader));
+    member.restartWith(backup);
+    group.waitUntilQuiet();
+
+    group.network.healLinks(group.founder.transport, member.transport);
+
+    assertSyncWithoutSecrets(group, member);
+    assertThat(member.getStatus().caughtUp()).isTrue();
+  }
+
+  @Test
+  void memberGetsAnotherSubstituteAfterAnInvalidOne() {
+    TestGroup group = new TestGroup(1, 50);
+    TestMachine member = group.addMember();
+    TestDisk backup = backUpAndInviteAgain(group, member);
+    member.powerOff();
+    group.founder.disk.buildsInvalidSnapshots = true;
+    group.founder.writeRows("row", 3, 10_000);
+    group.waitUntilQuiet();
+    group.founder.disk.buildsInvalidSnapshots = false;
+    group.partition(List.of(group.founder), List.of(member));
+
+    member.disk = backup;
+    member.start();
+
+    assertSyncWithoutSecrets(group, member);
+  }
+
+  @Test
+  void invitationWorksAfterAStolenDeviceHasWrittenUnderAKeyOfItsOwn() {
+    TestGroup group = new TestGroup(3, 50);
+    TestMachine phone = group.founder;
+    TestMachine tablet =
+        group.startJoin(
+            phone.createInvitation(new InvitationOptions(Role.ADMIN, 600_000, 1, true)));
+    writeAndDeleteSecrets(group, 10);
+    group.waitUntilQuiet();
+    group.partition(List.of(phone), List.of(tablet));
+    group.hosts.forEach(host -> group.getLink(host, phone).cut());
+    tablet.removeDevice(phone);
+    group.scheduler.advanceTime(10);
+    phone.removeDevice(tablet);
+    phone.writeRow("row of the thief");
+    group.healAfterQuietPeriod();
+    assertThat(tablet.isWritable()).isTrue();
+
+    TestMachine joiner = group.addMember(tablet, Role.WRITER);
+
+    assertThat(joiner.disk.getRows()).isEqualTo(tablet.disk.getRows());
+    assertThat(joiner.disk.receivedRows).noneMatch(row -> row.startsWith("secret"));
+  }
+
+  @Test
   void linkedDeviceHasTheRequirementOfItsMember() {
     TestGroup group = new TestGroup(0, 50);
     TestMachine stale = group.addMember();
@@ -350,6 +408,17 @@ class DeletedValuesTest {
     group.assertWithin(30_000, () -> stale.disk.getRows().size() > staleRowCount);
     assertThat(joiner.disk.getRows()).contains("offline");
     assertThat(joiner.disk.receivedRows).noneMatch(row -> row.startsWith("secret"));
+  }
+
+  /** Returns a disk of {@code member} from before its removal and a deletion. */
+  private static TestDisk backUpAndInviteAgain(TestGroup group, TestMachine member) {
+    TestDisk backup = member.disk.copy();
+    group.founder.removeDevice(member);
+    group.waitUntilQuiet();
+    writeAndDeleteSecrets(group, 10);
+    member.replica.join(group.founder.createInvitation());
+    group.waitUntilQuiet();
+    return backup;
   }
 
   private static void writeAndDeleteSecrets(TestGroup group, int valueBytes) {

@@ -10,7 +10,6 @@ import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.Membership;
-import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.proto.CommitsRefused;
 import app.dunhollow.db.replication.proto.DeletionState;
 import app.dunhollow.db.replication.proto.GateRecord;
@@ -76,8 +75,7 @@ public final class CommitFilter {
       throw new RefusedInputException(error.code(), error.message());
     }
     invalidSnapshot = manifest;
-    InvitationRecord invitation = state.getMembership().findInvitationOf(state.getSelf());
-    if (firstRefusal && invitation != null && invitation.getRequiresSnapshot()) {
+    if (firstRefusal) {
       // It may be a substitute for commits. The next session's summary asks for another.
       channel.close();
     }

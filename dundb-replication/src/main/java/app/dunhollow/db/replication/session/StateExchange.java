@@ -10,6 +10,7 @@ import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.proto.SessionState;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.state.ReplicaState;
+import app.dunhollow.db.replication.state.SnapshotRequirement;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ public final class StateExchange {
   private Route peerRoute;
   private boolean hashMismatch;
   private boolean tipsRequested;
+  private long snapshotWeight;
 
   /** See {@code SessionState.receive_limit}. */
   private long receiveLimit = NO_LIMIT;
@@ -65,6 +67,7 @@ public final class StateExchange {
     this.route = route;
     this.peerRoute = peerRoute;
     sendPolicy = session.getSendPolicy();
+    snapshotWeight = replicaState.getSnapshots().getCurrentWeight();
     fleetTime = new FleetTimeExchange(replicaState, expiryClock, session.getChannel());
   }
 
@@ -186,6 +189,15 @@ public final class StateExchange {
     if (tipsRequested
         && (session.isActive() || !isUpstreamSending() || sources.hasSoleEntries(session))) {
       sendState(describeSummary(false));
+    }
+    if (snapshotWeight != replicaState.getSnapshots().getCurrentWeight()) {
+      snapshotWeight = replicaState.getSnapshots().getCurrentWeight();
+      // The peer's DeletedValueFilter may be waiting until this device has a snapshot.
+      if (!session.isCaughtUp()
+          && replicaState.getGate().isSynced()
+          && SnapshotRequirement.appliesToSelf(replicaState)) {
+        sendFrontier(/* restart= */ false);
+      }
     }
     if (fleetTime.isUpdateOwed()) {
       sendState(null);

@@ -20,6 +20,12 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotRequirement {
   private SnapshotRequirement() {}
 
+  public static boolean appliesToSelf(ReplicaState state) {
+    InvitationRecord invitation =
+        state.getMembership().findInvitationOf(state.getMachine().identity().getId());
+    return invitation != null && invitation.getRequiresSnapshot();
+  }
+
   public static boolean isMetBySnapshot(
       InvitationRecord invitation, @Nullable StoredSnapshot snapshot) {
     return isMetByFrontier(
@@ -72,10 +78,15 @@ public final class SnapshotRequirement {
     if (item.getSnapshotSlot() != 0) {
       return !isMetBySnapshot(invitation, state.getSnapshots().getBySlot(item.getSnapshotSlot()));
     }
-    ChainId chain = state.getAncestry().getLastId(item.getBranch()).chain();
+    return excludesEntry(
+        invitation, state.getAncestry().getLastId(item.getBranch()).chain(), item.getSequence());
+  }
+
+  /** Like {@link #excludesItem}, for the entry of {@code chain} at {@code sequence}. */
+  public static boolean excludesEntry(InvitationRecord invitation, ChainId chain, long sequence) {
     long author = InviterCommits.toAuthorKey(chain.author());
     return !chain.control()
-        && item.getSequence()
+        && sequence
             <= invitation.getSnapshotSequencesOrDefault(
                 author, invitation.getCommitSequencesOrDefault(author, 0));
   }
