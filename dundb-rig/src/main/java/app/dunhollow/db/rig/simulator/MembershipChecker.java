@@ -12,6 +12,7 @@ import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.state.SnapshotRequirement;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
@@ -97,8 +98,11 @@ final class MembershipChecker {
         device.readRecords(RecordType.LOG, LogItem.parser()).stream()
             .takeWhile(item -> item.getSnapshotSlot() == 0)
             .map(item -> Entry.parse(device.group.getId(), item.getEntry()))
-            .allMatch(entry -> entry.isControl() || entry.getAuthor().equals(device.getId())),
-        () -> device + " has received commits before any snapshot");
+            .noneMatch(
+                entry ->
+                    SnapshotRequirement.excludesEntry(
+                        invitation, entry.getId().chain(), entry.getId().sequence())),
+        () -> device + " has received commits with deleted values before any snapshot");
   }
 
   /** Requires that no invitation has more present devices than uses, whatever disks were lost. */

@@ -1,11 +1,15 @@
 package app.dunhollow.db.rig.simulator;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.invitation.IssuedInvitation;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.Role;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Waits, when every machine runs and the workload has stopped, until nothing is left to do. */
 final class QuiescenceCheck {
@@ -75,7 +79,7 @@ final class QuiescenceCheck {
                 donor.hasFounding()
                     && mayAdmit(donor, issued)
                     && !awaitsConfirmation(joiner, donor)
-                    && !awaitsSnapshotWithoutWriter(joiner, donor)
+                    && !lacksSnapshotAndWriter(joiner, donor)
                     && issued.invitation().getDonors().stream()
                         .anyMatch(endpoint -> connectivity.isReachableAt(donor.machine, endpoint)));
   }
@@ -85,17 +89,27 @@ final class QuiescenceCheck {
         && ReplicaError.AWAITING_CONFIRMATION.equals(joiner.getStatus().lastError());
   }
 
-  /** The donor's log holds deleted values, and no device is left that could build a snapshot. */
-  private static boolean awaitsSnapshotWithoutWriter(DeviceReplica joiner, SimulatedReplica donor) {
-    ReplicaError error = joiner.getStatus().lastError();
-    return error != null
-        && error.message().contains("which a writer must build")
-        && joiner.group.getDevices().stream()
-            .noneMatch(
+  /**
+   * Returns whether the donor holds the inviter's writes only as commits, which can contain deleted
+   * values, and the workload has left no writer that could build a snapshot.
+   */
+  private static boolean lacksSnapshotAndWriter(DeviceReplica joiner, SimulatedReplica donor) {
+    SimulatedGroup group = joiner.group;
+    BitSet inviterWrites = joiner.getLastInvitation().inviterWrites();
+    boolean hasSnapshot =
+        group.world.trace.getCount(RareState.INVALID_SNAPSHOT_BUILT) == 0
+            && donor.listSnapshotWrites().stream()
+                .anyMatch(writes -> WriteLedger.findMissing(inviterWrites, writes).isEmpty());
+    Set<MachineId> restricted = new HashSet<>(group.findRestrictedDevices());
+    restricted.removeAll(group.findReinstatedDevices(List.of(donor)));
+    return !inviterWrites.isEmpty()
+        && !hasSnapshot
+        && group.getDevices().stream()
+            .filter(DeviceReplica::isSynced)
+            .map(DeviceReplica::getId)
+            .allMatch(
                 device ->
-                    device.getState() == JoinState.WRITABLE
-                        && !donor.getMembership().isRemoved(device.getId())
-                        && !device.getDatabase().hasUnappliedItems());
+                    restricted.contains(device) || group.revocations.hasAlwaysBeenReader(device));
   }
 
   /** A fallback writer admits only with an unlimited invitation for a writer or a reader. */

@@ -2,16 +2,21 @@ package app.dunhollow.db.rig.simulator;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.wire.ControlRecord;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.proto.SignedEntry;
+import app.dunhollow.db.replication.proto.SnapshotRecord;
+import app.dunhollow.db.replication.proto.SnapshotState;
+import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -84,6 +89,20 @@ abstract class SimulatedReplica {
           .scanBytes(type, 0, (key, object) -> contents.put(key, object) == null);
     }
     return contents;
+  }
+
+  /** Returns the writes of each snapshot whose chunks are all stored. */
+  final List<BitSet> listSnapshotWrites() {
+    RecordStore store = new RecordStore(getStore());
+    List<BitSet> writes = new ArrayList<>();
+    for (SnapshotRecord record : readRecords(RecordType.MANIFEST, SnapshotRecord.parser())) {
+      ByteString stateKey = RecordType.SNAPSHOT.createKey(record.getSlot());
+      if (store.getMessageOrEmpty(stateKey, SnapshotState.parser()).getComplete()) {
+        List<EntryId> tips = new Manifest(group.getId(), record.getManifest()).getFrontier();
+        writes.add(group.ledger.findWritesWithAncestors(tips.stream().map(EntryId::hash).toList()));
+      }
+    }
+    return writes;
   }
 
   /** Returns the authors of the stored control records that match {@code filter}, valid or not. */
