@@ -79,6 +79,10 @@ final class Dial implements ChannelSearch.Owner {
         new ChannelSearch(peer, context.policy(), context.network().getDialer(peer.id()), this);
   }
 
+  long getStartMicros() {
+    return startMicros;
+  }
+
   void addStream(MultiplexedStream stream, List<Address> addresses, DialPriority priority) {
     long streamId = nextStreamId;
     nextStreamId += 2;

@@ -151,7 +151,14 @@ final class PeerSessions {
 
   private void moveWaitingStreams() {
     Session session = findUsableSession();
-    if (dial != null && session != null) {
+    if (dial == null || session == null) {
+      return;
+    }
+    // The answer to a recent dial may still be in flight, with the data of its streams.
+    long answerMicros = dial.getStartMicros() + session.getAnswerTimeoutMicros();
+    if (!latestAddresses.isEmpty() && context.getNowMicros() < answerMicros) {
+      graceTimer.runAt(answerMicros);
+    } else {
       dial.removeStreams(session.getStreams()::openStream);
     }
   }

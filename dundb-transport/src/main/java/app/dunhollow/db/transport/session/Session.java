@@ -46,6 +46,7 @@ final class Session implements PathFinder.Listener {
   private final PathSet paths;
   private final StreamMultiplexer streams;
   private final ReliableSender sender;
+  private final RttEstimator rtt;
   private final Liveness liveness;
   private final PacketExchange exchange;
   private final DeadlineTimer timer;
@@ -73,6 +74,7 @@ final class Session implements PathFinder.Listener {
     this.context = context;
     this.peer = peer;
     this.codec = codec;
+    this.rtt = rtt;
     confirmed = firstStreamId % 2 == 1;
     startMicros = context.getNowMicros();
     lastInitiationMicros = startMicros - FLIGHT_GAP_MICROS;
@@ -108,6 +110,11 @@ final class Session implements PathFinder.Listener {
   /** Returns whether new streams may be opened on this session. */
   boolean isUsable() {
     return usable;
+  }
+
+  /** See {@link RttEstimator#getTimeoutMicros}. */
+  long getAnswerTimeoutMicros() {
+    return rtt.getTimeoutMicros();
   }
 
   int getCost() {

@@ -105,6 +105,17 @@ class OutageTest extends SlowLinkFixture {
   }
 
   @Test
+  void dialIsNotAbandonedWithinItsFirstRoundTripForASessionOfThePeer() {
+    TestPeer peer = addServer("peer:1");
+    server.open(peer);
+    scheduler.advanceTime(ROUND_TRIP_MILLIS * 3 / 2 - 400);
+
+    RecordedStream opened = peer.open(server);
+
+    waitUntil(opened::isAnswered, ROUND_TRIP_MILLIS);
+  }
+
+  @Test
   void earlyAnswerSavesMostLowPriorityHandshakes() {
     virtualNetwork.setDefaultDelayMillis(50);
     List<TestPeer> peers = new ArrayList<>();
