@@ -26,3 +26,16 @@ Now the sender goes on for up to 4 MiB, and the *receiver* holds those messages 
   commit, and deliver it within 13 s and 1.2 times its bytes; one alone needs 16 s.
 - **Holding back all messages in order.** The pushed parts of a second commit waited behind that commit's own offer, for ever. The
   directed tests passed; 19 of about 5,400 simulator seeds with `LARGE_COMMITS` did not converge.
+
+## A donor that fails
+
+The joiner used to wait 4 s. Telling a dead donor from a pausing one takes a round trip, and so does reaching another, so both now
+happen at once: after 200 ms without a packet, the joiner sends its request to the next donor, and withdraws it if the first continues.
+After such a false alarm it allows two round trips of silence, which covers TCP's slow start. A connection without a request was not
+built, because it would validate the address but not measure the path, which costs a third round trip.
+
+## A full disk
+
+A device reloaded its group every second, and each time received a flow-control window again. Exponential backoff would delay the
+recovery, and never stop. `SpaceProbe` instead suspends the sync until the disk accepts as many filler bytes as the download needs.
+Meanwhile the device sends none of its own earlier writes either. Below 64 KiB it therefore keeps syncing.

@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Large commits and snapshots over failing links, disks and peers. */
@@ -53,6 +54,32 @@ class ObjectTransferTest {
     assertThat(joiner.disk.getRows().equals(group.founder.disk.getRows())).isTrue();
     assertThat(links.stream().mapToLong(VirtualLink::getByteCount).sum())
         .isLessThan(ROW_BYTES * 120L / 100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, 150", "50, 400", "900, 1000", "900, 3000"})
+  void donorThatFailsDuringJoinCostsTwoRoundTrips(int delayMillis, int failureMillis) {
+    long addedMillis =
+        timeJoin(delayMillis, failureMillis) - timeJoin(delayMillis, Integer.MAX_VALUE);
+
+    assertThat(addedMillis).isBetween(1L, 4L * delayMillis + 500);
+  }
+
+  @Test
+  void deviceWithFullDiskStopsDownloading() {
+    TestGroup group = new TestGroup(0, 50);
+    group.founder.disk.buildsNoSnapshots = true;
+    TestMachine member = group.addMember();
+    VirtualLink link = limitRate(group, group.founder, member, 20);
+    member.disk.full = true;
+
+    group.founder.writeRows("large", 1, ROW_BYTES);
+    group.scheduler.advanceTime(90_000);
+
+    assertThat(link.getByteCount()).isLessThan(ROW_BYTES / 5);
+    assertThat(member.getStatus().lastError().code()).isEqualTo("STORAGE_FULL");
+    member.disk.full = false;
+    group.assertConvergence(5_000, List.of(member, group.founder));
   }
 
   @Test
@@ -155,6 +182,20 @@ class ObjectTransferTest {
 
     group.assertConvergence(20_000, List.of(writer, group.founder));
     group.assertWithin(5_000, () -> writer.getStatus().replicated());
+  }
+
+  private static long timeJoin(int delayMillis, int failureMillis) {
+    TestGroup group = new TestGroup(3, delayMillis);
+    group.founder.writeRows("row", 28, 50_000);
+    Invitation invitation = group.founder.createInvitation();
+    group.scheduler.advanceTime(60_000);
+    long startMillis = group.scheduler.getMonotonicMillis();
+    TestMachine joiner = group.startJoin(invitation);
+    group.hosts.forEach(host -> limitRate(group, host, joiner, 20));
+    group.scheduler.schedule(failureMillis, group.hosts.get(0)::powerOff);
+    group.assertWithin(30_000, joiner::isWritable);
+    assertThat(joiner.disk.getRows().equals(group.founder.disk.getRows())).isTrue();
+    return group.scheduler.getMonotonicMillis() - startMillis;
   }
 
   private static ByteString createLastPartKey(TestMachine machine) {

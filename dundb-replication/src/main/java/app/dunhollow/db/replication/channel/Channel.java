@@ -215,6 +215,7 @@ public final class Channel implements StreamListener {
 
   public void dispatchMessage(ByteString bytes) {
     receivedBytes += bytes.size();
+    getTable().recordMessage(bytes.size());
     runGuarded(
         () -> {
           SyncMessage message = RefusedInputException.parseInput(SyncMessage.parser(), bytes);

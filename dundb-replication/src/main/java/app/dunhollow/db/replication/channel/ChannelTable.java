@@ -34,6 +34,7 @@ public final class ChannelTable {
   private final Set<Channel> openChannels = new LinkedHashSet<>();
   private final List<Channel> channelsWithHeldMessages = new ArrayList<>();
   private volatile long exchangeNumber;
+  private long uncommittedBytes;
 
   public ChannelTable(
       ReplicaState state,
@@ -70,8 +71,14 @@ public final class ChannelTable {
     exchangeNumber = number;
   }
 
+  /** Returns the size of the messages since the latest store commit. */
+  public long getUncommittedBytes() {
+    return uncommittedBytes;
+  }
+
   /** Sends the messages that waited until the log was durable. */
-  public void releaseHeldMessages() {
+  public void handleCommit() {
+    uncommittedBytes = 0;
     channelsWithHeldMessages.forEach(Channel::releaseHeldMessages);
     channelsWithHeldMessages.clear();
   }
@@ -104,6 +111,10 @@ public final class ChannelTable {
   void remove(Channel channel) {
     openChannels.remove(channel);
     loop.markTopologyChanged();
+  }
+
+  void recordMessage(int byteCount) {
+    uncommittedBytes += byteCount;
   }
 
   void addHeldMessages(Channel channel) {

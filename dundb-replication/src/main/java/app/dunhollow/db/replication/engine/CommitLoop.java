@@ -1,5 +1,7 @@
 package app.dunhollow.db.replication.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.core.net.StreamListener;
@@ -7,6 +9,7 @@ import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.SerialExecutor;
 import app.dunhollow.db.core.state.ReplicatedState;
 import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.error.ErrorCode;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.Machine;
@@ -15,8 +18,10 @@ import app.dunhollow.db.replication.ReplicaListener;
 import app.dunhollow.db.replication.ReplicaStatus;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.OpeningMessage;
+import app.dunhollow.db.replication.state.ObjectLookup;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
+import app.dunhollow.db.replication.store.RecordType;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -52,6 +57,7 @@ final class CommitLoop {
   private @Nullable CompletableFuture<Void> nextFlush;
   private @Nullable CompletableFuture<Void> revocationsSent;
   private @Nullable ReplicaError storageError;
+  private final SpaceProbe spaceProbe;
 
   /** Set until the changes that an Error interrupted are discarded, which can fail in turn. */
   private @Nullable Error pendingError;
@@ -74,6 +80,7 @@ final class CommitLoop {
     this.tables = tables;
     this.hostPolicy = hostPolicy;
     this.listener = listener;
+    spaceProbe = new SpaceProbe(store, machine.environment().clock());
     this.executor = new SerialExecutor(machine.environment().scheduler());
   }
 
@@ -90,6 +97,8 @@ final class CommitLoop {
   }
 
   void open() {
+    // A crash can interrupt a probe.
+    getEngine().getState().getStore().deleteRecords(RecordType.SPACE_PROBE);
     if (getEngine() instanceof HostEngine host) {
       host.requestSync();
     }
@@ -149,6 +158,12 @@ final class CommitLoop {
             : cause;
     LOG.warn(
         "Reloading the group after a failure: groupId={}, cause={}", groupId, failure.toString());
+    if (engine != null
+        && failure instanceof StorageException storageFailure
+        && storageFailure.getCode() == ErrorCode.STORAGE_FULL) {
+      spaceProbe.recordFailure(
+          engine.channels.getUncommittedBytes(), ObjectLookup.countPartialBytes(engine.getState()));
+    }
     stopEngine(failure);
     if (failure instanceof StorageException storageFailure) {
       storageError = new ReplicaError(storageFailure.getCode().name(), storageFailure.getMessage());
@@ -228,8 +243,10 @@ final class CommitLoop {
     executor.execute(
         () -> {
           queuedStreamCount.decrementAndGet();
-          runEvent(() -> getEngine().acceptStream(channel, stream, opening));
-          if (engine == null) {
+          if (!spaceProbe.isWaiting()) {
+            runEvent(() -> getEngine().acceptStream(channel, stream, opening));
+          }
+          if (engine == null || spaceProbe.isWaiting()) {
             stream.close();
           }
         });
@@ -300,6 +317,14 @@ final class CommitLoop {
       return;
     }
     long membershipVersion = currentEngine.getState().getMembershipVersion();
+    if (spaceProbe.isSpaceLacking(currentEngine.loop)) {
+      publishStatus(
+          currentEngine
+              .statusReporter
+              .createStatus(null)
+              .withFailure(requireNonNull(storageError)));
+      return;
+    }
     publishStatus(currentEngine.finishCommit());
     if (membershipVersion != publishedMembershipVersion && currentEngine.getState().hasFounding()) {
       publishedMembershipVersion = membershipVersion;

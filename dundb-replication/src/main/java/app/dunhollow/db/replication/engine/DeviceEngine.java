@@ -83,7 +83,7 @@ final class DeviceEngine extends SyncEngine {
 
   @Override
   ReplicaStatus finishCommit() {
-    channels.releaseHeldMessages();
+    channels.handleCommit();
     overwrites.updatePosition();
     if (phase != state.getGate().getPhase()) {
       enterPhase(state.getGate().getPhase());

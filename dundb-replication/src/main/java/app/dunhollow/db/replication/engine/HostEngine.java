@@ -74,7 +74,7 @@ final class HostEngine extends SyncEngine {
 
   @Override
   ReplicaStatus finishCommit() {
-    channels.releaseHeldMessages();
+    channels.handleCommit();
     boolean retryParked = updateDonor();
     if (state.canSync()) {
       summarizer.detectChanges();

@@ -158,6 +158,7 @@ public final class RecordRepair {
       store.putBytes(key, store.getBytes(RecordType.LOG.createKey(RecordType.readNumber(key))));
     } else if (RecordType.DETACHED.matchesKey(key)
         || RecordType.PARTIAL_COMMIT.matchesKey(key)
+        || RecordType.SPACE_PROBE.matchesKey(key)
         || RecordType.isExpendable(key)) {
       store.putBytes(key, ByteString.EMPTY);
     }

@@ -93,7 +93,7 @@ final class JoinAttempt implements ChannelHandler {
     return !loop.isDue(
         awaitedSinceMillis
             + Joiner.HEDGE_DELAY_MILLIS
-            + Math.min(connectMillis, Joiner.STALL_TIMEOUT_MILLIS));
+            + Math.min(connectMillis, TransferMonitor.STALL_TIMEOUT_MILLIS));
   }
 
   /** Returns why the donor has not accepted the request. */

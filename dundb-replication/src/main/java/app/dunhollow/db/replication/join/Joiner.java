@@ -50,14 +50,6 @@ import org.jspecify.annotations.Nullable;
 public final class Joiner {
   static final long HEDGE_DELAY_MILLIS = 300;
 
-  /** The first timeout for a transfer without progress. It doubles, so slow links finish. */
-  static final long STALL_TIMEOUT_MILLIS = 4_000;
-
-  /**
-   * This much counts as progress without a whole message. Another donor may do better than less.
-   */
-  private static final long MIN_PROGRESS_BYTES = 64 * 1024;
-
   private static final long REDIAL_MILLIS = 1_000;
   private static final int MAX_CANDIDATES = 16;
 
@@ -74,6 +66,7 @@ public final class Joiner {
   private final ByteString proof;
   private final List<Endpoint> candidates = new ArrayList<>();
   private final Map<MachineId, JoinAttempt> attempts = new LinkedHashMap<>();
+  private final TransferMonitor monitor;
   private final ExpiryReports expiryReports = new ExpiryReports();
 
   /** Why the latest stream to each donor ended. */
@@ -86,10 +79,6 @@ public final class Joiner {
   private List<EntryId> missingTips = List.of();
   private ByteString snapshotId = ByteString.EMPTY;
   private @Nullable Long estimatedBytes;
-  private long stallTimeoutMillis = STALL_TIMEOUT_MILLIS;
-  private long progressBytes;
-  private long progressArrivedBytes;
-  private long progressMillis;
 
   public Joiner(
       ReplicaState state,
@@ -110,6 +99,7 @@ public final class Joiner {
     this.summarizer = summarizer;
     this.expiryClock = expiryClock;
     this.relief = relief;
+    monitor = new TransferMonitor(loop);
     List<Invitation> invitations = state.getGate().getInvitations();
     invitation = invitations.get(invitations.size() - 1);
 
@@ -243,7 +233,7 @@ public final class Joiner {
     attempts.remove(channel.getPeer());
     closeAttempts();
     if (transfer != null) {
-      stallTimeoutMillis *= 2;
+
       transfer.getChannel().close();
     }
     transfer =
@@ -252,7 +242,7 @@ public final class Joiner {
         .getExchange()
         .applySummary(
             LogSummary.newBuilder().setComplete(true).addAllTips(accepted.getTargetList()).build());
-    progressBytes = 0;
+    monitor.startTransfer(channel);
     if (accepted.hasFleetMillis()) {
       expiryClock.recordFleetTime(accepted.getFleetMillis());
     }
@@ -343,14 +333,7 @@ public final class Joiner {
       transfer = null;
       return false;
     }
-    long arrivedBytes = channel.getStream().getArrivedBytes();
-    if (channel.getReceivedBytes() > progressBytes
-        || arrivedBytes - progressArrivedBytes >= MIN_PROGRESS_BYTES) {
-      progressBytes = channel.getReceivedBytes();
-      progressArrivedBytes = arrivedBytes;
-      progressMillis = loop.getNowMillis();
-    }
-    return !loop.isDue(progressMillis + stallTimeoutMillis);
+    return monitor.isProgressing(channel);
   }
 
   private void addCandidate(Endpoint donor) {

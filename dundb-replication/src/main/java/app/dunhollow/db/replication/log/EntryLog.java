@@ -148,7 +148,13 @@ public final class EntryLog {
     if (recentItems.containsKey(start)) {
       return new ArrayList<>(recentItems.tailMap(start).values());
     }
-    List<LogItem> items = store.readMessages(RecordType.LOG, start, maxBytes, LogItem.parser());
+    List<LogItem> items;
+    try {
+      items = store.readMessages(RecordType.LOG, start, maxBytes, LogItem.parser());
+    } catch (CorruptRecordException e) {
+      // The items before the corrupt one need not wait for its repair.
+      return List.of(getItem(start));
+    }
     if (items.isEmpty()) {
       // A scan omits the items of commitWhileAppending until the next commit.
       return List.of(getItem(start));

@@ -12,6 +12,7 @@ import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the {@link ObjectSet}s among the snapshots and the log of a replica. */
@@ -64,6 +65,15 @@ public final class ObjectLookup {
       downloads.add(snapshot.getObjects());
     }
     return downloads;
+  }
+
+  /** Returns the size that the partial downloads will have. It does not read the store. */
+  public static long countPartialBytes(ReplicaState state) {
+    return listPartialDownloads(state).stream()
+        .flatMapToLong(
+            objects ->
+                IntStream.range(0, objects.getObjectCount()).mapToLong(objects::getObjectBytes))
+        .sum();
   }
 
   private static @Nullable StoredObjects getObjects(@Nullable StoredSnapshot snapshot) {

@@ -37,6 +37,8 @@ public enum RecordType {
   PROGRESS('R'),
   /** Snapshot slot to {@code SnapshotState}. */
   SNAPSHOT('S'),
+  /** Index to filler bytes, which test for free space and are deleted at once. */
+  SPACE_PROBE('T'),
   /** Log position of an item that is not yet applied, to the id of its content key. */
   UNAPPLIED('U'),
   /** Id of a limited invitation's record to {@code AcceptorState}. */

@@ -132,7 +132,10 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
     return message.getKindCase()
         + switch (message.getKindCase()) {
           case STATE -> describeState(message.getState());
-          case BATCH -> describeWrites(message.getBatch()) + describeBatch(message.getBatch());
+          case BATCH ->
+              describeWrites(message.getBatch().getEntriesList())
+                  + describeBatch(message.getBatch());
+          case COMMIT_OFFER -> describeWrites(List.of(message.getCommitOffer().getEntry()));
           case REFUSAL -> " " + message.getRefusal().getMessage();
           default -> "";
         };
@@ -154,10 +157,10 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
         + formatCount("unproved", state.getSummary().getUnprovedCount());
   }
 
-  private String describeWrites(Batch batch) {
+  private String describeWrites(List<ByteString> entries) {
     List<Integer> numbers = new ArrayList<>();
     for (SimulatedGroup group : machine.world.groups) {
-      for (ByteString entry : batch.getEntriesList()) {
+      for (ByteString entry : entries) {
         group
             .ledger
             .findWrite(Entry.parse(group.getId(), entry).getId().hash())
