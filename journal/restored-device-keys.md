@@ -22,6 +22,10 @@ Only the last was built.
   are refused, so the link carries both signatures, and the refusing peer repeats it for the admins, at most 8 per member.
 - **A join and a recovery switch first.** Under the old key they would also readmit or promote the lost device.
 
+The simulator's `RESTORED_KEYS` scenario covers the link, the switch and the confirmation. A switch that does not wait for a peer
+failed 5 of its seeds up to 100. One seed showed that a host which lacks the confirmation can stop a confirmed device once more,
+until its next probe.
+
 ## What remains
 
 A socket answers for one key, so a fixed port moves to the new key only at a restart. A transport that accepts several

@@ -32,6 +32,7 @@ Milliseconds until `HostResolver` succeeds after an outage of 0.3 s, with one at
 
 The resolver now retries by itself for 4 s, after a quarter of the time that has passed, and at least 50 ms. In virtual time it succeeds
 after 312 ms with SERVFAIL. A lost query blocks a thread for 5 s, so those are repeated only at doubling times, which gives 390 ms. A name that has
-failed for 4 s gets no such retries again, because an offline phone would never stop.
+failed for 4 s gets no such retries again, because an offline phone would never stop. With the hosts file and a negative TTL of 0, five warm joins
+on loopback took 383-486 ms in all, on a machine with a load of about 30.
 
 Another spelling does not help with that hosts file, so an app that uses one must set the TTL itself.
