@@ -1,8 +1,10 @@
 package app.dunhollow.db.transport;
 
 import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.Scheduler;
 import app.dunhollow.db.transport.socket.EventLoops;
+import app.dunhollow.db.transport.socket.RateThreshold;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
@@ -14,7 +16,11 @@ final class EventLoopScheduler implements Scheduler {
   /** Other threads share one loop up to this backlog, so that a fan-out wakes one thread once. */
   private static final int MAX_PENDING_TASKS = 64;
 
+  /** Above this rate, they leave the first loop to the listening socket that it reads. */
+  private static final int MAX_TASKS_PER_SECOND = 2_000;
+
   private final List<SingleThreadEventLoop> loops = new ArrayList<>();
+  private final RateThreshold threshold = new RateThreshold(Clock.SYSTEM, MAX_TASKS_PER_SECOND);
   private volatile int sharedIndex;
 
   EventLoopScheduler(EventLoopGroup group) {
@@ -43,7 +49,8 @@ final class EventLoopScheduler implements Scheduler {
       }
     }
     int index = sharedIndex;
-    if (loops.get(index).pendingTasks() > MAX_PENDING_TASKS) {
+    if ((index == 0 && threshold.recordEvent())
+        || loops.get(index).pendingTasks() > MAX_PENDING_TASKS) {
       index = (index + 1) % loops.size();
       sharedIndex = index;
     }

@@ -1,6 +1,5 @@
 package app.dunhollow.db.transport;
 
-import static app.dunhollow.db.transport.EventLoopChooser.MAX_BURST_SOCKETS;
 import static app.dunhollow.db.transport.EventLoopChooser.MAX_CONSECUTIVE_SOCKETS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,10 +22,11 @@ class EventLoopChooserTest {
 
   @Test
   void onlySocketsAtALowRateShareALoop() {
-    assertThat(chooseLoops(MAX_BURST_SOCKETS, 0)).hasSize(1);
+    assertThat(chooseLoops(20, 0)).hasSize(1);
     clock.advanceTime(1_000);
     assertThat(chooseLoops(MAX_CONSECUTIVE_SOCKETS, 100)).hasSize(2);
-    assertThat(chooseLoops(LOOP_COUNT * MAX_BURST_SOCKETS, 1)).hasSize(LOOP_COUNT);
+    chooseLoops(100, 1);
+    assertThat(chooseLoops(LOOP_COUNT, 1)).hasSize(LOOP_COUNT);
   }
 
   private Set<EventExecutor> chooseLoops(int socketCount, long intervalMillis) {

@@ -1,5 +1,6 @@
 package app.dunhollow.db.transport.socket;
 
+import app.dunhollow.db.core.runtime.Clock;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoRegistration;
@@ -51,7 +52,7 @@ final class DatagramReader extends NioSelectableChannelIoHandle<DatagramChannel>
   private final Consumer<IOException> onFailure;
   private @Nullable IoRegistration registration;
 
-  /** {@code onPacket} runs on one of {@code otherLoops} while {@code loop} has a backlog. */
+  /** {@code onPacket} runs on one of {@code otherLoops} while datagrams arrive at a high rate. */
   DatagramReader(
       DatagramChannel socket,
       EventLoop loop,
@@ -60,7 +61,7 @@ final class DatagramReader extends NioSelectableChannelIoHandle<DatagramChannel>
       Consumer<IOException> onFailure) {
     super(socket);
     this.loop = loop;
-    dispatcher = new DatagramDispatcher(otherLoops);
+    dispatcher = new DatagramDispatcher(otherLoops, Clock.SYSTEM);
     this.onPacket = onPacket;
     this.onFailure = onFailure;
   }
@@ -105,10 +106,9 @@ final class DatagramReader extends NioSelectableChannelIoHandle<DatagramChannel>
     } catch (IOException e) {
       failure = e;
     }
-    int batchSize = datagrams.size();
     while (!datagrams.isEmpty()) {
       Datagram datagram = datagrams.remove();
-      dispatcher.dispatchDatagram(datagram.source(), batchSize, () -> handleDatagram(datagram));
+      dispatcher.dispatchDatagram(datagram.source(), () -> handleDatagram(datagram));
     }
     if (failure != null) {
       onFailure.accept(failure);
