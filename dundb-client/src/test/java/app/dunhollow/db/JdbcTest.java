@@ -407,12 +407,13 @@ class JdbcTest {
       }
       for (String sql :
           List.of(
-              "PRAGMA foreign_keys = OFF",
+              "PRAGMA recursive_triggers = OFF",
               "PRAGMA writable_schema",
               "PRAGMA",
               "PRAGMA foreign_keys; SELECT 1")) {
         assertThatThrownBy(() -> statement.execute(sql)).hasMessageContaining("Unsupported PRAGMA");
       }
+
       DatabaseMetaData metadata = connection.getMetaData();
       assertThat(readColumn(metadata.getExportedKeys(null, null, "chores"), "FKCOLUMN_NAME"))
           .containsExactly("Chore");
@@ -420,6 +421,10 @@ class JdbcTest {
           .containsExactly("0", "1");
       assertThat(readColumn(metadata.getColumns(null, null, "notes", null), "COLUMN_SIZE"))
           .containsExactly(null, "9", null);
+      assertThat(statement.execute("PRAGMA foreign_keys = OFF")).isFalse();
+      connection.setAutoCommit(true);
+      assertThatThrownBy(() -> statement.execute("PRAGMA foreign_keys = OFF"))
+          .hasMessageContaining("Unsupported PRAGMA");
     }
   }
 

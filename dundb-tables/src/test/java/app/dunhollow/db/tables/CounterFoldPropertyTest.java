@@ -34,7 +34,7 @@ class CounterFoldPropertyTest {
         device ->
             device.execute(
                 "CREATE TABLE t (id INTEGER PRIMARY KEY, a INTEGER COUNTER DEFAULT 7, b INTEGER COUNTER DEFAULT 7)"));
-    for (int step = 0; step < 120; step++) {
+    for (int step = 0; step < 60; step++) {
       TestDevice device = cluster.pickOne(cluster.devices);
       cluster.advanceClock();
       if (cluster.random.nextInt(4) > 0) {

@@ -133,6 +133,16 @@ class CounterTest extends TwoDeviceFixture {
   }
 
   @Test
+  void incrementCanArriveBeforeItsColumn() {
+    first.execute("ALTER TABLE scores ADD bonus INTEGER COUNTER DEFAULT 0");
+    first.execute("UPDATE scores SET bonus = 3");
+    second.database.applyCommit(
+        first.id, TestCluster.getLastCommit(first).output().payload(), false);
+
+    assertSyncedRows("SELECT bonus FROM scores", "[[3]]");
+  }
+
+  @Test
   void counterHoldsOnlyIntegers() {
     for (String value : List.of("NULL", "'many'", "0.5", "points + 9223372036854775807")) {
       assertThatThrownBy(() -> first.execute("UPDATE scores SET points = " + value))

@@ -1,6 +1,7 @@
 package app.dunhollow.db.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import app.dunhollow.db.tables.capture.LocalTransaction;
 import app.dunhollow.db.tables.sql.ParsedStatement;
@@ -165,6 +166,69 @@ class MigrationTest extends TwoDeviceFixture {
     assertThat(listConflicts(second)).containsExactly("TABLE_DROPPED []");
     assertSyncedRows(
         "SELECT * FROM " + second.database.listConflicts().get(0).table(), "[[3, Shop, 5]]");
+  }
+
+  @Test
+  void rebuildKeepsTheDefaultOfANotNullColumn() {
+    first.execute("ALTER TABLE tasks ADD rank INTEGER NOT NULL DEFAULT -1");
+    rebuildTasks(
+        first, "(id INTEGER PRIMARY KEY, rank INTEGER NOT NULL)", "SELECT id, rank FROM tasks");
+    second.execute("INSERT INTO tasks VALUES (3, 'Shop', 5)");
+
+    assertSyncedRows(ALL_TASKS, "[[1, -1], [2, -1], [3, -1]]");
+  }
+
+  @Test
+  void onlyMergedViolationsExemptARebuildFromConstraints() {
+    String columnsSql = "(id INTEGER PRIMARY KEY, title TEXT UNIQUE)";
+    assertThatThrownBy(() -> rebuildTasks(first, columnsSql, "SELECT id, 'Same' FROM tasks"))
+        .hasMessageContaining("UNIQUE");
+    first.execute("INSERT INTO tasks VALUES (3, 'Shop', 5)");
+    second.execute("INSERT INTO tasks VALUES (4, 'Shop', 5)");
+    first.receiveFrom(second);
+    first.execute(
+        "CREATE TABLE copy " + columnsSql,
+        "INSERT INTO copy SELECT id, title FROM tasks",
+        "DROP TABLE tasks",
+        "CREATE UNIQUE INDEX by_title ON copy (title)");
+
+    assertSyncedRows("SELECT count(*) FROM copy", "[[4]]");
+    assertThat(listConflicts(second)).containsExactly("DUPLICATE [3]", "DUPLICATE [4]");
+    assertThat(first.decodeLastCommit().rows()).isEmpty();
+  }
+
+  @Test
+  void concurrentWritesFollowTheNameIfTheSourceStaysAsABackup() {
+    first.execute(
+        "ALTER TABLE tasks RENAME TO backup",
+        TASKS,
+        "INSERT INTO tasks SELECT * FROM backup",
+        "UPDATE sqlite_sequence SET seq = 100 WHERE name = 'tasks'");
+    second.execute("DELETE FROM tasks WHERE id = 1");
+
+    assertSyncedRows(ALL_TASKS, "[[2, Wash, null]]");
+    assertSyncedRows("SELECT title FROM backup ORDER BY id", "[[Cook], [Wash]]");
+  }
+
+  @Test
+  void droppedTableWithConcurrentRowsYieldsItsName() {
+    first.execute("DROP TABLE tasks");
+    second.execute("INSERT INTO tasks VALUES (3, 'Shop', 5)");
+    first.receiveFrom(second);
+    first.execute("CREATE TABLE tasks (id INTEGER PRIMARY KEY)");
+
+    assertSyncedRows(ALL_TASKS, "[]");
+    assertSyncedRows(
+        "SELECT title FROM " + second.database.listConflicts().get(0).table(), "[[Shop]]");
+  }
+
+  @Test
+  void parentCanBeDroppedBeforeItsChild() {
+    first.execute("CREATE TABLE notes (task REFERENCES tasks)", "INSERT INTO notes VALUES (1)");
+    assertThatThrownBy(() -> first.execute("DROP TABLE tasks")).hasMessageContaining("FOREIGN KEY");
+    first.execute("DROP TABLE tasks", "DROP TABLE notes", "ANALYZE");
+
+    assertThat(first.database.getCatalog().getVisibleTables()).isEmpty();
   }
 
   @Test

@@ -4,6 +4,7 @@ import app.dunhollow.db.SqlStatement;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.sql.Names;
+import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.sql.Token;
 import app.dunhollow.db.tables.sql.Tokenizer;
 import java.util.ArrayList;
@@ -80,6 +81,13 @@ final class SchemaQuery {
   private String translatePragma() {
     int index = skipSchemaName(1);
     String name = Names.normalize(getToken(index).value());
+    // SQLite ignores this inside a transaction too.
+    if (name.equals("foreign_keys")
+        && getToken(index + 1).matches("=")
+        && isEnd(index + 3)
+        && !connection.getAutoCommit()) {
+      return ParsedStatement.NO_OPERATION_SQL;
+    }
     SchemaTable table = SchemaTable.findTable("pragma_" + name, connection);
     if (table != null && !table.takesArgument() && isEnd(index + 1)) {
       return table.toSelectSql(false);

@@ -11,9 +11,13 @@ import app.dunhollow.db.tables.row.Values;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
+import app.dunhollow.db.tables.sql.Names;
+import app.dunhollow.db.tables.storage.RowCursor;
+import app.dunhollow.db.tables.storage.SqlConnection;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +33,35 @@ import org.jspecify.annotations.Nullable;
  */
 public record ImportedRows(
     String tableName, List<Map<String, @Nullable Object>> rows, boolean continuesRow) {
+  /** Returns the rows of the SQLite table of {@code table}. */
+  static ImportedRows readTable(SqlConnection connection, CatalogTable table) {
+    List<String> columnIds = new ArrayList<>(table.getDefinition().keyIds());
+    table.getValueColumns().forEach(column -> columnIds.add(column.id()));
+    List<Map<String, @Nullable Object>> rows = new ArrayList<>();
+    long byteCount = 0;
+    try (RowCursor cursor =
+        connection.query(
+            "SELECT " + Names.quoteAll(columnIds) + " FROM " + Names.quote(table.getName()))) {
+      for (@Nullable Object[] values = cursor.readValues();
+          values != null;
+          values = cursor.readValues()) {
+        Map<String, @Nullable Object> row = new LinkedHashMap<>();
+        for (String columnId : columnIds) {
+          row.put(columnId, values[row.size()]);
+        }
+        rows.add(row);
+        byteCount += Values.estimateSize(Arrays.asList(values));
+        Limits.checkLimit("Row count of the copy", rows.size(), Limits.MAX_COMMIT_ROWS);
+        Limits.checkLimit(
+            "Value count of the copy",
+            (long) rows.size() * values.length,
+            Limits.MAX_COMMIT_VALUES);
+        Limits.checkLimit("Size of the copy in bytes", byteCount, Limits.MAX_COMMIT_BYTES);
+      }
+    }
+    return new ImportedRows(table.getName(), rows, false);
+  }
+
   List<RowUpdate> toUpdates(TableStore store, VersionSource versions) {
     CatalogTable table = store.getCatalog().getTable(tableName);
     RowState held =
@@ -38,8 +71,10 @@ public record ImportedRows(
     Version version = versions.createVersion(held.getHighestVersion());
     List<RowUpdate> updates = new ArrayList<>();
     for (Map<String, @Nullable Object> row : rows) {
-      Map<String, @Nullable Object> values = new LinkedHashMap<>(row);
-      table.getDefinition().keyIds().forEach(values::remove);
+      Map<String, @Nullable Object> values = new LinkedHashMap<>();
+      row.forEach(
+          (columnId, value) -> values.put(table.getColumnHistory().getStoredId(columnId), value));
+      table.getKeyColumns().forEach(column -> values.remove(table.getStoredId(column)));
       values.values().forEach(Values::checkSize);
       Map<String, Cell> cells = new LinkedHashMap<>();
       if (continuesRow) {

@@ -2,6 +2,7 @@ package app.dunhollow.db.tables.capture;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.error.ConstraintViolationException;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.error.StorageException;
@@ -39,7 +40,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -66,11 +66,11 @@ public final class LocalTransaction {
   private final Merger merger;
   private final TableStore.Savepoint savepoint;
   private final PendingChanges pendingChanges = new PendingChanges();
-  private List<SchemaChange> schemaChanges = new ArrayList<>();
-  private final List<ByteString> precedingPayloads = new ArrayList<>();
+
   private final PayloadEncoder encoder;
   private final ChangedRows changedRows = new ChangedRows();
   private final PendingCopies copies;
+  private final PendingSchema schema;
   private final ReferenceChecks references;
   private final StatementRunner runner;
   private final SavepointStack savepoints;
@@ -88,9 +88,13 @@ public final class LocalTransaction {
     this.merger = merger;
     encoder = new PayloadEncoder(versions.getAuthor());
     copies = new PendingCopies(store, this::addRow);
+
     references = new ReferenceChecks(connection);
     runner = new StatementRunner(store, recorder, pendingChanges, references);
     savepoints = new SavepointStack(store, this::markState);
+    schema =
+        new PendingSchema(
+            store, versions, merger, copies, references, savepoints, this::savePendingRows);
     merger.applyDrops();
     connection.getLastInsert().setKey(null);
     store.prepareForLocalWrites();
@@ -139,37 +143,22 @@ public final class LocalTransaction {
         SearchIndexes.checkRedundantWrite(index, statement);
         return StatementResult.EMPTY;
       }
-      return copies.runWrite(statement, write -> changeRows(write, parameters, memory));
+      TableCopy copy = copies.parseCopy(statement);
+      return copy == null
+          ? changeRows(statement, parameters, memory)
+          : copyRows(copy, parameters, memory);
     }
     SchemaStatement schemaStatement = SchemaStatement.parse(statement.sql());
     if (!parameters.isEmpty()) {
       throw new InvalidRequestException("A schema statement takes no parameters");
     }
-    if (schemaStatement instanceof SchemaStatement.Alteration alteration) {
-      publishLocalColumns(store.getCatalog().getTable(alteration.table()).getId());
-    }
-    TableCopy copy =
-        schemaStatement instanceof SchemaStatement.Drop drop ? copies.findCopy(drop) : null;
-    if (copy != null) {
-      rebuildTable(copy);
-    } else {
-      editSchema(
-          editor -> {
-            if (!new LocalSchemaEditor(store).executeIfLocal(schemaStatement)) {
-              editor.executeStatement(schemaStatement);
-            }
-          });
-    }
+    schema.changeSchema(schemaStatement);
     return StatementResult.EMPTY;
   }
 
   /** Adds {@code rows} to a table of a new group. After an exception, roll back. */
   public void importRows(ImportedRows rows) {
-    savePendingRows();
-    List<RowUpdate> updates = rows.toUpdates(store, versions);
-    merger.mergeUpdates(updates);
-    store.prepareForLocalWrites();
-    updates.forEach(this::addRow);
+    schema.importRows(rows);
   }
 
   /** Declares the schema of this device's app version by its CREATE {@code statements}. */
@@ -186,7 +175,7 @@ public final class LocalTransaction {
     List<Definition> definitions = new ArrayList<>();
     LocalSchemaEditor localEditor = new LocalSchemaEditor(store);
     List<Definition> localDefinitions = localEditor.splitSchema(statements, definitions::add);
-    editSchema(
+    schema.editSchema(
         editor -> {
           editor.ensureSchema(definitions, scope);
           localEditor.ensureDefinitions(localDefinitions);
@@ -198,7 +187,7 @@ public final class LocalTransaction {
     checkStatementCount(statements);
     List<Definition> definitions = new ArrayList<>();
     statements.forEach(sql -> definitions.add(SchemaStatement.parseDefinition(sql)));
-    editSchema(editor -> editor.importDefinitions(definitions));
+    schema.editSchema(editor -> editor.importDefinitions(definitions));
   }
 
   /** Adds the rows of an INSERT as defaults, except those that were ever written or deleted. */
@@ -269,19 +258,22 @@ public final class LocalTransaction {
   /** Returns the payload, or null if nothing changed. After an exception, roll back. */
   public @Nullable Output finish() {
     savepoints.releaseAll();
+    schema.rebuildReplacedTables(targetId -> true);
+    references.checkDroppedParents(store.getCatalog());
     references.runDeferredChecks();
     savePendingRows();
     copies.flushRows();
     store.updateDroppedTables();
-    encoder.getTableIds().forEach(this::publishLocalColumns);
+    encoder.getTableIds().forEach(schema::publishLocalColumns);
 
+    List<SchemaChange> schemaChanges = schema.getChanges();
     if (groupName == null && schemaChanges.isEmpty() && encoder.getRowCount() == 0) {
       return null;
     }
     return new Output(
         encoder.finishPayload(groupName, schemaChanges),
         CommitPayload.needsAdmin(groupName, schemaChanges),
-        precedingPayloads);
+        schema.getPrecedingPayloads());
   }
 
   /** Keeps the changes for the store's next commit, once the payload is in the log. */
@@ -303,22 +295,16 @@ public final class LocalTransaction {
 
   /** Returns an action that restores all that this transaction now holds outside of SQLite. */
   private Runnable markState() {
-    List<SchemaChange> initialChanges = schemaChanges;
-    int schemaChangeCount = schemaChanges.size();
-    int payloadCount = precedingPayloads.size();
+
     List<Runnable> parts =
         List.of(
             pendingChanges.markState(),
             encoder.markState(),
             changedRows.markState(),
             copies.markState(),
+            schema.markState(),
             references.markState());
-    return () -> {
-      schemaChanges = initialChanges;
-      schemaChanges.subList(schemaChangeCount, schemaChanges.size()).clear();
-      precedingPayloads.subList(payloadCount, precedingPayloads.size()).clear();
-      parts.forEach(Runnable::run);
-    };
+    return () -> parts.forEach(Runnable::run);
   }
 
   private void addRow(RowUpdate row) {
@@ -429,40 +415,38 @@ public final class LocalTransaction {
         "Statement count of the schema", statements.size(), Limits.MAX_SCHEMA_OBJECTS);
   }
 
-  /** A former reader may have declared columns that no other device knows. */
-  private void publishLocalColumns(ByteString tableId) {
-    if (store.getCatalog().hasLocalColumns(tableId)) {
-      CatalogTable table = requireNonNull(store.getCatalog().findTableById(tableId));
-      editSchema(editor -> editor.publishColumns(table));
+  private StatementResult copyRows(
+      TableCopy copy,
+      List<? extends @Nullable Object> parameters,
+      MemoryBudget.Reservation memory) {
+    try {
+      StatementResult result = changeRows(copy.statement(), parameters, memory);
+      copies.addCopy(copy);
+      return result;
+    } catch (ConstraintViolationException e) {
+      savePendingRows();
+      if (!store.getRows(copy.targetId()).isEmpty()
+          || !schema.getViolations().tryExemptCopy(copy)) {
+        throw e;
+      }
     }
-  }
-
-  private void rebuildTable(TableCopy copy) {
-    publishLocalColumns(copy.sourceId());
-    references.runDeferredChecks();
-    savePendingRows();
-    TableRebuilder rebuilder = new TableRebuilder(store, versions, copy);
-    TableRebuilder.Output output = store.runAtomically(() -> rebuilder.rebuildTable(merger));
-    schemaChanges = new ArrayList<>(schemaChanges);
-    schemaChanges.removeIf(rebuilder::isDiscarded);
-    schemaChanges.add(output.change());
-    copies.discardTable(copy.targetId());
-    output.rows().forEach(copies::addRow);
-  }
-
-  private void editSchema(Consumer<SchemaEditor> edit) {
-    references.runDeferredChecks();
-    savePendingRows();
-    SchemaEditor editor = new SchemaEditor(store, versions);
-    schemaChanges.addAll(
-        store.runAtomically(
-            () -> {
-              edit.accept(editor);
-              merger.applyDrops();
-              return editor.getChanges();
-            }));
-    editor.getMarkedRows().forEach(copies::addRow);
-    precedingPayloads.addAll(editor.getPrecedingPayloads());
+    // Without the recorder, no constraint applies.
+    TableStore.Savepoint trial = store.createSavepoint();
+    StatementResult result;
+    ImportedRows rows;
+    try {
+      result = runner.runStatement(copy.statement(), parameters, memory, () -> {});
+      rows =
+          ImportedRows.readTable(connection, store.getCatalog().getTable(copy.statement().table()));
+    } finally {
+      trial.rollback();
+    }
+    savepoints.runAtomically(
+        () -> {
+          copies.addCopy(copy);
+          importRows(rows);
+        });
+    return result;
   }
 
   /** Brings the row metadata up to date, which a migration and a seed rely on. */

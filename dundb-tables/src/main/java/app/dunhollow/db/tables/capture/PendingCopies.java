@@ -3,7 +3,6 @@ package app.dunhollow.db.tables.capture;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.tables.merge.RowUpdate;
-import app.dunhollow.db.tables.query.StatementResult;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Definition;
@@ -16,7 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,20 +35,32 @@ final class PendingCopies {
     initialCatalog = store.getCatalog();
   }
 
-  /** Passes {@code statement}, or the statement of its {@link TableCopy}, to {@code execution}. */
-  StatementResult runWrite(
-      ParsedStatement statement, Function<ParsedStatement, StatementResult> execution) {
-    TableCopy copy =
-        statement.source() != null
-                && canDiscard(store.getCatalog().getTable(statement.table()).getId())
-            ? TableCopy.parse(statement, store.getCatalog())
-            : null;
-    if (copy == null) {
-      return execution.apply(statement);
-    }
-    StatementResult result = execution.apply(copy.statement());
+  /** Returns null unless {@code statement} is a copy whose target can be discarded. */
+  @Nullable TableCopy parseCopy(ParsedStatement statement) {
+    return statement.source() != null
+            && canDiscard(store.getCatalog().getTable(statement.table()).getId())
+        ? TableCopy.parse(statement, store.getCatalog())
+        : null;
+  }
+
+  void addCopy(TableCopy copy) {
     copies.add(copy);
-    return result;
+  }
+
+  /** Returns a copy that has taken the name of its source, which still exists, or null. */
+  @Nullable TableCopy findReplacement(Predicate<ByteString> acceptsTargetId) {
+    for (TableCopy copy : copies) {
+      CatalogTable source = getTable(copy.sourceId());
+      CatalogTable target = getTable(copy.targetId());
+      if (acceptsTargetId.test(copy.targetId())
+          && !source.isDropped()
+          && !target.isDropped()
+          && initialCatalog.findTable(source.getName()) == null
+          && store.getCatalog().hasPreviousName(source, target.getName())) {
+        return copy;
+      }
+    }
+    return null;
   }
 
   /** Returns the copy with the most columns of the table that {@code drop} names, or null. */
@@ -60,10 +71,8 @@ final class PendingCopies {
             copy ->
                 drop.kind() == Definition.Kind.TABLE
                     && source != null
-                    && !source.isLocal()
                     && source.getId().equals(copy.sourceId()))
-        .filter(
-            copy -> !requireNonNull(store.getCatalog().findTableById(copy.targetId())).isDropped())
+        .filter(copy -> !getTable(copy.targetId()).isDropped())
         .max(Comparator.comparingInt(copy -> copy.sourceColumns().size()))
         .orElse(null);
   }
@@ -99,6 +108,10 @@ final class PendingCopies {
       initialRows.subList(rowCount, initialRows.size()).clear();
       rows = initialRows;
     };
+  }
+
+  private CatalogTable getTable(ByteString tableId) {
+    return requireNonNull(store.getCatalog().findTableById(tableId));
   }
 
   private boolean canDiscard(ByteString tableId) {

@@ -1,6 +1,9 @@
 package app.dunhollow.db.tables.capture;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.error.ConstraintViolationException;
+import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Relation;
 import app.dunhollow.db.tables.sql.Names;
@@ -33,8 +36,42 @@ final class ReferenceChecks {
   private final Set<Check> stagedChecks = new LinkedHashSet<>();
   private List<Check> deferredChecks = new ArrayList<>();
 
+  /** The relations whose parent tables had children when they were dropped. */
+  private final List<Relation> droppedRelations = new ArrayList<>();
+
   ReferenceChecks(SqlConnection connection) {
     this.connection = connection;
+  }
+
+  /** Call before an ordinary DROP of {@code name}. */
+  void prepareForDrop(Catalog catalog, String name) {
+    CatalogTable table = catalog.findTable(name);
+    for (Relation relation : Relation.listRelations(catalog)) {
+      if (relation.parent() == table && connection.queryValue(relation.toChildSql(true)) != null) {
+        droppedRelations.add(relation);
+      }
+    }
+  }
+
+  /** Call at the end, so that a migration can drop a parent first, or create it again. */
+  void checkDroppedParents(Catalog catalog) {
+    for (Relation dropped : droppedRelations) {
+      CatalogTable parent = catalog.findTableById(requireNonNull(dropped.parent()).getId());
+      for (Relation relation : Relation.listRelations(catalog)) {
+        if (parent != null
+            && parent.isDropped()
+            && relation.child().getId().equals(dropped.child().getId())
+            && relation.foreignKey().parentTable().equals(dropped.foreignKey().parentTable())
+            && connection.queryValue(relation.toChildSql(false)) != null) {
+          throw new ConstraintViolationException(
+              "FOREIGN KEY constraint failed: rows of "
+                  + relation.child().getName()
+                  + " reference "
+                  + parent.getDefinition().name()
+                  + "; delete its rows before DROP TABLE");
+        }
+      }
+    }
   }
 
   void stageCheck(Relation relation, List<@Nullable Object> values) {

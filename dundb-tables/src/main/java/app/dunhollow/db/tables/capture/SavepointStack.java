@@ -86,6 +86,21 @@ public final class SavepointStack {
     }
   }
 
+  /** Undoes {@code action} in SQLite and in the transaction if it throws. */
+  void runAtomically(Runnable action) {
+    addSavepoint(action);
+    try {
+      action.run();
+    } catch (RuntimeException e) {
+      rollBackTo(action);
+      throw e;
+    } finally {
+      if (!store.getConnection().isAborted()) {
+        releaseSavepoint(action);
+      }
+    }
+  }
+
   void releaseAll() {
     if (!entries.isEmpty()) {
       releaseFrom(0);

@@ -2,7 +2,6 @@ package app.dunhollow.db.tables.capture;
 
 import static java.util.Objects.requireNonNull;
 
-import app.dunhollow.db.error.ConstraintViolationException;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.error.UnsupportedSchemaException;
 import app.dunhollow.db.tables.Limits;
@@ -13,7 +12,6 @@ import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.schema.Definition;
 import app.dunhollow.db.tables.schema.ForeignKey;
 import app.dunhollow.db.tables.schema.GeneratedColumn;
-import app.dunhollow.db.tables.schema.Relation;
 import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.schema.SchemaOverride;
 import app.dunhollow.db.tables.schema.SchemaStatement;
@@ -33,6 +31,7 @@ final class SchemaEditor {
   private final TableStore store;
   private final VersionSource versions;
   private final SchemaValidator validator;
+  private final MergedViolations violations;
   private final List<SchemaChange> changes = new ArrayList<>();
   private final List<RowUpdate> markedRows = new ArrayList<>();
   private final List<ByteString> precedingPayloads = new ArrayList<>();
@@ -42,7 +41,8 @@ final class SchemaEditor {
   /** Has the names that the app's definitions use. */
   private Catalog declaredCatalog;
 
-  SchemaEditor(TableStore store, VersionSource versions) {
+  SchemaEditor(TableStore store, VersionSource versions, MergedViolations violations) {
+    this.violations = violations;
     this.store = store;
     this.versions = versions;
     validator = new SchemaValidator(store);
@@ -69,7 +69,7 @@ final class SchemaEditor {
     } else if (statement instanceof SchemaStatement.AddColumn addColumn) {
       executeAddColumn(addColumn);
     } else if (statement instanceof SchemaStatement.RenameTable rename) {
-      checkUnused(store.getCatalog(), rename.newName());
+      checkAvailable(store.getCatalog(), rename.newName());
       changes.add(
           new MigrationEditor(store, factory, rename.table()).renameTable(rename.newName()));
     } else if (statement instanceof SchemaStatement.RenameColumn rename) {
@@ -88,15 +88,22 @@ final class SchemaEditor {
   private void executeCreate(Definition definition, boolean ifNotExists) {
     Catalog catalog = store.getCatalog();
     Definition existing = catalog.findDefinition(definition.name());
-    if (ifNotExists && existing != null && existing.kind() == definition.kind()) {
+    if (ifNotExists
+        && existing != null
+        && existing.kind() == definition.kind()
+        && (existing.equals(definition) || !isDroppedTable(catalog, definition.name()))) {
       return;
     }
-    checkUnused(catalog, definition.name());
-    checkUnused(catalog.getReplicated(), definition.name());
+    if (!(definition instanceof Definition.Table)) {
+      checkUnused(catalog, definition.name());
+    }
+    checkAvailable(catalog, definition.name());
+    checkAvailable(catalog.getReplicated(), definition.name());
     validator.checkDefinition(definition);
     createObject(definition);
     applyWithinLimit(catalog.getOverride().withDefinition(definition));
-    if (definition instanceof Definition.Index index) {
+    if (definition instanceof Definition.Index index
+        && !violations.hadDuplicates(catalog.getTable(index.table()).getId())) {
       validator.checkUniqueness(index);
     }
   }
@@ -108,6 +115,18 @@ final class SchemaEditor {
     Definition.Table addition = addMissingColumns(table, expected);
     validator.checkAlteration(table.getDefinition(), expected);
     applyWithinLimit(catalog.getOverride().withColumns(addition));
+  }
+
+  private static boolean isDroppedTable(Catalog catalog, String name) {
+    CatalogTable table = catalog.findTable(name);
+    return table != null && table.isDropped();
+  }
+
+  /** A dropped table with concurrent rows yields its name, as it does in a merge. */
+  private static void checkAvailable(Catalog catalog, String name) {
+    if (!isDroppedTable(catalog, name)) {
+      checkUnused(catalog, name);
+    }
   }
 
   static void checkUnused(Catalog catalog, String name) {
@@ -256,28 +275,13 @@ final class SchemaEditor {
       changes.add(factory.createChange(definition, SchemaChange.Action.DROP));
       return;
     }
-    refuseIfReferenced(table);
+
     dropTable(
         table,
         createTableChange(table, table.getDefinition().toMinimalTable(), SchemaChange.Action.DROP));
     for (Definition other : store.getCatalog().getIndexesAndViews()) {
       if (Names.normalize(table.getName()).equals(other.table())) {
         changes.add(factory.createChange(other, SchemaChange.Action.DROP));
-      }
-    }
-  }
-
-  private void refuseIfReferenced(CatalogTable table) {
-    for (Relation relation : Relation.listRelations(store.getCatalog())) {
-      if (relation.parent() == table
-          && relation.child() != table
-          && store.getConnection().queryValue(relation.toChildSql(true) + " LIMIT 1") != null) {
-        throw new ConstraintViolationException(
-            "FOREIGN KEY constraint failed: rows of "
-                + relation.child().getName()
-                + " reference "
-                + table.getName()
-                + "; delete its rows before DROP TABLE");
       }
     }
   }

@@ -67,12 +67,9 @@ final class TableRebuilder {
     Definition.Table definition = target.getDefinition();
     List<String> storedIds = source.assignStoredIds(definition.columns(), this::findSourceColumn);
     for (Column column : target.getValueColumns()) {
-      String literal = copy.literals().get(target.getStoredId(column));
-      // Otherwise a concurrently inserted row would show NULL.
-      if (literal != null
-          && column.notNull()
-          && column.defaultSql().isEmpty()
-          && findSourceColumn(column) == null) {
+      String literal = findImpliedDefault(column);
+      // Otherwise a row whose author did not know the column would show NULL.
+      if (!literal.isEmpty() && column.notNull() && column.defaultSql().isEmpty()) {
         definition = definition.withColumn(column.withConstantDefault(literal));
       }
     }
@@ -87,6 +84,15 @@ final class TableRebuilder {
             (Definition.Table) store.getCatalog().toReplicatedNames(definition),
             SchemaChange.Action.REBUILD,
             storedIds);
+  }
+
+  /** Returns the constant that the copy would give a row without a value, or an empty text. */
+  private String findImpliedDefault(Column column) {
+    Column former = findSourceColumn(column);
+    return copy.literals()
+        .getOrDefault(
+            target.getStoredId(column),
+            former != null && former.constantDefault() ? former.defaultSql() : "");
   }
 
   /**

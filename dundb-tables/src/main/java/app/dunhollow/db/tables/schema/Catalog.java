@@ -272,6 +272,14 @@ public final class Catalog {
     return getReplicated().objects.wasRenamedFrom(table, name);
   }
 
+  /** Returns whether {@code table} had {@code name} directly before its present name. */
+  public boolean hasPreviousName(CatalogTable table, String name) {
+    return objects.getFormerNames().stream()
+        .filter(former -> former.tableId().equals(table.getId()))
+        .limit(1)
+        .anyMatch(former -> former.name().equals(Names.normalize(name)));
+  }
+
   /** Returns the length of the longest sequence of migrations. */
   public int getRevision() {
     return changes.isEmpty() ? 0 : changes.get(changes.size() - 1).revision();

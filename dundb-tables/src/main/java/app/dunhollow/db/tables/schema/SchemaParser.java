@@ -45,11 +45,11 @@ final class SchemaParser {
   }
 
   SchemaStatement parseStatement() {
-    if (tokens.accept("REINDEX")) {
+    if (tokens.accept("REINDEX") || tokens.accept("ANALYZE")) {
       if (!tokens.isAtEnd()) {
         tokens.readObjectName();
       }
-      return finishStatement(new SchemaStatement.Reindex());
+      return finishStatement(new SchemaStatement.Maintenance());
     }
     if (tokens.accept("DROP")) {
       Definition.Kind kind = parseKind();

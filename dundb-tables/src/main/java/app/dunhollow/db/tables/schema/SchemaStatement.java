@@ -28,8 +28,8 @@ public sealed interface SchemaStatement {
   /** ALTER TABLE with DROP COLUMN. */
   record DropColumn(String table, String column) implements Alteration {}
 
-  /** REINDEX, which has no effect, because no collation can change. */
-  record Reindex() implements SchemaStatement {}
+  /** REINDEX or ANALYZE, which change no result, and are skipped. */
+  record Maintenance() implements SchemaStatement {}
 
   /** Any DROP statement. */
   record Drop(Definition.Kind kind, String name, boolean ifExists) implements SchemaStatement {}

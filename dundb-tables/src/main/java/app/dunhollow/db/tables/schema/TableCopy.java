@@ -53,6 +53,7 @@ public record TableCopy(
     if (source == null
         || source == target
         || source.isDropped()
+        || source.isLocal()
         || !source.getDefinition().listKeyTypes().equals(target.getDefinition().listKeyTypes())) {
       return null;
     }

@@ -33,6 +33,9 @@ public record ParsedStatement(
     @Nullable InsertSource source,
     String conflictPolicy,
     @Nullable InsertClauses clauses) {
+  /** Replaces a statement that has no effect. */
+  public static final String NO_OPERATION_SQL = "REINDEX";
+
   /** The statements that are allowed. */
   public enum Kind {
     QUERY,
@@ -49,8 +52,11 @@ public record ParsedStatement(
 
   /** Classifies {@code sql}, and refuses what cannot replicate. */
   public static ParsedStatement parse(String sql) {
+    if (writesSequenceTable(sql)) {
+      return parse(NO_OPERATION_SQL);
+    }
     TokenStream tokens = new TokenStream(sql);
-    if (tokens.peek().matchesAny("CREATE", "ALTER", "DROP", "REINDEX")) {
+    if (tokens.peek().matchesAny("CREATE", "ALTER", "DROP", "REINDEX", "ANALYZE")) {
       return new ParsedStatement(
           Kind.SCHEMA_CHANGE, sql, "", Set.of(), List.of(), false, false, false, null, "", null);
     }
@@ -119,6 +125,22 @@ public record ParsedStatement(
     }
     throw new InvalidSqlException(
         "Unsupported statement; use SELECT, INSERT, UPDATE, DELETE, CREATE, ALTER TABLE or DROP");
+  }
+
+  /**
+   * Migrations write sqlite_sequence to keep keys from being reused, which assigned keys never are.
+   */
+  private static boolean writesSequenceTable(String sql) {
+    Tokenizer tokenizer = new Tokenizer(sql);
+    Token token = tokenizer.readToken();
+    boolean isWrite = token.matchesAny("INSERT", "REPLACE", "UPDATE", "DELETE");
+    while (token.matchesAny(
+        "INSERT", "REPLACE", "UPDATE", "DELETE", "OR", "IGNORE", "INTO", "FROM")) {
+      token = tokenizer.readToken();
+    }
+    return isWrite
+        && Names.normalize(token.value()).equals("sqlite_sequence")
+        && Tokenizer.splitScript(sql).size() == 1;
   }
 
   private static ParsedStatement parseInsert(String sql, TokenStream tokens, boolean returnsRows) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.row.DropMarks;
+import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.row.RowState;
@@ -328,8 +329,9 @@ public final class TableRows {
             encodedId.toByteString())) {
       for (@Nullable Object[] row = cursor.readValues(); row != null; row = cursor.readValues()) {
         ByteString stored = toBytes(row[0]);
-        if (connection.decodeContent(() -> decodeState(stored, emptyRow)).findVisibleCell(columnId)
-            != null) {
+        RowState state = connection.decodeContent(() -> decodeState(stored, emptyRow));
+        if (state.findVisibleCell(columnId) != null
+            || Increments.findSum(state, columnId) != null) {
           return true;
         }
       }
