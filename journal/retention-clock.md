@@ -30,3 +30,8 @@ can come from any peer of any group, which matters on a host: the devices of a d
 
 A machine that meets no peer after a restart, or only peers whose clocks are far behind, erases nothing by timeout.
 Periods that version 0.1.0 began start again, once, because no peer confirmed their start.
+
+## Whose clock counts
+
+Simulator seed 700715 showed that a removed device's probe replaced the peer's reading, and so delayed an erasure. It
+could equally confirm a wrong clock. Only a member, a host or a joiner's donor counts now.

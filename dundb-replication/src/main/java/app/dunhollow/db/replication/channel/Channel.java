@@ -8,6 +8,7 @@ import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.Refusal;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -231,7 +232,11 @@ public final class Channel implements StreamListener {
           }
           if (message.hasWallMillis()) {
             peerClockOffsetMillis = message.getWallMillis() - getNowMillis();
-            getState().getMachine().confirmedClock().recordPeerTime(message.getWallMillis());
+            // A joiner does not yet know its donor as a member or host.
+            if (getState().isTrusted(getPeer())
+                || getState().getGate().getPhase() == GateRecord.Phase.JOINING) {
+              getState().getMachine().confirmedClock().recordPeerTime(message.getWallMillis());
+            }
           }
           getExchanges().handleMessage(message);
           if (message.hasRefusal()) {

@@ -203,6 +203,23 @@ class DeletionTest {
   }
 
   @Test
+  void clockOfARemovedDeviceConfirmsNoClockJump() {
+    group.founder.removeDevice(writer);
+    group.waitUntilQuiet();
+    admin.applyEdit(MembershipEditor::createDeletion);
+    group.waitUntilQuiet();
+
+    for (TestMachine machine : List.of(admin, writer)) {
+      machine.powerOff();
+      machine.clockErrorMillis = TimeUnit.DAYS.toMillis(31);
+      machine.start();
+    }
+    group.scheduler.advanceTime(600_000);
+
+    assertThat(isErased(admin)).isFalse();
+  }
+
+  @Test
   void absentDeviceDelaysOnlyTheErasureOfTheLog() {
     machines.remove(writer);
     writer.powerOff();
