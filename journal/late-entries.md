@@ -18,7 +18,10 @@ nothing: the connection is authenticated, and a writer could write the same rows
 | The sender filters its own log | It cannot know whether another writer has vouched in the meantime. |
 | Skip the commit, keep the session, confirm nothing further | Chosen. Control records and other authors' commits flow in both directions. The unconfirmed position makes the next session offer the commit again, so a promotion or a new invitation needs no extra state. |
 
-Skipping gives up causal closure for that commit. Merging is commutative, so the rows are still right.
+Skipping gives up causal closure for that commit. Merging is commutative, so the other rows are still right, with one open
+exception (seed 702825): if the skipped commit created a table, later rows of that table are stored but not shown until
+a host or writer delivers the commit, or any writer creates the table again. Refusing those later commits too would hide
+more. A signed voucher helps only if its writer learns of the removal before its disk is lost.
 
 Past the quota, 0.1.0 refused an invitation by closing the stream, because a joiner must get everything that its inviter
 had. That blocked every later record, the one that raises the quota included, and the device uploaded its backlog every

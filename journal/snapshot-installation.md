@@ -81,7 +81,10 @@ of its author, so it skips the snapshot like a refused commit. The simulator the
 invalid snapshot of its own replace log items. It now verifies that one too, on the group's executor.
 
 Seed 613762 found that the commits after a skipped snapshot were still applied, without their predecessors inside it.
-They now wait for those, unless the snapshot's author is removed.
+They now wait for those, unless the snapshot's author is removed. In seed 723617 a member waited for good, because it took a host
+with only such a snapshot for all that it needed. It now dials the other hosts and members.
+A snapshot that proves invalid only after an upgrade had the same fault: its successors were applied, and a writer
+returned them to its log. Past a gap, a writer now returns only the items that its rows hold.
 
 A snapshot or commit of a later format keeps the gate closed. A modified member can thereby stop all joins [until its removal](later-formats.md); opening the
 gate instead would give a wrong answer in every honest upgrade. At first, a synced device applied the commits after an

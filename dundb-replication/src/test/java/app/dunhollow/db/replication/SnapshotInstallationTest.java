@@ -126,6 +126,23 @@ class SnapshotInstallationTest {
   }
 
   @Test
+  void memberDialsAWriterIfItsHostHasOnlyAnInvalidSnapshot() {
+    TestGroup group = new TestGroup(1, 50);
+    TestMachine host = group.hosts.get(0);
+    TestMachine member = group.addMember();
+    addForwarderOfInvalidSnapshot(group, member);
+    group.founder.powerOff();
+    host.restartWith(new TestDisk());
+    group.waitUntilQuiet();
+    group.founder.start();
+    group.waitUntilQuiet();
+
+    member.start();
+
+    group.assertConvergence(30_000, List.of(group.founder, member));
+  }
+
+  @Test
   void laterSnapshotFromAnotherPeerClearsTheError() {
     TestGroup group = new TestGroup(0, 50);
     TestMachine member = group.addMember();

@@ -93,6 +93,27 @@ class UnknownFormatTest {
   }
 
   @Test
+  void joinerKeepsLaterCommitsDetachedIfItsSnapshotProvesInvalid() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine member = group.addMember();
+    upgradeDevice(group.founder);
+    group.founder.disk.buildsInvalidSnapshots = true;
+    group.founder.writeRows("row", 40, 1_000);
+    group.waitUntilQuiet();
+    member.writeRow("successor");
+    group.waitUntilQuiet();
+    TestMachine joiner = group.startJoin(group.founder.createInvitation());
+    group.waitUntilQuiet();
+    assertUpgradeRequired(joiner);
+
+    upgradeDevice(joiner);
+
+    assertThat(joiner.disk.getRows()).isEmpty();
+    group.assertWithin(30_000, joiner::isWritable);
+    assertThat(joiner.disk.receivedRows).startsWith("catalog").endsWith("successor");
+  }
+
+  @Test
   void joinerReplacesAChunkThatBecameCorruptBeforeItsUpgrade() {
     TestGroup group = new TestGroup(0, 50);
     upgradeDevice(group.founder);

@@ -67,6 +67,17 @@ class GroupDatabaseTest extends TwoDeviceFixture {
   }
 
   @Test
+  void rowsWithoutTheirDefinitionAppearWhenTheTableIsCreatedAgain() {
+    capturePayload(CHORES);
+    second.database.applyCommit(
+        first.id, capturePayload("INSERT INTO chores VALUES ('a', 'dishes', 1)"), false);
+
+    second.execute(CHORES);
+
+    assertThat(second.query("SELECT title FROM chores")).hasToString("[[dishes]]");
+  }
+
+  @Test
   void concurrentCreationsShareOneHistory() {
     first.execute(CHORES, "INSERT INTO chores VALUES ('a', 'dishes', 2)");
     clock.wallMillis += 1_000;

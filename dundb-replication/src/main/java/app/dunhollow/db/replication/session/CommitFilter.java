@@ -75,6 +75,7 @@ public final class CommitFilter {
       throw new RefusedInputException(error.code(), error.message());
     }
     invalidSnapshot = manifest;
+    loop.markTopologyChanged();
     if (firstRefusal) {
       // It may be a substitute for commits. The next session's summary asks for another.
       channel.close();

@@ -165,7 +165,9 @@ public final class DetachedItems {
       if (item == null) {
         continue;
       }
-      if ((writer || gaps.isEmpty()) && stepBytes <= MAX_STEP_BYTES && appendItem(item, writer)) {
+      if (((writer && item.getInTables()) || gaps.isEmpty())
+          && stepBytes <= MAX_STEP_BYTES
+          && appendItem(item, writer)) {
         store.deleteRecord(key);
         stepBytes += item.getSerializedSize();
         continue;

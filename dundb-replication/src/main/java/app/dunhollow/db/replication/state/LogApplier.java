@@ -219,6 +219,9 @@ public final class LogApplier {
   void applyCommit(Entry entry, long position, KeyRing keyRing) {
     if (position > laterFormats.getBlockingPosition()) {
       deferItem(position, UPGRADE_MARKER);
+    } else if (invalidSnapshotPosition != 0 && position > invalidSnapshotPosition) {
+      // It may depend on that snapshot, with which it is about to be detached.
+      deferItem(position, ByteString.EMPTY);
     } else {
       mergeCommit(entry, position, keyRing);
     }

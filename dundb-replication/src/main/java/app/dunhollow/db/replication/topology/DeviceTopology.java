@@ -176,6 +176,7 @@ public final class DeviceTopology {
         upstream != null
             && upstream.isPeerHost()
             && !repair.isPending()
+            && upstream.findSnapshotError() == null
             && upstream.getPeerRoute().getUnreachableHostsCount() == 0;
     if (sufficient && requireNonNull(upstream).getPeerRoute().getCheckingHosts() && !settled) {
       return false;
