@@ -34,6 +34,8 @@ A snapshot also stands for other authors' commits, so it is never skipped. If it
 A commit under a key that no member holds was a sibling. It had stopped blocking the gate after its author's removal, but still
 prevented every snapshot, and so each join that needs one. Snapshots and invitations now omit it in the same way.
 
+Seed 814654 showed that the waiting commits were applied if the blocking item had become corrupt. It now blocks until its repair.
+
 ## What remains
 
 A snapshot whose frontier names a commit that nobody wrote cannot be replaced. It looks exactly like the last copy of a

@@ -114,6 +114,23 @@ class UnknownFormatTest {
   }
 
   @Test
+  void laterCommitsStillWaitForOneThatBecameCorruptBeforeTheUpgrade() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine outdated = group.addMember();
+    group.founder.writeRow(LATER_ROW);
+    group.waitUntilQuiet();
+    ByteString key = CorruptRecords.findLastItemKey(outdated);
+    group.founder.writeRow("successor");
+    group.waitUntilQuiet();
+    outdated.disk.corruptRecord(key);
+
+    upgradeDevice(outdated);
+
+    assertThat(outdated.disk.getRows()).containsOnly("catalog");
+    group.assertConvergence(30_000, List.of(group.founder, outdated));
+  }
+
+  @Test
   void joinerReplacesAChunkThatBecameCorruptBeforeItsUpgrade() {
     TestGroup group = new TestGroup(0, 50);
     upgradeDevice(group.founder);

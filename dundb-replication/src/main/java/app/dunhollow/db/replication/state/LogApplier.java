@@ -363,7 +363,12 @@ public final class LogApplier {
   }
 
   private void deferUnreadable(long position, CorruptRecordException failure) {
-    deferItem(position, ByteString.EMPTY);
+    if (isWaitingForUpgrade(position)) {
+      // The later items have waited for it, and continue to.
+      laterFormats.addBlockingItem(null, position);
+    } else {
+      deferItem(position, ByteString.EMPTY);
+    }
     readFailures.add(failure);
     unreadablePositions.add(position);
   }
