@@ -96,6 +96,42 @@ class FailoverTest {
     group.assertConvergence(10_000, List.of(group.founder, members.get(9)));
   }
 
+  @Test
+  void activeTreeFindsAMemberThatKnowsNoneOfItsNeighbors() {
+    TestGroup group = new TestGroup(0, 50);
+    List<TestMachine> known = group.addMembers(4);
+    known.sort(Comparator.comparing(member -> member.identity.getId()));
+    TestMachine stale = known.remove(3);
+    stale.powerOff();
+    group.partition(List.of(stale), group.addMembers(8).subList(0, 7));
+    group.partition(List.of(stale), known);
+    group.partition(List.of(stale), List.of(group.founder));
+    group.scheduler.advanceTime(10_000); // Between two periodic samples
+    group.founder.writeRow("row");
+
+    stale.start();
+
+    group.assertConvergence(3_000, List.of(group.founder, stale));
+  }
+
+  @Test
+  void stalledConnectionIsReplacedBeforeItsSessionEnds() {
+    TestGroup group = new TestGroup(1, 900);
+    group.network.blockDatagrams();
+    TestMachine member = group.addMember();
+    TestMachine host = group.hosts.get(0);
+    group.partition(List.of(member), List.of(group.founder));
+    exchangeData(group);
+
+    group.getLink(host, member).cut();
+    group.founder.writeRow("row");
+    group.scheduler.advanceTime(1_000);
+    group.getLink(host, member).heal();
+
+    group.assertConvergence(
+        STALL_MILLIS - 1_000 + 2 * ROUND_TRIP_MILLIS, List.of(group.founder, member));
+  }
+
   private static void exchangeData(TestGroup group) {
     group.founder.writeRow("earlier row");
     group.scheduler.advanceTime(10_000);

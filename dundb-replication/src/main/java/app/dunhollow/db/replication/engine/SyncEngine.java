@@ -280,7 +280,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
       loop.markTopologyUpdated();
       sessions.forEach(Session::updateTrust);
       updateTopology.run();
-      statusReporter.setConnectedPeerCount(sessions.indexUsable().size());
+      statusReporter.setConnectedPeerCount(sessions.countUsablePeers());
     }
     dials.getHandshakes().forEach(OutgoingHandshake::refreshOpeningMessage);
     sources.update();

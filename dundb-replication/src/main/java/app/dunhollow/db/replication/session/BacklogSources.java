@@ -25,6 +25,9 @@ public final class BacklogSources {
   /** Duplicates of a smaller backlog cost less than the round trip that ends a wait. */
   private static final int MIN_LARGE_BYTES = 32 * 1024;
 
+  /** What a root may duplicate for all members together: 0.8 s at 20 Mbit/s. */
+  private static final int GROUP_DUPLICATE_BYTES = 2 * 1024 * 1024;
+
   /** The present upstream waits for a better one only with a backlog of this size. */
   private static final int MIN_LARGE_UPSTREAM_BYTES = 256 * 1024;
 
@@ -150,7 +153,7 @@ public final class BacklogSources {
     removeFinishedBacklogs();
     selectSources();
     suspending =
-        (expectedBytes >= MIN_LARGE_BYTES || (suspending && isAwaitingAuthors()))
+        (expectedBytes >= getDuplicateAllowanceBytes() || (suspending && isAwaitingAuthors()))
             && !state.isHost()
             && sessions.size() <= MAX_SUSPENDED_SESSION_COUNT;
     for (Session session : sessions) {
@@ -228,7 +231,7 @@ public final class BacklogSources {
       return false;
     }
     return session.isActive()
-        ? duplicateBytes <= Math.max(newBytes, MIN_LARGE_BYTES)
+        ? duplicateBytes <= Math.max(newBytes, getDuplicateAllowanceBytes())
         : newBytes > 0 && duplicateBytes <= Math.max(newBytes / 4, MIN_LARGE_BYTES);
   }
 
@@ -245,6 +248,12 @@ public final class BacklogSources {
                         + (isKnownOnline(dial.getPeer().id())
                             ? OutgoingHandshake.SLOWEST_ANSWER_MILLIS
                             : UPSTREAM_WAIT_MILLIS)));
+  }
+
+  /** Returns how much an active session may repeat rather than wait. Each writer has a tip. */
+  private long getDuplicateAllowanceBytes() {
+    return Math.max(
+        MIN_LARGE_BYTES, GROUP_DUPLICATE_BYTES / Math.max(1, state.getAncestry().getTipCount()));
   }
 
   private boolean isKnownOnline(MachineId peer) {

@@ -67,6 +67,11 @@ public final class LogSummarizer {
     }
   }
 
+  /** Returns when the log counts as idle, unless it grows. */
+  public long getIdleMillis() {
+    return idleMillis;
+  }
+
   /** Returns whether the log has not grown since well before {@code monotonicMillis}. */
   public boolean wasIdleAt(long monotonicMillis) {
     return monotonicMillis >= idleMillis && progress.getUnreplicatedEnd() == 0;

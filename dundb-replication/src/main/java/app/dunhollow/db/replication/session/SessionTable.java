@@ -6,9 +6,8 @@ import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.AbstractCollection;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.Spliterator;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
@@ -57,15 +56,17 @@ public final class SessionTable extends AbstractCollection<Session> {
     return sessions.size();
   }
 
-  /** Returns the oldest usable session with each present host or member. */
-  public Map<MachineId, Session> indexUsable() {
-    Map<MachineId, Session> sessionsByPeer = new LinkedHashMap<>();
-    for (Session session : sessions) {
-      if (session.isUsable()) {
-        sessionsByPeer.putIfAbsent(session.getPeer(), session);
-      }
-    }
-    return sessionsByPeer;
+  public int countUsablePeers() {
+    return (int)
+        sessions.stream().filter(Session::isUsable).map(Session::getPeer).distinct().count();
+  }
+
+  /** Returns the peers that need no dial. */
+  public Set<MachineId> findResponsivePeers() {
+    return sessions.stream()
+        .filter(Session::isResponsive)
+        .map(Session::getPeer)
+        .collect(Collectors.toSet());
   }
 
   public List<Channel> listChannels() {

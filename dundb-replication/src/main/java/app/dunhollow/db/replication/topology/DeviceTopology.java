@@ -43,8 +43,11 @@ public final class DeviceTopology {
   private static final long MEMBERS_DELAY_MILLIS = 2_000;
   private static final long SLOWEST_CONNECT_MILLIS = 4_000;
 
-  /** After a heal, both ends find their common upstream and announce it within this time. */
-  private static final long BRIDGE_DELAY_MILLIS = 2_200;
+  /** After a heal, the dials of one device are answered within this time of each other. */
+  private static final long BRIDGE_DELAY_MILLIS = 1_100;
+
+  /** Hosts must also reconnect to each other, and announce that. */
+  private static final long HOST_BRIDGE_DELAY_MILLIS = 2_200;
 
   private final ReplicaState state;
   private final EventLoop loop;
@@ -125,7 +128,7 @@ public final class DeviceTopology {
     candidates.addAll(Candidate.listOf(uninformedHosts, DialPriority.NORMAL));
     dialer.updateDials(
         candidates,
-        sessions.indexUsable().keySet(),
+        sessions.findResponsivePeers(),
         peer ->
             (peer.equals(candidates.get(0)) || isExpectedHost(peer.endpoint()))
                 && outranks(peer.id(), getHub().id()));
@@ -146,7 +149,7 @@ public final class DeviceTopology {
           && !isWithFormerHost(session)) {
         long deadlineMillis =
             bridgeDeadlines.computeIfAbsent(
-                session, unused -> loop.getNowMillis() + BRIDGE_DELAY_MILLIS);
+                session, unused -> loop.getNowMillis() + getBridgeDelayMillis());
         session
             .getExchange()
             .setRoute(
@@ -260,6 +263,12 @@ public final class DeviceTopology {
         && upstream.isPeerHost()
         && state.getMembership().isHost(peerHub.id())
         && !upstream.getPeerRoute().getUnreachableHostsList().contains(peerHub.id().bytes());
+  }
+
+  private long getBridgeDelayMillis() {
+    return upstream != null && upstream.isPeerHost()
+        ? HOST_BRIDGE_DELAY_MILLIS
+        : BRIDGE_DELAY_MILLIS;
   }
 
   /** The end in the worse tree decides, because only it knows whether it is about to switch. */

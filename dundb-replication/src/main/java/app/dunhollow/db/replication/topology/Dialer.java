@@ -62,7 +62,8 @@ public final class Dialer {
     for (OutgoingHandshake dial : List.copyOf(dials.getHandshakes())) {
       // If two machines dial each other, and each ended its dial for the other's, neither would
       // connect.
-      if (!endpoints.contains(dial.getPeer()) && !connected.contains(dial.getPeer().id())) {
+      if (dial.getChannel().isStalled()
+          || (!endpoints.contains(dial.getPeer()) && !connected.contains(dial.getPeer().id()))) {
         dial.getChannel().close();
       }
     }

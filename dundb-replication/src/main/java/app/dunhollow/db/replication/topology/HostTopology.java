@@ -161,7 +161,7 @@ public final class HostTopology {
   }
 
   public void update() {
-    Map<MachineId, Session> sessionsByPeer = sessions.indexUsable();
+    Set<MachineId> connected = sessions.findResponsivePeers();
     List<Endpoint> otherHosts = state.getMembership().listOtherHosts(state.getSelf());
     boolean inUse =
         hasParkedRequest.getAsBoolean()
@@ -174,8 +174,7 @@ public final class HostTopology {
     Route.Builder route = Route.newBuilder();
     int caughtUpCount = 0;
     for (Endpoint host : otherHosts) {
-      if (sessions.stream()
-          .anyMatch(session -> session.isResponsive() && session.getPeer().equals(host.id()))) {
+      if (connected.contains(host.id())) {
         unreachableMillis.put(host.id(), loop.getNowMillis());
         caughtUpCount +=
             sessions.stream()
@@ -189,7 +188,7 @@ public final class HostTopology {
     }
     boolean reachableHostsCaughtUp =
         caughtUpCount + route.getUnreachableHostsCount() == otherHosts.size();
-    Route newRoute = markIfChecking(route, otherHosts, sessionsByPeer.keySet());
+    Route newRoute = markIfChecking(route, otherHosts, connected);
     // Each session compares its route with this one, which is fast for the same instance.
     sessions.setDefaultRoute(
         newRoute.equals(sessions.getDefaultRoute()) ? sessions.getDefaultRoute() : newRoute);
@@ -213,8 +212,7 @@ public final class HostTopology {
     }
     unreachableMillis.keySet().removeIf(host -> !isNeeded(host));
     otherHosts.removeIf(host -> !isNeeded(host.id()));
-    dialer.updateDials(
-        Candidate.listOf(otherHosts, DialPriority.NORMAL), sessionsByPeer.keySet(), host -> true);
+    dialer.updateDials(Candidate.listOf(otherHosts, DialPriority.NORMAL), connected, host -> true);
     catchUp.updateStage();
     sessions.forEach(this::updateRoute);
   }

@@ -9,7 +9,6 @@ import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +26,9 @@ final class MemberSample {
 
   private static final long PERIOD_MILLIS = 30_000;
 
+  /** After recent entries, a whole tree dials all absent members, if that takes this few dials. */
+  private static final int MAX_FULL_SEARCH_DIAL_COUNT = 128;
+
   /** A likely upstream normally answers before dials that start this late have connected. */
   private static final long ROOT_DELAY_MILLIS = 2_000;
 
@@ -39,6 +41,7 @@ final class MemberSample {
   private final MemberTree tree;
   private List<MachineId> sample = List.of();
   private boolean root = true;
+  private boolean belowMember;
   private final long startMillis;
   private long endMillis;
   private long nextMillis;
@@ -59,6 +62,7 @@ final class MemberSample {
   }
 
   void recordUpstream(@Nullable Session upstream) {
+    belowMember = upstream != null && !upstream.isPeerHost();
     if (root != (upstream == null)) {
       root = upstream == null;
       sample = List.of();
@@ -76,6 +80,13 @@ final class MemberSample {
   /** Returns the sample of {@code members}. Sets no timer while it would not change. */
   List<MachineId> selectMembers(Collection<MachineId> members) {
     List<MachineId> absent = listAbsentMembers(members);
+    if (belowMember
+        && tree.containsMember(state.getSelf())
+        && absent.size() * members.size() <= MAX_FULL_SEARCH_DIAL_COUNT
+        && !absent.isEmpty()
+        && !loop.isDue(summarizer.getIdleMillis())) {
+      return absent;
+    }
     if (!absent.isEmpty() && loop.isDue(nextMillis)) {
       if (root && absent.size() <= ROOT_SAMPLE_COUNT) {
         return absent;
@@ -91,10 +102,7 @@ final class MemberSample {
   }
 
   private List<MachineId> listAbsentMembers(Collection<MachineId> members) {
-    Set<MachineId> connected = new HashSet<>();
-    sessions.stream()
-        .filter(Session::isUsable)
-        .forEach(session -> connected.add(session.getPeer()));
+    Set<MachineId> connected = sessions.findResponsivePeers();
     List<MachineId> absent = new ArrayList<>(members);
     absent.removeIf(member -> connected.contains(member) || (!root && tree.containsMember(member)));
     return absent;

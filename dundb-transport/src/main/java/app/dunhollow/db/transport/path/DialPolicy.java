@@ -57,6 +57,7 @@ public final class DialPolicy {
   private long networkChangeMicros = Long.MIN_VALUE;
   private long lowPriorityStartMicros = Long.MIN_VALUE;
   private volatile boolean foreground = true;
+  private volatile boolean lossyConnections;
 
   /** Since when rounds have run without any packet, or {@link Long#MAX_VALUE}. */
   private volatile long silentSinceMicros = Long.MAX_VALUE;
@@ -98,7 +99,17 @@ public final class DialPolicy {
     networkChangeMicros = environment.clock().getMonotonicMicros();
     workingProtocols.clear();
     latestProtocol = Protocol.DATAGRAM;
+    lossyConnections = false;
     resumeSearches();
+  }
+
+  /** Records that a TCP connection has resumed after a silence, as it does after a lost packet. */
+  public void recordLossyConnection() {
+    lossyConnections = true;
+  }
+
+  public boolean hasLossyConnections() {
+    return lossyConnections;
   }
 
   /** Records a sign that the network works. If this machine was cut off, all searches resume. */

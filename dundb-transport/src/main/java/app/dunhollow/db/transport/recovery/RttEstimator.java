@@ -32,7 +32,7 @@ public final class RttEstimator {
     return Math.max(smoothedMicros, latestMicros);
   }
 
-  long getMinMicros() {
+  public long getMinMicros() {
     return minMicros;
   }
 

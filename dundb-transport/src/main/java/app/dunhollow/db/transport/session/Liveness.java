@@ -27,20 +27,6 @@ final class Liveness {
 
   private static final long PING_INTERVAL_MICROS = 2_000_000;
 
-  /**
-   * A suspicion takes two timeouts after the first unanswered ping, which lets a session survive a
-   * new address. Above this round-trip time that is too much of the 10-second budget, so a session
-   * that has recently carried data pings often, and reports their silence as a stall.
-   */
-  private static final long LONG_PATH_MICROS = 1_000_000;
-
-  private static final long ACTIVE_PING_INTERVAL_MICROS = 450_000;
-
-  /** Three lost pings in a row. */
-  private static final long STALL_MICROS = 1_450_000;
-
-  private static final long ACTIVE_PERIOD_MICROS = 30_000_000;
-
   private static final long PING_TOLERANCE_MICROS = 500_000;
 
   /**
@@ -59,6 +45,7 @@ final class Liveness {
   private final SessionContext context;
   private final RttEstimator rtt;
   private final boolean initiator;
+  private final StallMonitor stallMonitor;
   private State state = State.HEALTHY;
   private long stateEndMicros = Long.MAX_VALUE;
   private long overdueSinceMicros;
@@ -66,13 +53,6 @@ final class Liveness {
   private long lastPacketMicros;
   private long lastRequestMicros;
   private List<NetworkPath> activePaths = List.of();
-  private long activeEndMicros = Long.MIN_VALUE;
-
-  /** Since when a packet is expected in every active ping interval, or {@link Long#MAX_VALUE}. */
-  private long frequentSinceMicros = Long.MAX_VALUE;
-
-  private long stallMicros = Long.MAX_VALUE;
-  private boolean stalled;
   private int retryCount;
   private boolean extended;
   private boolean expectsData;
@@ -83,6 +63,7 @@ final class Liveness {
     this.context = context;
     this.rtt = rtt;
     this.initiator = initiator;
+    stallMonitor = new StallMonitor(context.policy(), rtt);
     lastHeardMicros = nowMicros;
     lastRequestMicros = nowMicros;
     lastPacketMicros = nowMicros;
@@ -93,7 +74,7 @@ final class Liveness {
   }
 
   boolean isStalled() {
-    return stalled;
+    return stallMonitor.isStalled();
   }
 
   boolean isSuspected() {
@@ -105,12 +86,13 @@ final class Liveness {
    */
   void recordPacket(Packet packet, boolean newest, boolean acknowledges, long nowMicros) {
     lastPacketMicros = nowMicros;
-    recordData(packet.getSegmentsCount(), nowMicros);
+    stallMonitor.recordData(packet.getSegmentsCount(), nowMicros);
     if (newest) {
       peerInBackground = packet.getBackground();
       expectsData = packet.getMore();
+      stallMonitor.setPeerBacklogged(expectsData);
       if (!initiator) {
-        expectFrequentPackets(packet.getPingsOften(), nowMicros);
+        stallMonitor.setPacketsExpected(packet.getPingsOften(), nowMicros);
       }
     }
     if (acknowledges || !packet.getOverdue()) {
@@ -120,12 +102,11 @@ final class Liveness {
 
   /** Sets the flags of {@code packet}, which the caller sends at once. */
   void stampPacket(Packet.Builder packet, boolean needsAnswer, long nowMicros) {
-    packet.setBackground(isInBackground()).setOverdue(state != State.HEALTHY);
-    recordData(packet.getSegmentsCount(), nowMicros);
+    packet.setBackground(isInBackground()).setOverdue(state != State.HEALTHY || isStalled());
+    stallMonitor.recordData(packet.getSegmentsCount(), nowMicros);
     if (initiator) {
-      // The flag ends before the pings do, because the packet that clears it may be lost.
-      packet.setPingsOften(pingsOftenAt(nowMicros + STALL_MICROS));
-      expectFrequentPackets(packet.getPingsOften(), nowMicros + rtt.getSmoothedMicros());
+      packet.setPingsOften(!isInBackground() && stallMonitor.announcesPings(nowMicros));
+      stallMonitor.setPacketsExpected(packet.getPingsOften(), nowMicros + rtt.getSmoothedMicros());
     }
     if (needsAnswer) {
       if (announcedBackground && !packet.getBackground() && state == State.HEALTHY) {
@@ -155,16 +136,7 @@ final class Liveness {
 
   /** Updates the state. {@code ackOverdueMicros} is when the awaited acknowledgement is late. */
   void update(long ackOverdueMicros, PathSet paths, long nowMicros) {
-    // Over TCP, one lost ping holds back the later ones for a round trip.
-    long toleranceMicros =
-        paths.isReliable()
-            ? rtt.getTimeoutMicros() + 2 * ACTIVE_PING_INTERVAL_MICROS
-            : STALL_MICROS;
-    stallMicros =
-        frequentSinceMicros == Long.MAX_VALUE
-            ? Long.MAX_VALUE
-            : Math.max(frequentSinceMicros, lastHeardMicros) + toleranceMicros;
-    stalled = nowMicros >= stallMicros;
+    stallMonitor.update(paths, lastHeardMicros, nowMicros);
     // TCP delays an acknowledgement behind queued data, which is itself a sign of life.
     long lateMicros =
         paths.hasConnectionLeg()
@@ -229,8 +201,8 @@ final class Liveness {
         isBackgroundAgreed()
             ? DialPolicy.getBackgroundKeepaliveMicros(lastRequestMicros)
             : lastRequestMicros
-                + (pingsOftenAt(lastRequestMicros)
-                    ? ACTIVE_PING_INTERVAL_MICROS
+                + (!announcedBackground && stallMonitor.needsPingAfter(lastRequestMicros)
+                    ? StallMonitor.PING_INTERVAL_MICROS
                     : PING_INTERVAL_MICROS);
     // Only the initiator can replace a path that fails in the middle of the peer's transfer.
     return expectsData && lastRequestMicros <= lastHeardMicros
@@ -240,24 +212,7 @@ final class Liveness {
 
   /** Returns when the state changes or a stall begins, unless a packet arrives. */
   long getStateEndMicros() {
-    return stalled ? stateEndMicros : Math.min(stateEndMicros, stallMicros);
-  }
-
-  private boolean pingsOftenAt(long micros) {
-    return micros < activeEndMicros
-        && !isInBackground()
-        && !expectsData
-        && rtt.getSmoothedMicros() > LONG_PATH_MICROS;
-  }
-
-  private void expectFrequentPackets(boolean expected, long startMicros) {
-    frequentSinceMicros = expected ? Math.min(frequentSinceMicros, startMicros) : Long.MAX_VALUE;
-  }
-
-  private void recordData(int segmentCount, long nowMicros) {
-    if (segmentCount > 0) {
-      activeEndMicros = nowMicros + ACTIVE_PERIOD_MICROS;
-    }
+    return Math.min(stateEndMicros, stallMonitor.getDueMicros());
   }
 
   private void startWaiting(long nowMicros) {

@@ -346,7 +346,7 @@ final class Session implements PathFinder.Listener {
     }
     if (state != previous && state == Liveness.State.OVERDUE) {
       sender.retransmitOverdue(nowMicros);
-    } else if (usable && liveness.isSuspected()) {
+    } else if (!streams.isSuspected() && liveness.isSuspected()) {
       sender.restart(nowMicros);
     }
     if (pathFinder != null) {
@@ -354,7 +354,7 @@ final class Session implements PathFinder.Listener {
     }
     streams.setStalled(liveness.isStalled());
     streams.setSuspected(liveness.isSuspected());
-    if (usable == liveness.isSuspected()) {
+    if (usable == (liveness.isSuspected() || liveness.isStalled())) {
       usable = !usable;
       onChange.run();
     }

@@ -124,6 +124,10 @@ public final class StreamMultiplexer implements SegmentSource {
     streams.values().forEach(stream -> stream.notifyListener(StreamListener::onConfirmed));
   }
 
+  public boolean isSuspected() {
+    return suspected;
+  }
+
   public void setStalled(boolean newStalled) {
     if (stalled != newStalled) {
       stalled = newStalled;

@@ -64,6 +64,21 @@ class LivenessTest extends SlowLinkFixture {
   }
 
   @Test
+  void connectionThatResumesAfterAStallDoesNotStallAgain() {
+    selectProtocol(Protocol.STREAM);
+    RecordedStream opened = connectClient();
+
+    for (int count = 0; count < 3; count++) {
+      getLink(server, client).stallAfterBytes(0);
+      scheduler.advanceTime(ROUND_TRIP_MILLIS);
+      virtualNetwork.healAllLinks();
+      scheduler.advanceTime(2 * ROUND_TRIP_MILLIS);
+    }
+
+    assertThat(opened.stallCount).isOne();
+  }
+
+  @Test
   void returnToForegroundDetectsAOneWayCutDespiteIncomingMessages() {
     RecordedStream opened = connectInBackground();
     getLink(client, server).cut();

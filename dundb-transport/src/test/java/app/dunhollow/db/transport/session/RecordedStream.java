@@ -17,6 +17,7 @@ final class RecordedStream implements StreamListener {
 
   String closeReason;
   long receivedBytes;
+  int stallCount;
   int suspicionCount;
   int writableEventCount;
   boolean connected;
@@ -69,6 +70,11 @@ final class RecordedStream implements StreamListener {
       stream.sendMessage(unsent.substring(0, length));
       unsent = unsent.substring(length);
     }
+  }
+
+  @Override
+  public void onStallChanged(boolean stalled) {
+    stallCount += stalled ? 1 : 0;
   }
 
   @Override
