@@ -29,3 +29,6 @@ lack the session's last commit. A clone of a running process's memory would shar
 - **The declaration affects only the writer.** Any integer shows its increments, so concurrent definitions and rebuilds
   need no rule, and stored records keep their meaning.
 - **`INTEGER COUNTER` is a type name in SQLite,** so an export needs no other syntax.
+
+Random concurrent DDL (`MigrationConvergenceTest`) found one fault, in 2 of 150 seeds: ADD COLUMN skipped the rebuild
+of the local table when increments had arrived before their column.

@@ -42,7 +42,7 @@ on its old column, but two devices with the same app would then disagree after D
 
 Each migration ran in one transaction, in the tables module. Before each, an offline device inserted and updated a generated row in each
 table whose constraints accepted one. A third device stayed offline from the first version, and a fourth ran the whole history by itself. Room's automatic
-migrations, and five that build their SQL at run time, were generated from the exported schemas; statements with bound parameters were left out.
+migrations, and five whose SQL could not be extracted, were generated from the exported schemas; statements with bound parameters were left out.
 Memos' `PRAGMA foreign_keys` lines were skipped, as the JDBC driver does.
 
 | App | Migrations | Offline writes | Result |
@@ -55,8 +55,8 @@ Memos' `PRAGMA foreign_keys` lines were skipped, as the JDBC driver does.
 | NewPipe | 7 | 117 | Runs |
 | ntfy | 16 | 120 | Runs |
 | Quillpad | 3 | 30 | Runs |
-| Roundcube | 29 | 706 | Runs |
-| Tusky | 52 | 616 | Fails: it deletes parents before children, with foreign keys off. Runs with those two statements exchanged. |
+| Roundcube | 29 | 704 | Runs |
+| Tusky | 52 | 642 | Fails: it deletes parents before children, with foreign keys off. Runs with those two statements exchanged. |
 | Anki | 4 | 74 | Fails: a custom collation, also on a key. Runs with NOCASE, and BINARY on that key. |
 | Shiori | 4 | 31 | Fails: it stores rows in an FTS5 table. Runs with an ordinary table. |
 
@@ -75,3 +75,8 @@ The first runs failed for reasons that the property tests could not find:
 | Roundcube | A dropped table with an offline row blocked its name. | It yields the name. |
 | Tusky | It drops a parent before its child. | The check runs at the commit. |
 | Memos, Anki | `sqlite_sequence`, ANALYZE | They have no effect. |
+
+## Cost for other groups
+
+Their payloads and snapshots keep their bytes. Installing a snapshot of 10,000 rows took 37.2, 38.1 and 37.9 ms of thread CPU time before
+migrations and counters, and 37.5, 37.3 and 35.7 ms after: the best of 80 rounds in alternating JVMs, on a loaded machine.
