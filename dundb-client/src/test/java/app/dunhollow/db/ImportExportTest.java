@@ -202,6 +202,9 @@ class ImportExportTest {
     assertThatThrownBy(() -> device.importGroup("Home", directory.resolve("missing")))
         .isInstanceOf(InvalidRequestException.class)
         .hasMessageContaining("does not exist");
+    Path emptyFile = Files.createFile(directory.resolve("empty"));
+    assertThatThrownBy(() -> device.importGroup("Home", emptyFile))
+        .hasMessageContaining("lacks a definition");
     Path textFile = Files.writeString(directory.resolve("text"), "x".repeat(999));
     assertThatThrownBy(() -> device.importGroup("Home", textFile))
         .isInstanceOf(InvalidRequestException.class)

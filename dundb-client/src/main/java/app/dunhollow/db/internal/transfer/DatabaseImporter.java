@@ -81,7 +81,7 @@ public final class DatabaseImporter implements AutoCloseable {
     try (InputStream input = Files.newInputStream(file)) {
       for (byte expected : ByteString.copyFromUtf8("SQLite format 3")) {
         if (input.read() != expected) {
-          return Files.size(file) > 0;
+          return true;
         }
       }
       return false;
