@@ -121,16 +121,14 @@ final class CaptureTriggers {
     List<String> oldRow = listRowIdentity("OLD", table);
     List<String> newRow = listRowIdentity("NEW", table);
     table.getValueColumns().forEach(column -> newRow.add("NEW." + Names.quote(column.id())));
-    List<String> updatedRow = new ArrayList<>(newRow);
-    updatedRow.addAll(listChangeMasks(table.getValueColumns()));
+
     String keyChanged = toChangedSql(keyIds);
     StringBuilder afterInsert =
         new StringBuilder(toRecordSql(ChangeRecorder.INSERTED, index, newRow, "1"));
     StringBuilder afterDelete =
         new StringBuilder(toRecordSql(ChangeRecorder.DELETED, index, oldRow, "1"));
     StringBuilder afterUpdate =
-        new StringBuilder(
-                toRecordSql(ChangeRecorder.UPDATED, index, updatedRow, "NOT " + keyChanged))
+        new StringBuilder(toRecordSql(ChangeRecorder.UPDATED, index, newRow, "NOT " + keyChanged))
             .append(toRecordSql(ChangeRecorder.DELETED, index, oldRow, keyChanged))
             .append(toRecordSql(ChangeRecorder.INSERTED, index, newRow, keyChanged));
     UniqueChecks uniqueChecks = new UniqueChecks(store, table);
@@ -157,8 +155,8 @@ final class CaptureTriggers {
         ensureTriggers(relation.child());
       }
     }
-    afterUpdate.insert(0, toPreviousValuesSql(table));
-    afterDelete.insert(0, toPreviousValuesSql(table));
+    afterUpdate.insert(0, toPreviousValuesSql(table, keyChanged) + toChangedValuesSql(table));
+    afterDelete.insert(0, toPreviousValuesSql(table, "1"));
     createBeforeTriggers(table, uniqueChecks);
     // The record function ignores a merge by itself, which saves a call. Actions and unique keys
     // need the condition.
@@ -383,16 +381,18 @@ final class CaptureTriggers {
     return sql.toString();
   }
 
-  private static String toPreviousValuesSql(CatalogTable table) {
+  private static String toPreviousValuesSql(CatalogTable table, String condition) {
     List<Column> columns = table.getValueColumns();
     StringBuilder sql = new StringBuilder();
     for (int start = 0; start < columns.size(); start += MAX_ARGUMENTS) {
       List<Column> part = columns.subList(start, Math.min(start + MAX_ARGUMENTS, columns.size()));
       sql.append(
           String.format(
-              "SELECT %s(%s);",
+              "SELECT %s(%s, %s) WHERE %s;",
               ChangeRecorder.PREVIOUS_FUNCTION,
-              Names.joinSql(part, ", ", column -> "OLD." + Names.quote(column.id()))));
+              start,
+              Names.joinSql(part, ", ", column -> "OLD." + Names.quote(column.id())),
+              condition));
     }
     return sql.toString();
   }
@@ -406,18 +406,20 @@ final class CaptureTriggers {
         + ")";
   }
 
-  /** Returns the expressions of the masks that {@link RowEvent#hasChanged} reads. */
-  private static List<String> listChangeMasks(List<Column> columns) {
-    List<String> bits = new ArrayList<>();
-    for (Column column : columns) {
-      bits.add(
-          "(" + UnchangedColumns.toChangedSql(column) + " << " + bits.size() % Long.SIZE + ")");
+  /** Reports the former value of each column for which {@link RowEvent#hasChanged} is true. */
+  private static String toChangedValuesSql(CatalogTable table) {
+    StringBuilder sql = new StringBuilder();
+    for (int index = 0; index < table.getValueColumns().size(); index++) {
+      Column column = table.getValueColumns().get(index);
+      sql.append(
+          String.format(
+              "SELECT %s(%s, OLD.%s) WHERE %s;",
+              ChangeRecorder.PREVIOUS_FUNCTION,
+              index,
+              Names.quote(column.id()),
+              UnchangedColumns.toChangedSql(column)));
     }
-    List<String> masks = new ArrayList<>();
-    for (int start = 0; start < bits.size(); start += Long.SIZE) {
-      masks.add(String.join(" | ", bits.subList(start, Math.min(start + Long.SIZE, bits.size()))));
-    }
-    return masks;
+    return sql.toString();
   }
 
   /** Returns the first arguments of a row event: the row number, and the key. */

@@ -15,7 +15,6 @@ import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -29,7 +28,7 @@ public final class ChangeRecorder {
 
   static final String RECORD_FUNCTION = Names.INTERNAL_PREFIX + "record";
 
-  /** Takes the values that a row had before the update or delete of the next event. */
+  /** Takes a value column's index, and the values that the next event's row had from there on. */
   static final String PREVIOUS_FUNCTION = Names.INTERNAL_PREFIX + "previous";
 
   /** Results of the mode function. Triggers do nothing in mode 0, as during a merge. */
@@ -46,10 +45,11 @@ public final class ChangeRecorder {
   static final int REFERENCE_CHANGED = 4;
 
   /** One call by a trigger; {@code subject} is the index of a table or a relation. */
-  @SuppressWarnings("ArrayRecordComponent") // Events are never compared.
-  record Event(int operation, int subject, List<@Nullable Object> values, int[] previousHashes) {}
+  record Event(
+      int operation, int subject, List<@Nullable Object> values, List<ColumnHash> previousHashes) {}
 
-  private static final int[] NO_HASHES = {};
+  /** The hash of the former value in the value column at {@code index}. */
+  record ColumnHash(int index, int hash) {}
 
   private final Set<String> unchangedColumnIds;
   private final TriggerStack stack;
@@ -58,7 +58,7 @@ public final class ChangeRecorder {
   private Consumer<Event> listener = event -> {};
   private @Nullable CaptureTriggers triggers;
   private List<@Nullable Object> values = new ArrayList<>();
-  private int[] previousHashes = NO_HASHES;
+  private List<ColumnHash> previousHashes = new ArrayList<>();
   private @Nullable DunDbException failure;
   private SourceLimits sourceLimits = new SourceLimits(false);
   private long byteCount;
@@ -140,7 +140,7 @@ public final class ChangeRecorder {
     unchangedColumnIds.clear();
     byteCount = 0;
     valueCount = 0;
-    previousHashes = NO_HASHES;
+    previousHashes = new ArrayList<>();
     values.clear();
     sourceLimits.resetCounts();
   }
@@ -164,10 +164,11 @@ public final class ChangeRecorder {
       if (mode == 0) {
         return;
       }
-      int start = previousHashes.length;
-      previousHashes = Arrays.copyOf(previousHashes, start + args());
-      for (int index = start; index < previousHashes.length; index++) {
-        previousHashes[index] = RowChecksums.hashValue(readStoredValue(index - start));
+      int start = value_int(0);
+      int argumentCount = args();
+      for (int index = 1; index < argumentCount; index++) {
+        previousHashes.add(
+            new ColumnHash(start + index - 1, RowChecksums.hashValue(readStoredValue(index))));
       }
     }
 
@@ -213,7 +214,7 @@ public final class ChangeRecorder {
         int operation = value_int(0);
         if (operation != CONTINUED) {
           listener.accept(new Event(operation, value_int(1), values, previousHashes));
-          previousHashes = NO_HASHES;
+          previousHashes = new ArrayList<>();
           values = new ArrayList<>();
         }
       } catch (DunDbException e) {

@@ -57,7 +57,7 @@ final class PendingChanges {
     memory.addBytes(
         COPY_COUNT * size
             + (long) VALUE_OVERHEAD_BYTES * values.size()
-            + (long) Integer.BYTES * event.previousHashes().length
+            + (long) Integer.BYTES * rowEvent.previousHashes().length
             + ROW_OVERHEAD_BYTES);
     if (size > Limits.MAX_ROW_BYTES) {
       rowEvent.checkWrittenValues();
@@ -220,7 +220,7 @@ final class PendingChanges {
     Version highest = Version.ZERO;
     for (PendingRow row : rows) {
       row.verifyInitialState(table);
-      highest = Version.max(highest, row.decodeHeldState(table).getHighestVersion());
+      highest = Version.max(highest, row.getInitialVersion());
     }
     return highest;
   }

@@ -47,6 +47,7 @@ final class PendingRow {
   private @Nullable ByteString metadata;
 
   private int initialChecksum;
+  private Version initialVersion = Version.ZERO;
 
   /** The latest insert, if the table has a counter. */
   private @Nullable RowEvent insertEvent;
@@ -83,7 +84,7 @@ final class PendingRow {
 
   void recordValues(RowEvent event, Collection<String> columns) {
     rowNumber = event.rowNumber();
-    row = event.values().subList(0, table.getValueColumns().size());
+    row = event.values();
     updatedColumns.addAll(columns);
   }
 
@@ -108,12 +109,18 @@ final class PendingRow {
   /** Throws if the row was damaged before the transaction, whose changes may derive from it. */
   void verifyInitialState(TableRows rows) {
     if (metadata != null || initialRowNumber != null) {
-      initialChecksum = rows.verifyRow(key, metadata, initialValueHashes);
+      initialChecksum =
+          rows.verifyRow(key, metadata, initialValueHashes, version -> initialVersion = version);
     }
   }
 
+  /** Call after {@link #verifyInitialState}. */
+  Version getInitialVersion() {
+    return initialVersion;
+  }
+
   /** Returns the row's former versions with its new values, which is all that the merge keeps. */
-  RowState decodeHeldState(TableRows rows) {
+  private RowState decodeHeldState(TableRows rows) {
     return rows.decodeState(metadata, row);
   }
 

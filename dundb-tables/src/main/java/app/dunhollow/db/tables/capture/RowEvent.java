@@ -10,8 +10,10 @@ import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
+import app.dunhollow.db.tables.storage.RowChecksums;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A trigger's report of one inserted, updated or deleted row.
  *
- * @param values the value columns, then for an update the masks with one bit per changed column;
- *     empty for a delete
+ * @param values the value columns; empty for a delete
  */
 @SuppressWarnings("ArrayRecordComponent") // Events are never compared.
 record RowEvent(
@@ -30,6 +31,7 @@ record RowEvent(
     Long rowNumber,
     ByteString key,
     int[] previousHashes,
+    BitSet reportedColumns,
     List<@Nullable Object> values) {
   static RowEvent parse(ParsedStatement statement, CatalogTable table, ChangeRecorder.Event event) {
     List<@Nullable Object> arguments = event.values();
@@ -44,6 +46,19 @@ record RowEvent(
     }
     ByteString key = RowKeys.encodeKey(keyValues);
     Limits.checkLimit("Primary key size in bytes", key.size(), Limits.MAX_KEY_BYTES);
+    List<@Nullable Object> values = arguments.subList(keyEnd, arguments.size());
+    int[] previousHashes =
+        new int[event.operation() == ChangeRecorder.INSERTED ? 0 : table.getValueColumns().size()];
+    BitSet reportedColumns = new BitSet(previousHashes.length);
+    for (ChangeRecorder.ColumnHash previous : event.previousHashes()) {
+      previousHashes[previous.index()] = previous.hash();
+      reportedColumns.set(previous.index());
+    }
+    for (int index = 0; index < previousHashes.length; index++) {
+      if (!reportedColumns.get(index)) {
+        previousHashes[index] = RowChecksums.hashValue(values.get(index));
+      }
+    }
     RowEvent rowEvent =
         new RowEvent(
             statement,
@@ -51,8 +66,9 @@ record RowEvent(
             table,
             (Long) requireNonNull(arguments.get(0)),
             key,
-            event.previousHashes(),
-            arguments.subList(keyEnd, arguments.size()));
+            previousHashes,
+            reportedColumns,
+            values);
     if (table.hasCounters()) {
       rowEvent.checkCounters();
     }
@@ -82,9 +98,7 @@ record RowEvent(
 
   /** Returns whether this is an update that changed the type or the bytes of a value column. */
   boolean hasChanged(int columnIndex) {
-    return operation == ChangeRecorder.UPDATED
-        && values.get(table.getValueColumns().size() + columnIndex / Long.SIZE) instanceof Long mask
-        && (mask & (1L << (columnIndex % Long.SIZE))) != 0;
+    return operation == ChangeRecorder.UPDATED && reportedColumns.get(columnIndex);
   }
 
   /**

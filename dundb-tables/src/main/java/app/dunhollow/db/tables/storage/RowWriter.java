@@ -53,7 +53,10 @@ public final class RowWriter {
   /** Replaces {@code previous} by the state of {@code row}, in the application's table too. */
   public void writeRow(KeyedRow row, StoredRow previous) {
     Long rowNumber = previous.rowNumber();
-    int previousChecksum = RowChecksums.computeChecksum(tableHash, row.key(), previous.state());
+    int previousChecksum =
+        previous.checksum() != null
+            ? previous.checksum()
+            : RowChecksums.computeChecksum(tableHash, row.key(), previous.state());
     if (!isShown(row)) {
       if (rowNumber != null) {
         getApplicationTable().deleteRow(rowNumber);

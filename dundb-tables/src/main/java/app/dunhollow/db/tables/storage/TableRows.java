@@ -9,6 +9,7 @@ import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.row.RowState;
+import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
 import com.google.protobuf.ByteString;
@@ -196,15 +197,20 @@ public final class TableRows {
 
   /**
    * Returns the checksum in the metadata {@code stored}; throws if that is null or does not match.
+   * Passes its highest version to {@code versionVisitor}.
    *
    * @param valueHashes the {@link RowChecksums#hashValue} of each value column of a visible row
    */
-  public int verifyRow(ByteString key, @Nullable ByteString stored, int[] valueHashes) {
+  public int verifyRow(
+      ByteString key,
+      @Nullable ByteString stored,
+      int[] valueHashes,
+      Consumer<Version> versionVisitor) {
     List<@Nullable Object> row = new ArrayList<>(valueHashes.length);
     for (int hash : valueHashes) {
       row.add(hash);
     }
-    decodeVerifiedState(key, stored, row);
+    versionVisitor.accept(decodeVerifiedState(key, stored, row).getHighestVersion());
     return RowMetadata.readChecksum(requireNonNull(stored));
   }
 
@@ -383,12 +389,16 @@ public final class TableRows {
   }
 
   private StoredRow decodeVisibleRow(ByteString key, @Nullable Object[] values) {
-    return new StoredRow(
+    ByteString stored = toBytes(values[RowQueries.METADATA_INDEX]);
+    RowState state =
         decodeVerifiedState(
             key,
-            toBytes(values[RowQueries.METADATA_INDEX]),
-            Arrays.asList(values).subList(RowQueries.FIRST_VALUE_INDEX, values.length)),
-        values[RowQueries.ROW_NUMBER_INDEX] instanceof Long rowNumber ? rowNumber : 0L);
+            stored,
+            Arrays.asList(values).subList(RowQueries.FIRST_VALUE_INDEX, values.length));
+    return new StoredRow(
+        state,
+        values[RowQueries.ROW_NUMBER_INDEX] instanceof Long rowNumber ? rowNumber : 0L,
+        skipsDamagedRows ? null : RowMetadata.readChecksum(stored));
   }
 
   private RowState decodeHiddenState(ByteString key, ByteString stored) {
