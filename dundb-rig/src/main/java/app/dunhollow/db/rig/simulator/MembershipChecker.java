@@ -1,6 +1,5 @@
 package app.dunhollow.db.rig.simulator;
 
-import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
@@ -36,7 +35,11 @@ final class MembershipChecker {
 
   /** Gives each removed device all control records of {@code author}, which has just written. */
   void checkEncryptionKey(DeviceReplica author) {
-    ByteString keyId = requireNonNull(author.getReplica().getKeyRing().getEncryptionKeyId());
+    ByteString keyId = author.getReplica().getKeyRing().getEncryptionKeyId();
+    if (keyId == null) {
+      // A removal has arrived directly after the write, so the next write rotates the key.
+      return;
+    }
     ByteString firstKeyId = firstKeyIds.computeIfAbsent(author.group.getId(), unused -> keyId);
     author.group.world.trace.countStateIf(
         !keyId.equals(firstKeyId), RareState.WRITE_UNDER_ROTATED_KEY);
