@@ -106,7 +106,7 @@ class FailoverTest {
     group.partition(List.of(stale), group.addMembers(8).subList(0, 7));
     group.partition(List.of(stale), known);
     group.partition(List.of(stale), List.of(group.founder));
-    group.scheduler.advanceTime(10_000); // Between two periodic samples
+    group.scheduler.advanceTime(20_000); // Between two periodic samples
     group.founder.writeRow("row");
 
     stale.start();
