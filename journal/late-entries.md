@@ -18,10 +18,8 @@ nothing: the connection is authenticated, and a writer could write the same rows
 | The sender filters its own log | It cannot know whether another writer has vouched in the meantime. |
 | Skip the commit, keep the session, confirm nothing further | Chosen. Control records and other authors' commits flow in both directions. The unconfirmed position makes the next session offer the commit again, so a promotion or a new invitation needs no extra state. |
 
-Skipping gives up causal closure for that commit. Merging is commutative, so the other rows are still right, with one open
-exception (seed 702825): if the skipped commit created a table, later rows of that table are stored but not shown until
-a host or writer delivers the commit, or any writer creates the table again. Refusing those later commits too would hide
-more. A signed voucher helps only if its writer learns of the removal before its disk is lost.
+Skipping gives up causal closure for that commit. Merging is commutative, so the other rows are still right, provided that
+[their definitions arrive](#a-refused-definition).
 
 Past the quota, 0.1.0 refused an invitation by closing the stream, because a joiner must get everything that its inviter
 had. That blocked every later record, the one that raises the quota included, and the device uploaded its backlog every
@@ -29,6 +27,23 @@ had. That blocked every later record, the one that raises the quota included, an
 Stopping the sender at the first refusal would still waste one flow-control window, 8 MiB, per reconnect. So the host
 announces the remaining quota, and the sender withholds what exceeds it: with 360 KB refused, a restarted device sends
 under 20 KB in a minute (`QuotaTest`).
+
+## A refused definition
+
+In seed 702825, a former writer's commit created a table. A writer received it, inserted rows, and lost its disk. A reader then held
+both commits, and its peers accepted only the second: the rows were stored, and no table showed them. An added or renamed column,
+a renamed table and a rebuild had the same effect. Only the last option was built.
+
+| Option | Assessment |
+| --- | --- |
+| Refuse the later commits too | Hides more acknowledged writes. |
+| The writer signs a voucher | It may lose its disk before it learns of the removal. |
+| Each commit names the tips that its author held, and so vouches for them | Restores causal closure. But the proof arrives after the commit that it covers, and hosts would need it in plaintext in every entry. |
+| Each writer defines the table again | Needs no new format, but the catalog and every snapshot grow with authors times tables. |
+| **A writer's first commit to a table repeats the table's schema changes, under their original authors** | Chosen. The catalog is a set, so only the log grows: by one definition per author, table and change. |
+
+An author's commits are accepted as a prefix, so one repetition covers all later ones. A refused drop is not repeated,
+and has no effect. An UPDATE of a row whose INSERT is refused shows nothing, as the specification's fold of the accepted commits says.
 
 ## A reader that holds a refused commit
 

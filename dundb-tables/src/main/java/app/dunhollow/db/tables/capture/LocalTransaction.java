@@ -270,6 +270,11 @@ public final class LocalTransaction {
     if (groupName == null && schemaChanges.isEmpty() && encoder.getRowCount() == 0) {
       return null;
     }
+    SchemaDependencies dependencies = new SchemaDependencies(store, versions.getAuthor());
+    encoder.getTableIds().forEach(dependencies::addTable);
+    schemaChanges.forEach(
+        change -> dependencies.addTable(change.resolveTableId(store.getGroupId())));
+    encoder.setDependencies(dependencies.getChanges());
     return new Output(
         encoder.finishPayload(groupName, schemaChanges),
         CommitPayload.needsAdmin(groupName, schemaChanges),

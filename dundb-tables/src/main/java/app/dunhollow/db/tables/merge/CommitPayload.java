@@ -9,9 +9,16 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The content of one commit. Only the founder's first commit has a {@code groupName}. */
+/**
+ * The content of one commit. Only the founder's first commit has a {@code groupName}.
+ *
+ * @param dependencies the schema changes of other authors that define this commit's tables
+ */
 public record CommitPayload(
-    @Nullable String groupName, List<SchemaChange> schemaChanges, Iterable<RowUpdate> rows) {
+    @Nullable String groupName,
+    List<SchemaChange> dependencies,
+    List<SchemaChange> schemaChanges,
+    Iterable<RowUpdate> rows) {
   static final int PLAIN_FORMAT = 1;
   static final int COMPRESSED_FORMAT = 2;
 
@@ -26,8 +33,11 @@ public record CommitPayload(
    */
   static final int REVISED_FORMAT = 5;
 
+  /** Precedes the {@code dependencies}, and then any format but {@link #COUNTED_FORMAT}. */
+  static final int DEPENDENT_FORMAT = 6;
+
   /** A greater format byte belongs to a later release. */
-  static final int LATEST_FORMAT = REVISED_FORMAT;
+  static final int LATEST_FORMAT = DEPENDENT_FORMAT;
 
   /** Returns whether only an admin may commit {@code groupName} and {@code schemaChanges}. */
   public static boolean needsAdmin(@Nullable String groupName, List<SchemaChange> schemaChanges) {
@@ -39,8 +49,9 @@ public record CommitPayload(
    */
   public boolean hasUndefinedTable(TableStore store) {
     Catalog catalog = store.getCatalog();
-    if (!schemaChanges.isEmpty()) {
+    if (!schemaChanges.isEmpty() || !dependencies.isEmpty()) {
       Set<SchemaChange> changes = new HashSet<>(catalog.getChanges());
+      changes.addAll(dependencies);
       changes.addAll(schemaChanges);
       catalog = new Catalog(store.getGroupId(), changes, Set.of(), tableId -> false);
     }

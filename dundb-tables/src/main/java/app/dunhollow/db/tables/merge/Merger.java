@@ -6,6 +6,7 @@ import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.schema.Catalog;
+import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.storage.StoredRow;
 import app.dunhollow.db.tables.storage.TableRows;
 import app.dunhollow.db.tables.storage.TableStore;
@@ -51,12 +52,16 @@ public final class Merger {
   /** Applies a whole commit, or records it as invalid and changes nothing else. */
   public void applyCommit(MachineId author, ByteString bytes, boolean byAdmin) {
     CommitPayload payload;
+    List<SchemaChange> changes;
     try {
       payload = PayloadDecoder.decodePayload(bytes, author);
       MalformedDataException.checkData(
           byAdmin || !CommitPayload.needsAdmin(payload.groupName(), payload.schemaChanges()),
           "the commit needs an admin");
-      payload.schemaChanges().forEach(store::checkChange);
+      changes = new ArrayList<>(payload.dependencies());
+      changes.removeAll(store.getCatalog().getChanges());
+      changes.addAll(payload.schemaChanges());
+      changes.forEach(store::checkChange);
     } catch (MalformedDataException | InvalidSqlException e) {
       LOG.warn("Skipping an invalid commit: groupId={}, author={}", store.getGroupId(), author);
       Map<String, @Nullable Object> details = new LinkedHashMap<>();
@@ -68,7 +73,7 @@ public final class Merger {
     if (payload.groupName() != null) {
       mergeGroupName(payload.groupName());
     }
-    store.mergeSchema(payload.schemaChanges());
+    store.mergeSchema(changes);
     mergeUpdates(payload.rows());
   }
 

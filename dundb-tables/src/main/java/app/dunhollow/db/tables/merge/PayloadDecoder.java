@@ -61,6 +61,11 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
     BinaryReader prefix = new BinaryReader(bytes);
     BigInteger commitCount = readCommitCount(bytes, prefix);
     long format = prefix.readFixed(1);
+    List<SchemaChange> dependencies = List.of();
+    if (format == CommitPayload.DEPENDENT_FORMAT) {
+      dependencies = readDependencies(prefix, commitCount);
+      format = prefix.readFixed(1);
+    }
     boolean revised = format == CommitPayload.REVISED_FORMAT;
     boolean extended = revised || format == CommitPayload.EXTENDED_FORMAT;
     if (extended) {
@@ -73,7 +78,7 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
     if (format == CommitPayload.COMPRESSED_FORMAT) {
       body = Bytes.wrap(Compression.decompressBytes(body, Limits.MAX_COMMIT_BYTES));
     }
-    CommitPayload payload = readPayload(new BinaryReader(body), author, commitCount);
+    CommitPayload payload = readPayload(new BinaryReader(body), author, commitCount, dependencies);
     checkData(
         (extended || !SchemaChange.hasExtendedDefinition(payload.schemaChanges()))
             && (revised || !SchemaChange.hasRevision(payload.schemaChanges())),
@@ -111,8 +116,24 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
     return new BigInteger(1, count.toByteArray());
   }
 
+  private static List<SchemaChange> readDependencies(BinaryReader prefix, BigInteger commitCount) {
+    List<SchemaChange> dependencies = new ArrayList<>();
+    for (int count = prefix.readIndex(Limits.MAX_SCHEMA_OBJECTS + 1); count > 0; count--) {
+      ByteString author = Bytes.wrap(prefix.readBytes().toByteArray());
+      checkData(author.size() == MachineId.LENGTH, "invalid author of a dependency");
+      SchemaChange change = SchemaChange.readFrom(prefix, new MachineId(author));
+      checkData(!change.dropped(), "a dependency is a drop");
+      change.version().checkCommitCount(commitCount);
+      dependencies.add(change);
+    }
+    return dependencies;
+  }
+
   private static CommitPayload readPayload(
-      BinaryReader reader, MachineId author, BigInteger commitCount) {
+      BinaryReader reader,
+      MachineId author,
+      BigInteger commitCount,
+      List<SchemaChange> dependencies) {
     String groupName = reader.readValue() instanceof String name ? name : null;
     List<SchemaChange> schemaChanges = new ArrayList<>();
     for (int count = reader.readIndex(Limits.MAX_SCHEMA_OBJECTS + 1); count > 0; count--) {
@@ -133,6 +154,7 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
     }
     return new CommitPayload(
         groupName,
+        dependencies,
         schemaChanges,
         decoder.valueCount > MAX_RETAINED_VALUES ? createDecoder::get : rows);
   }

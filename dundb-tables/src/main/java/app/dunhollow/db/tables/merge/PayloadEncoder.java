@@ -31,6 +31,7 @@ public final class PayloadEncoder {
   private final Map<ByteString, Integer> tableIds = new HashMap<>();
   private final Map<String, Integer> columns = new HashMap<>();
   private final Map<Version, Integer> versions = new HashMap<>();
+  private List<SchemaChange> dependencies = List.of();
   private int rowCount;
   private long valueCount;
 
@@ -53,6 +54,11 @@ public final class PayloadEncoder {
     if (writer.getSize() <= Limits.MAX_COMMIT_BYTES) {
       writeRow(row);
     }
+  }
+
+  /** See {@link CommitPayload#dependencies}. They do not count toward the limits. */
+  public void setDependencies(List<SchemaChange> dependencies) {
+    this.dependencies = dependencies;
   }
 
   /** Returns an action that removes the rows which are added from now on. */
@@ -92,6 +98,14 @@ public final class PayloadEncoder {
       prefix.writeNumber(CommitPayload.COUNTED_FORMAT);
       prefix.writeBytes(Bytes.wrap(commitCount.toByteArray()));
     }
+    if (!dependencies.isEmpty()) {
+      prefix.writeNumber(CommitPayload.DEPENDENT_FORMAT);
+      prefix.writeNumber(dependencies.size());
+      for (SchemaChange change : dependencies) {
+        prefix.writeBytes(change.version().author().bytes());
+        change.writeTo(prefix);
+      }
+    }
     if (SchemaChange.hasRevision(schemaChanges) || columns.containsKey(Increments.COLUMN_ID)) {
       prefix.writeNumber(CommitPayload.REVISED_FORMAT);
     } else if (SchemaChange.hasExtendedDefinition(schemaChanges)) {
@@ -106,8 +120,10 @@ public final class PayloadEncoder {
     for (Version version : versions.keySet()) {
       highest = Version.max(highest, version);
     }
-    for (SchemaChange change : schemaChanges) {
-      highest = Version.max(highest, change.version());
+    for (List<SchemaChange> changes : List.of(dependencies, schemaChanges)) {
+      for (SchemaChange change : changes) {
+        highest = Version.max(highest, change.version());
+      }
     }
     return highest.getRequiredCommitCount();
   }

@@ -40,6 +40,7 @@ public final class Catalog {
           .thenComparing(change -> Names.quoteAll(change.storedIds()));
 
   private final List<SchemaChange> changes;
+  private final Map<ByteString, List<SchemaChange>> changesByTable;
   private final SchemaOverride override;
   private final SchemaOverride localSchema;
   private final @Nullable Catalog replicated;
@@ -81,6 +82,7 @@ public final class Catalog {
     renamings = List.of();
     changes = new ArrayList<>(allChanges);
     changes.sort(CHANGE_ORDER);
+    changesByTable = new HashMap<>();
     Set<SchemaChange> migrations = new HashSet<>();
     for (SchemaChange change : changes) {
       if (change.action().isMigration()
@@ -101,6 +103,9 @@ public final class Catalog {
       if (change.definition() instanceof Definition.Table) {
         ByteString id = change.resolveTableId(groupId);
         objects.applyChange(id, change);
+        if (!change.dropped()) {
+          changesByTable.computeIfAbsent(id, unused -> new ArrayList<>(1)).add(change);
+        }
         if (dropped && tablesById.containsKey(id)) {
           objects.putTable(objects.getTable(id).toDropped());
           dropMarks
@@ -154,6 +159,7 @@ public final class Catalog {
     this.override = override;
     this.replicated = replicated;
     changes = replicated.changes;
+    changesByTable = replicated.changesByTable;
     objects = replicated.objects.createCopy();
     tablesById = objects.getTables();
     indexesAndViews = objects.getDependents();
@@ -298,6 +304,11 @@ public final class Catalog {
   /** Returns the changes by revision, and then by version. */
   public List<SchemaChange> getChanges() {
     return changes;
+  }
+
+  /** Returns those of {@link #getChanges} that define or migrate the table {@code tableId}. */
+  public List<SchemaChange> getTableChanges(ByteString tableId) {
+    return changesByTable.getOrDefault(tableId, List.of());
   }
 
   /** Returns the ids of all drops, void ones included. */

@@ -153,7 +153,7 @@ public record SchemaChange(
   }
 
   /** Returns a value that is equal for all devices that run the same migration. */
-  SchemaChange withoutVersion() {
+  public SchemaChange withoutVersion() {
     return new SchemaChange(
         Version.ZERO, definition, generation, action, revision, tableId, storedIds);
   }

@@ -36,6 +36,7 @@ public final class TableStore {
   public static final String OVERRIDE_PROPERTY = "schema override";
 
   public static final String LOCAL_SCHEMA_PROPERTY = "local schema";
+  public static final String DEPENDENCIES_PREFIX = "dependencies:";
   private static final String VOID_DROPS_PROPERTY = "void drops";
 
   private final GroupId groupId;
@@ -107,7 +108,10 @@ public final class TableStore {
    * Returns whether the property {@code name} describes the tables, and so is rebuilt with them.
    */
   public static boolean isDerivedProperty(String name) {
-    return name.equals("name") || name.equals(VOID_DROPS_PROPERTY) || name.startsWith("snapshot:");
+    return name.equals("name")
+        || name.equals(VOID_DROPS_PROPERTY)
+        || name.startsWith("snapshot:")
+        || name.startsWith(DEPENDENCIES_PREFIX);
   }
 
   /** Returns a value that this device stores under {@code name}, or null. */
