@@ -10,7 +10,6 @@ import app.dunhollow.db.transport.packet.PacketListener;
 import app.dunhollow.db.transport.packet.Protocol;
 import app.dunhollow.db.transport.packet.Requests;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,25 +42,6 @@ public final class ChannelSearch implements PacketListener {
    */
   private static final int RACING_ROUND_COUNT = 30;
 
-  /** TCP's slow start and its reaction to loss apply per connection. */
-  private static final int MIN_PARALLEL_COUNT = 8;
-
-  private static final int MAX_PARALLEL_COUNT = 24;
-
-  /** Between those limits, one connection is opened for each such part of the round trip. */
-  private static final long ROUND_TRIP_MICROS_PER_CONNECTION = 50_000;
-
-  /** A connection that took longer has probably waited for the end of an outage. */
-  private static final long MAX_ROUND_TRIP_MICROS = 2_000_000;
-
-  private static final long MAX_NEARBY_CONNECT_MICROS = 20_000;
-
-  /** Half of the time after which a kernel repeats a SYN. */
-  private static final long LATE_CONNECT_MICROS = 500_000;
-
-  /** An answer over UDP arrives at most this long after a TCP connection has opened. */
-  private static final long PARALLEL_DELAY_MICROS = 30_000;
-
   /** Uses the channels. */
   public interface Owner extends PacketListener {
     /** Sends a packet that the other machine answers. */
@@ -81,29 +61,6 @@ public final class ChannelSearch implements PacketListener {
     }
   }
 
-  private static final class Attempt {
-    final Address address;
-    final Protocol protocol;
-    final PacketChannel channel;
-    final long startMicros;
-    long refusedMicros = Long.MIN_VALUE;
-    long probedMicros;
-
-    /** How long TCP took to connect; -1 until then, for UDP and through a proxy. */
-    long connectMicros = -1;
-
-    boolean open;
-    boolean answered;
-
-    Attempt(Address address, Protocol protocol, PacketChannel channel, long startMicros) {
-      this.address = address;
-      this.protocol = protocol;
-      this.channel = channel;
-      this.startMicros = startMicros;
-      probedMicros = startMicros;
-    }
-  }
-
   private final Object lock;
   private final DialPolicy policy;
   private final ChannelDialer dialer;
@@ -112,6 +69,8 @@ public final class ChannelSearch implements PacketListener {
   private final DeadlineTimer streamTimer;
   private final DeadlineTimer parallelTimer;
   private final Map<PacketChannel, Attempt> attempts = new LinkedHashMap<>(4);
+  private final ParallelConnections connections =
+      new ParallelConnections(attempts, address -> openChannel(address, Protocol.STREAM));
   private final Set<Address> addressesWithoutStreams = new HashSet<>(0);
   private volatile Owner owner;
   private volatile List<Address> addresses = List.of();
@@ -130,7 +89,9 @@ public final class ChannelSearch implements PacketListener {
         new DeadlineTimer(
             policy.getEnvironment(), lock, () -> addresses.forEach(this::repeatDatagram));
     streamTimer = new DeadlineTimer(policy.getEnvironment(), lock, this::raceStreams);
-    parallelTimer = new DeadlineTimer(policy.getEnvironment(), lock, this::anticipateTransfer);
+    parallelTimer =
+        new DeadlineTimer(
+            policy.getEnvironment(), lock, () -> connections.anticipateTransfer(priority));
   }
 
   public void setOwner(Owner newOwner) {
@@ -229,79 +190,18 @@ public final class ChannelSearch implements PacketListener {
     return upgrades;
   }
 
-  /** Adds connections to the address of {@code channel}, if that is a connection. */
-  void openParallelConnections(PacketChannel channel) {
-    Attempt first = attempts.get(channel);
-    if (first == null || first.protocol != Protocol.STREAM) {
-      return;
-    }
-    long roundTripMicros = getMinConnectMicros(first.address);
-    long targetCount =
-        Math.max(
-            MIN_PARALLEL_COUNT,
-            Math.min(roundTripMicros / ROUND_TRIP_MICROS_PER_CONNECTION, MAX_PARALLEL_COUNT));
-    // Earlier attempts may date from an outage, and never connect.
-    long minStartMicros =
-        first.startMicros + first.connectMicros - Math.min(roundTripMicros, MAX_ROUND_TRIP_MICROS);
-    long count =
-        attempts.values().stream()
-            .filter(attempt -> attempt.open || attempt.startMicros >= minStartMicros)
-            .filter(attempt -> areParallel(channel, attempt.channel))
-            .count();
-    for (; count < targetCount; count++) {
-      openChannel(first.address, Protocol.STREAM);
-    }
-  }
-
-  /** Returns whether a transfer that starts on {@code channel} will get parallel connections. */
+  /** Returns the value of {@code Initiation.parallel} for {@code channel}. */
   public boolean expectsParallelConnections(PacketChannel channel) {
-    Attempt attempt = attempts.get(channel);
-    return attempt != null
-        && hasLongSlowStart(channel)
-        && (priority == DialPriority.BULK || anticipatesTransfer(attempt));
+    return connections.expectsConnections(channel, priority);
   }
 
-  /** Excludes a connection that ends nearby, as at a transparent proxy before a satellite link. */
-  boolean hasLongSlowStart(PacketChannel channel) {
-    return channel.hasSlowStart() && getConnectMicros(channel) >= MAX_NEARBY_CONNECT_MICROS;
+  ParallelConnections getConnections() {
+    return connections;
   }
 
-  /** Returns whether the running rounds are for a large transfer. */
-  boolean isBulk() {
-    return priority == DialPriority.BULK;
-  }
-
-  /** Returns how long TCP took to connect, or -1 for UDP and through a proxy. */
-  long getConnectMicros(PacketChannel channel) {
-    Attempt attempt = attempts.get(channel);
-    return attempt == null ? -1 : attempt.connectMicros;
-  }
-
-  /** Requires that {@code channel} has opened. */
-  boolean usesProxy(PacketChannel channel) {
-    Attempt attempt = attempts.get(channel);
-    return attempt != null && attempt.protocol == Protocol.STREAM && attempt.connectMicros < 0;
-  }
-
-  /**
-   * Returns whether the kernel has repeated the SYN of {@code channel} more often than that of
-   * another connection. After two repetitions, its initial window is one segment instead of ten.
-   */
-  boolean hasConnectedLate(PacketChannel channel) {
-    Attempt attempt = attempts.get(channel);
-    return attempt != null
-        && attempt.connectMicros > getMinConnectMicros(attempt.address) + LATE_CONNECT_MICROS;
-  }
-
-  /** Returns whether both channels are connections to one address. */
-  boolean areParallel(PacketChannel firstChannel, PacketChannel secondChannel) {
-    Attempt first = attempts.get(firstChannel);
-    Attempt second = attempts.get(secondChannel);
-    return first != null
-        && second != null
-        && first.protocol == Protocol.STREAM
-        && second.protocol == Protocol.STREAM
-        && first.address.equals(second.address);
+  /** Returns null unless the rounds are running. */
+  @Nullable DialPriority getPriority() {
+    return priority;
   }
 
   /** Needs no lock. */
@@ -350,9 +250,8 @@ public final class ChannelSearch implements PacketListener {
       Attempt attempt = attempts.get(channel);
       if (attempt != null) {
         attempt.connectMicros = getNowMicros() - attempt.startMicros;
-        if (anticipatesTransfer(attempt)) {
-          long roundTripMicros = Math.min(attempt.connectMicros, MAX_ROUND_TRIP_MICROS);
-          parallelTimer.runAfter(PARALLEL_DELAY_MICROS + roundTripMicros / 16);
+        if (connections.anticipatesTransfer(attempt, priority)) {
+          parallelTimer.runAfter(connections.getDatagramDelayMicros(attempt));
         }
       }
     }
@@ -492,34 +391,6 @@ public final class ChannelSearch implements PacketListener {
       datagram.probedMicros = roundMicros;
       owner.sendProbe(datagram.channel);
     }
-  }
-
-  /** Saves a join one round trip, where a direct connection has opened and UDP is still silent. */
-  private void anticipateTransfer() {
-    attempts.values().stream()
-        .filter(this::anticipatesTransfer)
-        .min(Comparator.comparingLong(attempt -> attempt.startMicros + attempt.connectMicros))
-        .ifPresent(attempt -> openParallelConnections(attempt.channel));
-  }
-
-  /**
-   * A backlog is usually small, so it needs parallel connections only where a round trip is long.
-   */
-  private boolean anticipatesTransfer(Attempt attempt) {
-    return attempt.connectMicros >= 0
-        && !attempt.address.isRelayed()
-        && (priority == DialPriority.BULK
-            || (priority == DialPriority.HIGH
-                && getMinConnectMicros(attempt.address) >= DialPolicy.ROUND_MICROS));
-  }
-
-  /** Returns an upper bound of the round trip to {@code address}, or -1. */
-  private long getMinConnectMicros(Address address) {
-    return attempts.values().stream()
-        .filter(attempt -> attempt.connectMicros >= 0 && attempt.address.equals(address))
-        .mapToLong(attempt -> attempt.connectMicros)
-        .min()
-        .orElse(-1);
   }
 
   private void raceStreams() {

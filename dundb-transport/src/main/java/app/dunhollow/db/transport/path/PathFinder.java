@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The initiator's part in choosing paths: it probes other channels while the active one is in
@@ -20,6 +21,11 @@ public final class PathFinder implements ChannelSearch.Owner {
 
   /** Directly after the handshake, that head start is an eighth of a round trip, or this. */
   private static final long MIN_FALLBACK_DELAY_MICROS = 12_000;
+
+  /** A firewall classifies a flow by its first packets, while the answer to a join has more. */
+  private static final int MAX_INSPECTED_DATAGRAMS = 3;
+
+  private static final long FILTER_SILENCE_MICROS = 25_000;
 
   /** An unused channel stays this long after a search, to answer late or to take over at once. */
   private static final long STANDBY_MICROS = 5_000_000;
@@ -46,15 +52,18 @@ public final class PathFinder implements ChannelSearch.Owner {
   private final ChannelSearch search;
   private final PathSet paths;
   private final Listener session;
-  private final boolean bulkDial;
+  private final ParallelConnections connections;
+  private final @Nullable DialPriority dialPriority;
 
   private final DeadlineTimer fallbackTimer;
+  private final DeadlineTimer filterTimer;
   private final DeadlineTimer standbyTimer;
   private final DeadlineTimer upgradeTimer;
   private final Set<PacketChannel> fallbackChannels = new LinkedHashSet<>(2);
   private long upgradeIntervalMicros = MIN_UPGRADE_INTERVAL_MICROS;
   private int announcedCost = Integer.MAX_VALUE;
   private long lastBulkPacketMicros = Long.MIN_VALUE;
+  private int datagramCount = 1;
   private boolean searching;
   private boolean inBulkTransfer;
   private boolean transferPaused;
@@ -70,9 +79,11 @@ public final class PathFinder implements ChannelSearch.Owner {
     this.session = session;
 
     fallbackTimer = new DeadlineTimer(environment, lock, this::probeFallbacks);
+    filterTimer = new DeadlineTimer(environment, lock, this::probeForFilter);
     standbyTimer = new DeadlineTimer(environment, lock, this::closeUnusedChannels);
     upgradeTimer = new DeadlineTimer(environment, lock, this::tryUpgrade);
-    bulkDial = search.isBulk();
+    connections = search.getConnections();
+    dialPriority = search.getPriority();
     search.stop();
     search.setOwner(this);
   }
@@ -82,7 +93,11 @@ public final class PathFinder implements ChannelSearch.Owner {
     announcedCost = paths.getActiveCost();
     paths.startRound();
     offerParallelConnections();
-    search.listOpenChannels().forEach(this::onOpen);
+    // An earlier connection has not answered its handshake, so it may be dead.
+    PacketChannel first = paths.getActivePaths().get(0).getChannel();
+    search.listOpenChannels().stream()
+        .filter(channel -> !connections.hasConnectedBefore(channel, first))
+        .forEach(this::onOpen);
     probeCostlierChannels();
     scheduleCleanUp();
   }
@@ -129,12 +144,12 @@ public final class PathFinder implements ChannelSearch.Owner {
     lastBulkPacketMicros = nowMicros;
     path.bulkPacketMicros = nowMicros;
     if (isFastLink
-        && (transferPaused || !search.usesProxy(channel))
+        && (transferPaused || !connections.usesProxy(channel))
         && !searching
         && !inBulkTransfer
         && !paths.getActivePaths().isEmpty()) {
       inBulkTransfer = true;
-      search.openParallelConnections(paths.getActivePaths().get(0).getChannel());
+      connections.openConnections(paths.getActivePaths().get(0).getChannel());
       offerParallelConnections();
       standbyTimer.runAfter(STANDBY_MICROS);
     }
@@ -161,6 +176,7 @@ public final class PathFinder implements ChannelSearch.Owner {
     }
     search.close();
     fallbackTimer.cancel();
+    filterTimer.cancel();
     standbyTimer.cancel();
     upgradeTimer.cancel();
   }
@@ -169,7 +185,8 @@ public final class PathFinder implements ChannelSearch.Owner {
   public void sendProbe(PacketChannel channel) {
     if (channel.getCost() > paths.getActiveCost()) {
       fallbackChannels.add(channel);
-      long delayMicros = Math.min(search.getConnectMicros(channel) / 8, MAX_FALLBACK_DELAY_MICROS);
+      long delayMicros =
+          Math.min(connections.getConnectMicros(channel) / 8, MAX_FALLBACK_DELAY_MICROS);
       fallbackTimer.runAfter(
           searching || delayMicros <= 0
               ? MAX_FALLBACK_DELAY_MICROS
@@ -197,13 +214,22 @@ public final class PathFinder implements ChannelSearch.Owner {
       paths.assumeAnswer(path);
       paths
           .getActivePaths()
-          .forEach(active -> active.connectedLate = search.hasConnectedLate(active.getChannel()));
+          .forEach(
+              active -> active.connectedLate = connections.hasConnectedLate(active.getChannel()));
       session.onOpen(channel);
     }
   }
 
   @Override
   public void onPacket(PacketChannel channel, byte[] packet) {
+    if (dialPriority == DialPriority.BULK
+        && !channel.isSourceValidated()
+        && datagramCount <= MAX_INSPECTED_DATAGRAMS) {
+      filterTimer.cancel();
+      if (++datagramCount <= MAX_INSPECTED_DATAGRAMS) {
+        filterTimer.runAfter(FILTER_SILENCE_MICROS);
+      }
+    }
     session.onPacket(channel, packet);
   }
 
@@ -219,9 +245,9 @@ public final class PathFinder implements ChannelSearch.Owner {
 
   /** Costs do not tell, because that of a relayed channel is unknown until its first answer. */
   private boolean isParallel(PacketChannel channel) {
-    return (inBulkTransfer || !search.usesProxy(channel))
+    return (inBulkTransfer || connections.hasAnticipatedTransfer())
         && paths.getActivePaths().stream()
-            .anyMatch(path -> search.areParallel(channel, path.getChannel()));
+            .anyMatch(path -> connections.areParallel(channel, path.getChannel()));
   }
 
   /** These opened before the handshake ended, or were not the first to answer the last round. */
@@ -229,6 +255,15 @@ public final class PathFinder implements ChannelSearch.Owner {
     search.listOpenChannels().stream()
         .filter(channel -> isParallel(channel) && !paths.getPath(channel).isActive())
         .forEach(this::offerChannel);
+  }
+
+  /** The first round may have passed the firewall, and then keeps the responder on a dead flow. */
+  private void probeForFilter() {
+    if (!searching && paths.getActivePaths().stream().noneMatch(paths::hasAnswered)) {
+      announceChoice();
+      paths.getActivePaths().forEach(session::sendPing); // One loss must not end UDP.
+      probeCostlierChannels();
+    }
   }
 
   private void probeCostlierChannels() {
@@ -240,7 +275,9 @@ public final class PathFinder implements ChannelSearch.Owner {
   private void probeFallbacks() {
     fallbackChannels.retainAll(search.listOpenChannels());
     if (searching || paths.getActivePaths().stream().noneMatch(paths::hasAnswered)) {
-      if (bulkDial && !searching && fallbackChannels.stream().anyMatch(search::hasLongSlowStart)) {
+      if (!searching
+          && fallbackChannels.stream()
+              .anyMatch(channel -> connections.expectsConnections(channel, dialPriority))) {
         paths.expectParallelPaths();
       }
       fallbackChannels.forEach(this::offerChannel);

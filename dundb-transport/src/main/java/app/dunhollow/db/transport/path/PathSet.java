@@ -28,7 +28,7 @@ public final class PathSet {
   private List<NetworkPath> activePaths = List.of();
   private int round;
   private int selectionRound;
-  private int nextIndex;
+  private int pathIndex;
   private boolean expectsParallelPaths;
 
   public PathSet(boolean initiator, Random random) {
@@ -142,39 +142,38 @@ public final class PathSet {
 
   /**
    * Returns an active path that can take a payload. Else an event or {@code onWritable} follows.
+   *
+   * @param inTurn spreads the packets evenly, which keeps them out of the kernel's buffers
    */
-  public @Nullable NetworkPath findWritablePath(Runnable onWritable) {
+  public @Nullable NetworkPath findWritablePath(boolean inTurn, Runnable onWritable) {
     Predicate<NetworkPath> writable =
         path ->
             path.allowsBytes(PacketChannel.MAX_DATAGRAM_BYTES)
                 && (!path.hasWindow() || path.getWindow().getFreeBytes() > 0)
                 && path.getChannel().isWritable(onWritable);
-    NetworkPath timely = findPath(path -> !path.getWindow().isDelayed() && writable.test(path));
-    return timely != null ? timely : findPath(writable);
+    NetworkPath timely =
+        findPath(inTurn, path -> !path.getWindow().isDelayed() && writable.test(path));
+    return timely != null ? timely : findPath(inTurn, writable);
   }
 
-  /** Returns an active path for an acknowledgement, in turn; else {@code onWritable} follows. */
-  public @Nullable NetworkPath findControlPath(Runnable onWritable) {
-    rotatePaths();
-    return findPath(path -> path.getChannel().isWritable(onWritable));
+  /** Returns an active path for an acknowledgement; else {@code onWritable} follows. */
+  public @Nullable NetworkPath findControlPath(boolean inTurn, Runnable onWritable) {
+    return findPath(inTurn, path -> path.getChannel().isWritable(onWritable));
   }
 
-  /** Makes the next search for a writable path start at another one. */
-  public void rotatePaths() {
-    nextIndex++;
-  }
-
-  /** Stays on one path while that passes {@code filter}, which keeps acknowledgements short. */
-  private @Nullable NetworkPath findPath(Predicate<NetworkPath> filter) {
-    for (int count = 0; count < activePaths.size(); count++, nextIndex++) {
-      nextIndex %= activePaths.size();
-      NetworkPath path = activePaths.get(nextIndex);
-      if ((!path.connectedLate || activePaths.stream().allMatch(other -> other.connectedLate))
+  /** Unless {@code inTurn}, prefers the path that was heard last, because others may be dead. */
+  private @Nullable NetworkPath findPath(boolean inTurn, Predicate<NetworkPath> filter) {
+    NetworkPath best = null;
+    for (int count = 0; count < activePaths.size() && !(inTurn && best != null); count++) {
+      pathIndex = (pathIndex + 1) % activePaths.size();
+      NetworkPath path = activePaths.get(pathIndex);
+      if ((best == null || path.largestReceived > best.largestReceived)
+          && (!path.connectedLate || activePaths.stream().allMatch(other -> other.connectedLate))
           && filter.test(path)) {
-        return path;
+        best = path;
       }
     }
-    return null;
+    return best;
   }
 
   void startRound() {
@@ -205,14 +204,19 @@ public final class PathSet {
 
   /** An initiator's path of round 0 was never offered, so it is a candidate for an upgrade only. */
   private boolean isCandidate(NetworkPath path) {
-    if (!initiator || path.probedRound == round || path.getChannel().getCost() < getActiveCost()) {
+    if (!initiator || path.getChannel().getCost() < getActiveCost()) {
       return hasAnswered(path);
     }
-    // The responder has moved to a fallback, although a new round has started here meanwhile.
-    return hasAnswered(path)
-        && path.receivedRound > selectionRound
+    return (path.probedRound == round && hasAnswered(path)) || hasResponderFallenBack(path);
+  }
+
+  /** After a handshake on a flow that a firewall has ended, any round's answer suffices. */
+  private boolean hasResponderFallenBack(NetworkPath path) {
+    return expectsParallelPaths
+        && selectionRound == 0
+        && path.receivedRound > 0
         && path.getChannel().getCost() > getActiveCost()
-        && activePaths.stream().allMatch(active -> active.receivedRound < path.receivedRound);
+        && activePaths.get(0).receivedRound == 0;
   }
 
   private void selectPaths() {

@@ -19,6 +19,9 @@ final class ConnectionPacer {
   private static final int MIN_SAMPLE_BYTES = 2_000;
   private static final double UNMEASURED_BYTES_PER_MICRO = 1.0 / 8;
 
+  /** Bounds the harm of a receiver that has paused during the train. */
+  private static final double MIN_BYTES_PER_MICRO = UNMEASURED_BYTES_PER_MICRO / 2;
+
   /** Leaves room for TCP's acknowledgements and retransmissions. */
   private static final double RATE_FRACTION = 0.85;
 
@@ -53,6 +56,14 @@ final class ConnectionPacer {
     this.rtt = rtt;
   }
 
+  void disablePacing() {
+    disabled = true;
+  }
+
+  boolean isPacing() {
+    return pacing && !disabled;
+  }
+
   /** Returns whether a packet may exceed one TCP segment. */
   boolean allowsLargePackets() {
     return disabled || (!pacing && train.sentBytes >= TRAIN_BYTES);
@@ -69,7 +80,7 @@ final class ConnectionPacer {
       train.measuresRate = trainIntervalCount == 1;
       trainIntervalCount *= complete && !train.measuresRate ? TRAIN_INTERVAL_FACTOR : 1;
     }
-    return disabled || !pacing || train.sentBytes < TRAIN_BYTES || sendMicros <= nowMicros;
+    return !isPacing() || train.sentBytes < TRAIN_BYTES || sendMicros <= nowMicros;
   }
 
   /** After {@link #canSend} has refused: returns when to ask again. */
@@ -88,7 +99,7 @@ final class ConnectionPacer {
     if (pacing) {
       sendMicros =
           Math.max(sendMicros, nowMicros - MAX_BURST_MICROS)
-              + (long) (byteCount / (RATE_FRACTION * bytesPerMicro));
+              + (long) (byteCount / (RATE_FRACTION * Math.max(bytesPerMicro, MIN_BYTES_PER_MICRO)));
     }
   }
 

@@ -23,8 +23,8 @@ public final class ReliableSender {
   /** A larger packet has less overhead, but is useless until all of it has arrived. */
   private static final int SEGMENTS_PER_RELIABLE_PACKET = 4;
 
-  /** So few bytes are worth repeating before TCP has had its chance. */
-  private static final int MAX_EARLY_REPEAT_BYTES = 16_000;
+  /** So few bytes need no choice of connection, and are worth repeating before TCP does. */
+  private static final int SMALL_TRANSFER_BYTES = 16_000;
 
   /** A new connection sends less than this in the time that others need to open. */
   private static final int BULK_BYTES = 64_000;
@@ -83,6 +83,16 @@ public final class ReliableSender {
 
   public int countUndeliveredSegments() {
     return segments.countUndelivered();
+  }
+
+  /** Returns whether the queued data needs more than one connection's initial window. */
+  public boolean needsAllPaths() {
+    return source.countQueuedBytes() > SMALL_TRANSFER_BYTES || pacer.isPacing();
+  }
+
+  /** Records that the peer sends a transfer too, which delays its acknowledgements unevenly. */
+  public void recordReverseTransfer() {
+    pacer.disablePacing();
   }
 
   /** Returns how many bytes leave per round trip, or 0 if that is unknown or TCP decides it. */
@@ -220,11 +230,11 @@ public final class ReliableSender {
    * Returns when to call again, or {@link Long#MAX_VALUE}.
    */
   public long repeatDelayedPackets(long nowMicros) {
-    if (source.hasSegment()) {
+    if (segments.hasNewSegment()) {
       return Long.MAX_VALUE;
     }
     long delayMicros = rtt.getSmoothedMicros() * 5 / 4;
-    if (losses.countBytesFrom(repeatedEnd) > MAX_EARLY_REPEAT_BYTES) {
+    if (losses.countBytesFrom(repeatedEnd) > SMALL_TRANSFER_BYTES) {
       // TCP's fast retransmission has most of these acknowledged after two round trips.
       delayMicros = Math.max(delayMicros, rtt.getMinMicros() * 9 / 4);
     }

@@ -191,7 +191,7 @@ final class SegmentSender {
     code = codeStart < end ? null : code;
   }
 
-  private boolean hasNewSegment() {
+  boolean hasNewSegment() {
     return nextNumber - deliveredEnd < SegmentReceiver.WINDOW_SEGMENTS && source.hasSegment();
   }
 

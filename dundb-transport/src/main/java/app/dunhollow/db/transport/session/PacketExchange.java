@@ -90,6 +90,9 @@ final class PacketExchange {
         packet.hasAck() && sender.receiveAck(packet.getAck(), codec.getSentCount(), nowMicros);
     boolean validates = previousToken != 0 && path.getToken() == 0;
     liveness.recordPacket(packet, newest, acknowledges || validates, nowMicros);
+    if (packet.getBulk()) {
+      sender.recordReverseTransfer();
+    }
     if (newest && packet.getDrained()) {
       receiver.releaseSegments();
     }
@@ -127,7 +130,9 @@ final class PacketExchange {
         paths.getActivePaths().size() > 1 ? sender.repeatDelayedPackets(nowMicros) : Long.MAX_VALUE;
     boolean followsPayload = false;
     while (sender.hasPayload()) {
-      NetworkPath path = paths.findWritablePath(onWritable);
+      NetworkPath path =
+          paths.findWritablePath(
+              paths.getActivePaths().size() > 1 && sender.needsAllPaths(), onWritable);
       if (path == null) {
         if (!paths.isReliable()) {
           sender.endTransfer(); // It uses no bandwidth until the peer validates its address.
@@ -151,9 +156,6 @@ final class PacketExchange {
       } else if (path.chargeBytes(encoded.length)) {
         bursts.computeIfAbsent(path, key -> new ArrayList<>()).add(encoded);
       }
-      if (packet.getSegmentsCount() == 1) {
-        paths.rotatePaths(); // A run of paced packets would wait in the kernel, and leave at once.
-      }
       followsPayload = true;
     }
     return dueMicros;
@@ -165,7 +167,8 @@ final class PacketExchange {
       return Long.MAX_VALUE;
     }
     if (nowMicros >= acks.getDueMicros()) {
-      NetworkPath path = paths.findControlPath(onWritable);
+      // A transfer needs many, and the fastest connection delivers what they repeat.
+      NetworkPath path = paths.findControlPath(liveness.expectsData(), onWritable);
       if (path == null) {
         return Long.MAX_VALUE;
       }

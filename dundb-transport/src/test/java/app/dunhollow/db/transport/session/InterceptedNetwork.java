@@ -9,6 +9,7 @@ import app.dunhollow.db.transport.packet.PacketListener;
 import app.dunhollow.db.transport.packet.PacketNetwork;
 import app.dunhollow.db.transport.packet.Protocol;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -21,6 +22,10 @@ final class InterceptedNetwork implements PacketNetwork {
   /** Decides for each packet, by its channel, whether it arrives. */
   Predicate<PacketChannel> firewall = channel -> true;
 
+  /** Runs the events that report a dialed channel as open. */
+  Executor openingExecutor = Runnable::run;
+
+  boolean usesProxy;
   PacketListener acceptor;
   private final PacketNetwork network;
 
@@ -65,12 +70,14 @@ final class InterceptedNetwork implements PacketNetwork {
     return new PacketListener() {
       @Override
       public void onConnect(PacketChannel channel) {
-        listener.onConnect(channel);
+        if (!usesProxy) {
+          openingExecutor.execute(() -> listener.onConnect(channel));
+        }
       }
 
       @Override
       public void onOpen(PacketChannel channel) {
-        listener.onOpen(channel);
+        openingExecutor.execute(() -> listener.onOpen(channel));
       }
 
       @Override

@@ -1,0 +1,33 @@
+package app.dunhollow.db.transport.path;
+
+import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.transport.packet.PacketChannel;
+import app.dunhollow.db.transport.packet.Protocol;
+
+/** A channel that a {@link ChannelSearch} has dialed. */
+final class Attempt {
+  final Address address;
+  final Protocol protocol;
+  final PacketChannel channel;
+  final long startMicros;
+  long refusedMicros = Long.MIN_VALUE;
+  long probedMicros;
+
+  /** How long TCP took to connect; -1 until then, for UDP and through a proxy. */
+  long connectMicros = -1;
+
+  boolean open;
+  boolean answered;
+
+  Attempt(Address address, Protocol protocol, PacketChannel channel, long startMicros) {
+    this.address = address;
+    this.protocol = protocol;
+    this.channel = channel;
+    this.startMicros = startMicros;
+    probedMicros = startMicros;
+  }
+
+  long getConnectedMicros() {
+    return startMicros + connectMicros;
+  }
+}
