@@ -171,6 +171,11 @@ final class DeviceReplica extends SimulatedReplica {
     BitSet missing = findLostWrites(current);
     Invariant.READ_OWN_WRITES.check(
         !missing.intersects(acknowledgedWrites), () -> this + " no longer shows " + missing);
+    if (synced
+        && getState() == JoinState.REMOVED
+        && !group.findRestrictedDevices().contains(getId())) {
+      group.recordRestrictionsOfEachReplica();
+    }
     if (synced) {
       Invariant.DURABLE_WRITES.check(
           missing.isEmpty() || mayDiscardWrites(missing), () -> this + " has lost " + missing);

@@ -153,8 +153,13 @@ final class SimulatedGroup {
   void recordAttempt(Write write, int byteCount) {
     ledger.recordAttempt(write, byteCount);
     if (restrictedDevices.contains(write.author())) {
-      getReplicas().forEach(replica -> recordRestrictions(readMembership(List.of(replica))));
+      recordRestrictionsOfEachReplica();
     }
+  }
+
+  /** A replica can restrict a device that the records of all replicas together do not. */
+  void recordRestrictionsOfEachReplica() {
+    getReplicas().forEach(replica -> recordRestrictions(readMembership(List.of(replica))));
   }
 
   /** Returns the membership that the stored control records of {@code replicas} give together. */
