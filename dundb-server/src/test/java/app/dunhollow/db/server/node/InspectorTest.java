@@ -26,8 +26,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import javax.imageio.ImageIO;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
@@ -43,10 +44,10 @@ import org.openqa.selenium.support.ui.WebDriverWait;
 class InspectorTest extends ApiFixture {
   private static final String MARKUP = "<img src=x onerror=\"document.title='run'\">";
 
-  private ChromeDriver browser;
+  private static ChromeDriver browser;
 
-  @BeforeEach
-  void startBrowser() {
+  @BeforeAll
+  static void startBrowser() {
     ChromeOptions options =
         new ChromeOptions()
             .setBinary(findProgram("chromium"))
@@ -73,7 +74,13 @@ class InspectorTest extends ApiFixture {
   }
 
   @AfterEach
-  void stopBrowser() {
+  void closePage() {
+    browser.executeScript("sessionStorage.clear()");
+    browser.get("about:blank");
+  }
+
+  @AfterAll
+  static void stopBrowser() {
     if (browser != null) {
       browser.quit();
     }
