@@ -34,6 +34,9 @@ public final class ChannelSearch implements PacketListener {
   /** Only a server that answers every attempt without completing one reaches this limit. */
   private static final int MAX_CHANNELS_PER_ADDRESS = 48;
 
+  /** TLS 1.2 takes two round trips after TCP has connected, and the handshake one. */
+  private static final int ANSWER_ROUND_TRIPS = 3;
+
   private static final int ROUNDS_PER_FULL_ROUND = 5;
   private static final int FIRST_FULL_ROUND = 2;
 
@@ -74,6 +77,7 @@ public final class ChannelSearch implements PacketListener {
   private final Set<Address> addressesWithoutStreams = new HashSet<>(0);
   private volatile Owner owner;
   private volatile List<Address> addresses = List.of();
+  private volatile long answerDeadlineMicros = Long.MIN_VALUE;
   private @Nullable DialPriority priority;
   private int roundCount;
   private long roundMicros;
@@ -219,6 +223,13 @@ public final class ChannelSearch implements PacketListener {
     return addresses;
   }
 
+  /**
+   * Returns whether a server has accepted a connection, and its answer is not late. Needs no lock.
+   */
+  boolean expectsAnswer(long nowMicros) {
+    return nowMicros < answerDeadlineMicros;
+  }
+
   /** Takes the place of the rounds after {@link DialPolicy#suspendRounds}. */
   void probeWhileCutOff(Address address) {
     synchronized (lock) {
@@ -250,6 +261,11 @@ public final class ChannelSearch implements PacketListener {
       Attempt attempt = attempts.get(channel);
       if (attempt != null) {
         attempt.connectMicros = getNowMicros() - attempt.startMicros;
+        if (channel.hasSlowStart() && answerDeadlineMicros == Long.MIN_VALUE) {
+          policy.recordDirectConnection();
+          answerDeadlineMicros =
+              getNowMicros() + ANSWER_ROUND_TRIPS * connections.getRoundTripMicros(attempt.address);
+        }
         if (connections.anticipatesTransfer(attempt, priority)) {
           parallelTimer.runAfter(connections.getDatagramDelayMicros(attempt));
         }
@@ -409,6 +425,13 @@ public final class ChannelSearch implements PacketListener {
   private void openChannel(Address address, Protocol protocol) {
     if (closed) {
       return; // The owner may end during a probe, in the middle of a round.
+    }
+    if (protocol == Protocol.STREAM
+        && address.isRelayed()
+        && owner.isDial()
+        && (priority == DialPriority.NORMAL || priority == DialPriority.LOW)
+        && policy.postponesConnection(address, getNowMicros())) {
+      return;
     }
     List<Attempt> earlier =
         attempts.values().stream()

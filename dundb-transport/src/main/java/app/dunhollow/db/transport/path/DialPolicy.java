@@ -8,8 +8,10 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** What the searches of one machine share: its mode, its rate of attempts and what has worked. */
 public final class DialPolicy {
@@ -58,6 +60,7 @@ public final class DialPolicy {
   private long lowPriorityStartMicros = Long.MIN_VALUE;
   private volatile boolean foreground = true;
   private volatile boolean lossyConnections;
+  private volatile boolean directConnections;
 
   /** Since when rounds have run without any packet, or {@link Long#MAX_VALUE}. */
   private volatile long silentSinceMicros = Long.MAX_VALUE;
@@ -173,6 +176,29 @@ public final class DialPolicy {
   synchronized boolean allowsStreamRace(DialPriority priority) {
     return priority != DialPriority.LOW
         || Collections.frequency(searches.values(), DialPriority.LOW) <= MAX_RACING_SEARCH_COUNT;
+  }
+
+  /** Records that a connection has reached its server without a proxy, and has slow start. */
+  void recordDirectConnection() {
+    directConnections = true;
+  }
+
+  /**
+   * Returns whether an optional dial should open no connection to {@code relay} for now, because
+   * the best upstream is a server and would answer first. Each peer costs a connection, and those
+   * of an outage would all open at its end. See journal/transport-tcp-heals.md.
+   */
+  synchronized boolean postponesConnection(Address relay, long nowMicros) {
+    List<ChannelSearch> upstreams =
+        searches.keySet().stream()
+            .filter(search -> searches.get(search) == DialPriority.HIGH && !search.usesRelay())
+            .collect(Collectors.toList());
+    return directConnections
+        && !upstreams.isEmpty()
+        && (upstreams.stream().anyMatch(search -> search.expectsAnswer(nowMicros))
+            || searches.keySet().stream()
+                .anyMatch(
+                    search -> search.isRegistration() && search.getAddresses().contains(relay)));
   }
 
   /** Returns when a new search may open TCP connections beside its datagrams. */

@@ -150,7 +150,7 @@ final class ParallelConnections {
   }
 
   /** Returns -1 through a proxy. */
-  private long getRoundTripMicros(Address address) {
+  long getRoundTripMicros(Address address) {
     return attempts.values().stream()
         .filter(attempt -> attempt.connectMicros >= 0 && attempt.address.equals(address))
         .mapToLong(attempt -> Math.min(attempt.connectMicros, MAX_ROUND_TRIP_MICROS))

@@ -144,6 +144,20 @@ class SlowStartTest extends SlowLinkFixture {
     waitUntil(() -> getAccepted().receivedBytes == 100_000, 1);
   }
 
+  @Test
+  void relayedPeerIsDialedOnlyOnceAConnectedServerHasMissedItsAnswer() {
+    virtualNetwork.blockDatagrams();
+    TestPeer member = addServer("relay+tcp://relay:1");
+    server.packets.firewall = channel -> false;
+    client.open(server.transport.getEndpoint(), DialPriority.HIGH, () -> REPLY);
+    scheduler.advanceTime(ROUND_TRIP_MILLIS + MARGIN_MILLIS);
+
+    RecordedStream opened = client.open(member);
+
+    assertThat(waitUntil(opened::isAnswered, 7 * ROUND_TRIP_MILLIS))
+        .isGreaterThan(4 * ROUND_TRIP_MILLIS);
+  }
+
   private RecordedStream reconnect() {
     RecordedStream opened =
         client.open(server.transport.getEndpoint(), DialPriority.HIGH, () -> REPLY);
