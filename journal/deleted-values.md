@@ -101,5 +101,8 @@ wait, and would delay every later write and removal. The simulator had required 
 
 ## What remains
 
+DROP COLUMN deletes no value: old app versions still read the column, and a snapshot can be the last copy of its commits. Omitting
+those values would lose them, and give a joiner other digests than its peers.
+
 The commits stay in the log, under keys that every member holds; see the [threat model](../docs/threat-model.md). Only
 erasing their payloads ends that. Sequences also cannot tell two branches of a cloned device apart.
