@@ -132,6 +132,21 @@ class FailoverTest {
         STALL_MILLIS - 1_000 + 2 * ROUND_TRIP_MILLIS, List.of(group.founder, member));
   }
 
+  @Test
+  void backlogDoesNotWaitForAnUpstreamThatOnlyOthersReach() {
+    TestGroup group = new TestGroup(0, 50);
+    List<TestMachine> members = group.addMembers(2);
+    TestMachine returning = members.get(0);
+    returning.powerOff();
+    group.founder.writeRows("row", 40, 10_000);
+    group.waitUntilQuiet();
+    group.partition(List.of(returning), List.of(group.founder));
+
+    returning.start();
+
+    group.assertConvergence(3_500, members);
+  }
+
   private static void exchangeData(TestGroup group) {
     group.founder.writeRow("earlier row");
     group.scheduler.advanceTime(10_000);

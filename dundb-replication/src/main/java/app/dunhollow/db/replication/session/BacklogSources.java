@@ -28,7 +28,7 @@ public final class BacklogSources {
   /** What a root may duplicate for all members together: 0.8 s at 20 Mbit/s. */
   private static final int GROUP_DUPLICATE_BYTES = 2 * 1024 * 1024;
 
-  /** The present upstream waits for a better one only with a backlog of this size. */
+  /** An active session waits for a better upstream only with a backlog of this size. */
   private static final int MIN_LARGE_UPSTREAM_BYTES = 256 * 1024;
 
   /** In a classroom, those messages would cost more than the duplicates. */
@@ -225,7 +225,7 @@ public final class BacklogSources {
     long newBytes = estimateMissingBytes(backlog, expectedSequences);
     long duplicateBytes = estimateMissingBytes(backlog, Map.of()) - newBytes;
     if (newBytes >= MIN_LARGE_BYTES
-        && (((!session.getRoute().getActive() || newBytes >= MIN_LARGE_UPSTREAM_BYTES)
+        && (((!session.isActive() || newBytes >= MIN_LARGE_UPSTREAM_BYTES)
                 && isAwaitingUpstream(session))
             || (!backlog.soleAuthor && isAwaitingAuthors()))) {
       return false;
@@ -243,11 +243,8 @@ public final class BacklogSources {
         .filter(OutgoingHandshake::isFirstActiveAttempt)
         .anyMatch(
             dial ->
-                !loop.isDue(
-                    session.getStartMillis()
-                        + (isKnownOnline(dial.getPeer().id())
-                            ? OutgoingHandshake.SLOWEST_ANSWER_MILLIS
-                            : UPSTREAM_WAIT_MILLIS)));
+                isKnownOnline(dial.getPeer().id())
+                    || !loop.isDue(session.getStartMillis() + UPSTREAM_WAIT_MILLIS));
   }
 
   /** Returns how much an active session may repeat rather than wait. Each writer has a tip. */

@@ -20,14 +20,11 @@ import java.util.List;
 
 /** The start of a sync stream that this machine opened, until the peer answers with its state. */
 public final class OutgoingHandshake implements ChannelHandler {
-  /** Three round trips at 900 ms, if the stream moves to a connection that the peer opened. */
-  static final long SLOWEST_ANSWER_MILLIS = 5_500;
-
   /** A stale summary is safe, but hides new entries from the peer and makes it resend others. */
   private static final long REFRESH_INTERVAL_MILLIS = 500;
 
   /** Covers the first attempt over UDP and over TCP at 900 ms. */
-  private static final long FAILOVER_MILLIS = 2_500;
+  private static final long FIRST_ATTEMPT_MILLIS = 2_500;
 
   private final ReplicaState state;
   private final EventLoop loop;
@@ -97,9 +94,7 @@ public final class OutgoingHandshake implements ChannelHandler {
 
   /** Returns whether the opening message is active, and its first attempt may still be answered. */
   boolean isFirstActiveAttempt() {
-    return route.getActive()
-        && !channel.hasDialFailed()
-        && loop.getNowMillis() - startMillis < SLOWEST_ANSWER_MILLIS;
+    return route.getActive() && !channel.hasDialFailed() && isFirstAttempt();
   }
 
   public void refreshOpeningMessage() {
@@ -129,6 +124,10 @@ public final class OutgoingHandshake implements ChannelHandler {
     if (channel.wasClosedByPeer() && !state.getMembership().isHost(peer.id())) {
       backoff.recordUnansweredStream(peer.id());
     }
+  }
+
+  private boolean isFirstAttempt() {
+    return !loop.isDue(startMillis + FIRST_ATTEMPT_MILLIS);
   }
 
   private void handleProofRequest(ProofRequest request) {
@@ -161,9 +160,7 @@ public final class OutgoingHandshake implements ChannelHandler {
    */
   private boolean sendsOnlyHash() {
     return (isFallbackHost() || isFallbackMember())
-        && (summarizer.isStarting()
-            || !summarizer.isFrontierSmall()
-            || loop.isDue(startMillis + FAILOVER_MILLIS));
+        && (summarizer.isStarting() || !summarizer.isFrontierSmall() || !isFirstAttempt());
   }
 
   /** The upstream in {@link #route} may have been lost since the dial began. */

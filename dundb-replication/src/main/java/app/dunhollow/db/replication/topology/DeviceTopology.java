@@ -206,7 +206,7 @@ public final class DeviceTopology {
     if (donor == null
         && sessionsByPeer.get(best) != previous
         && isWaitingForBetterPeer(best.id())) {
-      if (previous == null || !previous.getChannel().isClosed()) {
+      if (previous == null || (previous.isResponsive() && !previous.getChannel().isClosed())) {
         return;
       }
       best = getSelf();

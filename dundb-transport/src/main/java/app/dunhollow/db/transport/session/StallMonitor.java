@@ -23,8 +23,6 @@ final class StallMonitor {
   /** TCP sends more segments than this in flights that are a round trip apart. */
   private static final int INITIAL_WINDOW_SEGMENTS = 10;
 
-  private static final int SLOW_START_ROUND_TRIPS = 4;
-
   private final DialPolicy policy;
   private final RttEstimator rtt;
   private long activeEndMicros = Long.MIN_VALUE;
@@ -85,7 +83,10 @@ final class StallMonitor {
     }
     flightSegmentCount += segmentCount;
     if (flightSegmentCount > INITIAL_WINDOW_SEGMENTS) {
-      slowStartEndMicros = nowMicros + SLOW_START_ROUND_TRIPS * rtt.getSmoothedMicros();
+      int doublingCount =
+          Integer.SIZE - Integer.numberOfLeadingZeros(flightSegmentCount / INITIAL_WINDOW_SEGMENTS);
+      slowStartEndMicros =
+          Math.max(slowStartEndMicros, nowMicros + doublingCount * rtt.getTimeoutMicros());
     }
   }
 
