@@ -91,8 +91,8 @@ its tables. A device that cannot read its whole log is in the host's position. A
 a second snapshot, could in principle select single commits; it sends the whole branch.
 
 **A wrong snapshot with a valid signature.** Two devices show different rows for the same commits. Either writer's snapshot can be
-the wrong one, and a third snapshot has no more authority. Only the signed commits decide, so the [repair](table-repair.md) fetches
-them, deleted values included. The alternative is a wrong answer for good.
+the wrong one, and a third snapshot has no more authority. Only the signed commits decide, so the
+[repair](table-repair.md#a-device-that-must-not-read-the-commits) waits for a writer that may read them.
 
 **No writer is left.** A host has an invitation but no valid snapshot. It cannot tell a writer that is offline from one that is
 gone, and sending the log would deliver the deleted values. So the join waits, and says so. The inviter's `replicated` stays false

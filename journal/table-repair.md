@@ -68,9 +68,24 @@ Only the last option was built.
 | Follow the parent hashes with requests for single entries | One round trip per commit. |
 | **Download the commits beside the log, and then exchange them for the snapshot** | Chosen. Nothing changes until the last one is stored. The exchange is the [rewrite](late-entries.md#a-reader-that-holds-a-refused-commit) that a reader uses. |
 
-The correct device downloads too, once, since its log then has no snapshot. Both thereby store commits with values that
-were deleted before their invitation; their tables never show them. The test with a host found a sibling: the reply with
+The correct device downloads too, once, since its log then has no snapshot. The test with a host found a sibling: the reply with
 the other digests stopped at the host, so a wrong author of the next snapshot never learned of the difference.
+
+## A device that must not read the commits
+
+That download at first also gave both devices the values that were [deleted before their invitation](deleted-values.md).
+Only the last option was built.
+
+| Option | Assessment |
+| --- | --- |
+| Download only the commits after the invitation | They need a correct snapshot of the earlier ones. |
+| Take the next ordinary snapshot | Its author may have joined from the wrong one. |
+| A writer builds a snapshot whenever it sees a mismatch | The writer that may read the commits sees none if the correct device announces, or if it is offline. |
+| **Request a snapshot from a writer that first replays the commits** | Chosen. That writer also signs which requested tips it holds, which the requester cannot prove for an older snapshot. |
+
+The new snapshot takes the old ones' slots, as an own snapshot does, so the log keeps its entries and unsent writes. It passes
+through the hosts, which then stop serving the wrong one. A request has no cancellation, because one could follow its
+request around three hosts forever; it ends with its session.
 
 ## What failed
 
@@ -94,6 +109,6 @@ interrupted creation or deletion. After a clean stop, SQLite needs space for a n
 
 - Queries verify nothing. A damaged value that is copied into another row, or a damaged secondary index, goes unnoticed.
 - Digests are compared only after a new snapshot, and a host serves a snapshot with wrong rows until it gets the next one.
-- If no host or writer holds the commits behind a snapshot as entries, nothing can tell which rows are right. Both devices
-  then report `TABLES_DIVERGED`.
+- If no host or writer holds the commits behind a snapshot as entries, or no writer may read them, nothing can tell which
+  rows are right. Both devices then report `TABLES_DIVERGED`.
 - A file that has lost its header, SQLite's schema, its gate record or the device's admission is listed as unreadable.

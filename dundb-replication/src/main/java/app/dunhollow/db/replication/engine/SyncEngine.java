@@ -25,6 +25,7 @@ import app.dunhollow.db.replication.maintenance.DeletionStateMachine;
 import app.dunhollow.db.replication.maintenance.DigestComparison;
 import app.dunhollow.db.replication.maintenance.HistoryTransfer;
 import app.dunhollow.db.replication.maintenance.LostItemRecovery;
+import app.dunhollow.db.replication.maintenance.ReplayedSnapshots;
 import app.dunhollow.db.replication.maintenance.SnapshotScheduler;
 import app.dunhollow.db.replication.proto.Refusal;
 import app.dunhollow.db.replication.proto.Route;
@@ -101,6 +102,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
   private final HiddenAncestors hiddenAncestors;
   private final DigestComparison digests;
   private final HistoryTransfer history;
+  private final ReplayedSnapshots replays;
 
   private final LostItemRecovery recovery;
   private final DeletionStateMachine deletion;
@@ -140,6 +142,8 @@ abstract class SyncEngine implements ChannelTable.Listener {
     history = new HistoryTransfer(state, sessions, repair, fetchScheduler);
     snapshotScheduler =
         new SnapshotScheduler(state, loop, sessions, snapshotDemand, hiddenAncestors, digests);
+    replays =
+        new ReplayedSnapshots(state, loop, sessions, snapshotDemand, snapshotScheduler, digests);
     recovery = new LostItemRecovery(state, loop, snapshotScheduler);
     deletion = new DeletionStateMachine(state, loop, progress);
     limitedAdmissions = new LimitedAdmissions(state, loop, sessions);
@@ -308,6 +312,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
     repair.sendRequests(sessions::listChannels, recovery::recoverRecords);
     fetchScheduler.sendRequests();
     history.update();
+    replays.update();
     limitedAdmissions.sendMessages();
     ReplicaStatus status = statusReporter.createStatus(joiner);
     if (progress.hasUnsavedRecords()) {
@@ -412,6 +417,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
       case DIGESTS -> digests.handleAnnouncement(session, message.getDigests());
       case HISTORY_REQUEST -> history.answerRequest(session, message.getHistoryRequest());
       case HISTORY_REPLY -> history.handleReply(session, message.getHistoryReply());
+      case REPLAY_REQUEST -> replays.handleRequest(session, message.getReplayRequest());
       case USE_LIMIT ->
           limitedAdmissions.handleMessage(session.getChannel(), message.getUseLimit());
       default -> {

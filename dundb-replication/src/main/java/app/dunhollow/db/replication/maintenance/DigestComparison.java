@@ -74,6 +74,11 @@ public final class DigestComparison {
     return fault;
   }
 
+  /** Call when the rows that the latest comparison read are being replaced. */
+  void clearFault() {
+    fault = null;
+  }
+
   /** Schedules the announcement of this device's {@code tableDigests} at {@code frontier}. */
   void announceDigests(List<EntryId> frontier, Map<String, Long> tableDigests) {
     DigestAnnouncement announcement = createAnnouncement(hashTips(frontier), tableDigests);

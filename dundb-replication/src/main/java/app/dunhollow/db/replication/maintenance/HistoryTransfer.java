@@ -20,6 +20,7 @@ import app.dunhollow.db.replication.session.SessionTable;
 import app.dunhollow.db.replication.state.EntryValidator;
 import app.dunhollow.db.replication.state.ObjectLookup;
 import app.dunhollow.db.replication.state.ReplicaState;
+import app.dunhollow.db.replication.state.SnapshotRequirement;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Replaces the snapshots of a device's log by the signed commits for which they stand, because only
  * those prove which rows are right. Each host or writer is asked once per session, and the log
- * changes only when one of them has sent all commits. See journal/table-repair.md.
+ * changes only when one of them has sent all commits. A device that must not receive them uses
+ * {@link ReplayedSnapshots}. See journal/table-repair.md.
  */
 public final class HistoryTransfer {
   private static final int REPLY_BYTES = 512 * 1024;
@@ -69,7 +71,9 @@ public final class HistoryTransfer {
 
   /** Starts a transfer if one is needed. Runs after each commit. */
   public void update() {
-    if (!state.getGate().isSnapshotSuspected() || sessions.contains(source)) {
+    if (!state.getGate().isSnapshotSuspected()
+        || SnapshotRequirement.appliesToSelf(state)
+        || sessions.contains(source)) {
       return;
     }
     tips = state.getAncestry().listSnapshotTips();
@@ -150,7 +154,9 @@ public final class HistoryTransfer {
   public void answerRequest(Session session, HistoryRequest request) {
     HistoryReply reply = HistoryReply.getDefaultInstance();
     try {
-      if (session.isTrusted() && session.getChannel().getStream().isWritable()) {
+      if (session.isTrusted()
+          && !SnapshotRequirement.appliesTo(session.getPeer(), state)
+          && session.getChannel().getStream().isWritable()) {
         reply = readHistory(state.getLog(), request);
       }
     } catch (CorruptRecordException e) {

@@ -123,7 +123,7 @@ public final class LostItemRecovery {
     } else {
       // The rows are the last copy of the item, so no replay may replace them.
       state.getGate().setRebuilding(false);
-      scheduler.startBuild();
+      scheduler.startBuild(List.of());
     }
   }
 

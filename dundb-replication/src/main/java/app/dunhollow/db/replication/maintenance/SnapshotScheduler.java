@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.SnapshotBuildRequest;
@@ -75,7 +76,7 @@ public final class SnapshotScheduler {
       updateDevice();
     }
     snapshotDemand.endPass();
-    state.getSnapshots().deleteUnused();
+    state.getSnapshots().deleteUnused(snapshotDemand::answersReplayRequest);
     digests.update();
   }
 
@@ -100,7 +101,7 @@ public final class SnapshotScheduler {
     }
     requestersOfLastBuild.removeIf(session -> session.getBuildRequest() == null);
     if (state.canBuildSnapshot() && (requested || isOwnBuildDue())) {
-      startBuild();
+      startBuild(List.of());
     }
   }
 
@@ -126,7 +127,7 @@ public final class SnapshotScheduler {
   /**
    * Has no effect unless the tables hold every item of the log. An unsafe key is replaced first.
    */
-  void startBuild() {
+  void startBuild(List<EntryId> replayedTips) {
     ByteString keyId = state.getKeyRing().getEncryptionKeyId();
     if (keyId == null && state.getMembership().isWriter(state.getSelf())) {
       loop.execute(state::rotateUnsafeKey);
@@ -143,6 +144,7 @@ public final class SnapshotScheduler {
       builder.startBuild(
           source,
           requireNonNull(state.getApplier()).getLaterFormats().listAppliedTips(),
+          replayedTips,
           keyId,
           requireNonNull(state.getKeyRing().findKey(keyId)));
     }

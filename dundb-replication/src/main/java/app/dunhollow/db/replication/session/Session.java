@@ -276,7 +276,7 @@ public final class Session implements ChannelHandler {
    * Offers {@code snapshot} to a host that lacks or has requested it, once that holds its entries.
    */
   public void offerSnapshot(@Nullable StoredSnapshot snapshot) {
-    if (!sendPolicy.isSending() || !sender.hasSentAll()) {
+    if (!canOfferSnapshot()) {
       return;
     }
     if (snapshot != null
@@ -285,6 +285,19 @@ public final class Session implements ChannelHandler {
       offers.offerOptionalSnapshot(snapshot);
     }
     buildRequest = null;
+  }
+
+  /** Offers {@code snapshot} whatever its weight. Returns false if entries must precede it. */
+  public boolean tryOfferSnapshot(StoredSnapshot snapshot) {
+    boolean offered = canOfferSnapshot();
+    if (offered) {
+      offers.offerOptionalSnapshot(snapshot);
+    }
+    return offered;
+  }
+
+  private boolean canOfferSnapshot() {
+    return sendPolicy.isSending() && sender.hasSentAll();
   }
 
   /** Sends whatever is due. The log must be durable. */

@@ -4,8 +4,10 @@ import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.InvitationView;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
+import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.state.SnapshotRequirement;
@@ -14,6 +16,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,7 @@ public final class SnapshotDemand {
   /** Their invitations can be closed, if another donor has admitted the joiner. */
   private final Map<Channel, InvitationRecord> parkedJoins = new LinkedHashMap<>(0);
 
+  private Set<Set<EntryId>> replayRequests = Set.of();
   private boolean substituteRequested;
   private long membershipVersion;
   private long lastJoinMillis = Long.MIN_VALUE;
@@ -60,6 +64,15 @@ public final class SnapshotDemand {
 
   public void removeParkedJoin(Channel channel) {
     parkedJoins.remove(channel);
+  }
+
+  /** Sets the tips of each request for a replayed snapshot that is open on this machine. */
+  public void setReplayRequests(Set<Set<EntryId>> requests) {
+    replayRequests = requests;
+  }
+
+  public boolean answersReplayRequest(Manifest manifest) {
+    return replayRequests.stream().anyMatch(manifest::hasReplayed);
   }
 
   /** Asks for a snapshot of the whole log, until {@link #endPass}. */

@@ -107,8 +107,10 @@ public final class SnapshotReceiver {
     long minWeight =
         state.getSnapshots().getCurrentWeight()
             + (state.getMembership().isHost(channel.getPeer()) ? 1 : 0);
-    if (!state.isHost()
-        || manifest.getWeight() < minWeight
+    boolean needed =
+        (state.isHost() && manifest.getWeight() >= minWeight)
+            || snapshotDemand.answersReplayRequest(manifest);
+    if (!needed
         || !state.getAncestry().containsAll(manifest.getFrontier())
         || !acceptsOptional(manifest)) {
       FetchScheduler.declineOffer(channel, manifest.getSetId(), ObjectPurpose.OPTIONAL_SNAPSHOT);

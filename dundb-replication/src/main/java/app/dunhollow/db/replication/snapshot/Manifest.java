@@ -18,9 +18,11 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -31,6 +33,7 @@ public final class Manifest {
   private final ByteString id;
   private final MachineId author;
   private final List<EntryId> frontier;
+  private final Set<EntryId> replayedTips;
   private final long weight;
   private final long byteCount;
   private final List<ObjectReference> objects = new ArrayList<>();
@@ -50,6 +53,7 @@ public final class Manifest {
     id = computeId(groupId, message.getBody());
     author = RefusedInputException.decodeInput(() -> new MachineId(body.getAuthor()));
     frontier = List.copyOf(new LinkedHashSet<>(EntryId.fromMessages(body.getFrontierList())));
+    replayedTips = new HashSet<>(EntryId.fromMessages(body.getReplayedTipsList()));
     Map<ChainId, Long> chainLengths = new HashMap<>();
     frontier.forEach(tip -> chainLengths.merge(tip.chain(), tip.sequence(), Math::max));
     weight = chainLengths.values().stream().mapToLong(Long::longValue).sum();
@@ -106,6 +110,13 @@ public final class Manifest {
 
   public List<EntryId> getFrontier() {
     return frontier;
+  }
+
+  /**
+   * Returns whether the author derived the rows from entries alone, which included {@code tips}.
+   */
+  public boolean hasReplayed(Set<EntryId> tips) {
+    return replayedTips.containsAll(tips);
   }
 
   /** Returns about how many entries the snapshot covers. The greater weight serves joins. */

@@ -56,14 +56,21 @@ public final class SnapshotBuilder {
 
   /**
    * Starts to build from {@code source}, which must hold exactly the commits up to {@code
-   * frontier}.
+   * frontier}. For {@code replayedTips}, see {@link Manifest#hasReplayed}.
    */
   public void startBuild(
-      SnapshotSource source, List<EntryId> frontier, ByteString keyId, SymmetricKey key) {
+      SnapshotSource source,
+      List<EntryId> frontier,
+      List<EntryId> replayedTips,
+      ByteString keyId,
+      SymmetricKey key) {
     building = true;
     long slot = snapshots.createDraft();
     ManifestBody.Builder body =
-        ManifestBody.newBuilder().setKeyId(keyId).addAllFrontier(EntryId.toMessages(frontier));
+        ManifestBody.newBuilder()
+            .setKeyId(keyId)
+            .addAllFrontier(EntryId.toMessages(frontier))
+            .addAllReplayedTips(EntryId.toMessages(replayedTips));
     Set<Long> coveredSlots = snapshots.listLogItemSlots();
     Runnable build =
         () -> {

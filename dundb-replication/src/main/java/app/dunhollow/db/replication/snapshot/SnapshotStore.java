@@ -11,7 +11,9 @@ import app.dunhollow.db.replication.store.CorruptRecordException;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -165,8 +167,10 @@ public final class SnapshotStore {
     }
   }
 
-  /** Deletes the snapshots that are no longer needed. */
-  public void deleteUnused() {
+  /**
+   * Deletes the snapshots that are no longer needed, except those that match {@code isRequested}.
+   */
+  public void deleteUnused(Predicate<Manifest> isRequested) {
     if (snapshots.size() < 2) {
       return;
     }
@@ -177,6 +181,7 @@ public final class SnapshotStore {
           && snapshot != partial
           && !state.getInLog()
           && !state.getPartlyInstalled()
+          && !isRequested.test(snapshot.getManifest())
           && !snapshot.isInTransfer()) {
         deleteSnapshot(snapshot);
       }
@@ -194,6 +199,33 @@ public final class SnapshotStore {
     }
   }
 
+  /** Returns the commits in the frontiers of the snapshots that are log items. */
+  public Set<EntryId> listLogItemTips() {
+    Set<EntryId> tips = new LinkedHashSet<>();
+    for (StoredSnapshot snapshot : snapshots.values()) {
+      if (snapshot.getState().getInLog()) {
+        tips.addAll(snapshot.getManifest().getFrontier());
+      }
+    }
+    tips.removeIf(tip -> tip.chain().control());
+    return tips;
+  }
+
+  /**
+   * Makes {@code replacement}, which holds {@link #listLogItemTips}, the only complete snapshot.
+   * Returns false, with no change, while another is in transfer.
+   */
+  public boolean tryReplaceAll(StoredSnapshot replacement) {
+    List<StoredSnapshot> others = new ArrayList<>(snapshots.values());
+    others.removeIf(snapshot -> snapshot == replacement || !snapshot.getState().getComplete());
+    if (others.stream().anyMatch(StoredSnapshot::isInTransfer)) {
+      return false;
+    }
+    replaceLogItems(listLogItemSlots(), replacement);
+    others.forEach(this::deleteSnapshot);
+    return true;
+  }
+
   /** Returns the slots that log items name. */
   Set<Long> listLogItemSlots() {
     Set<Long> slots = new TreeSet<>();
@@ -207,8 +239,8 @@ public final class SnapshotStore {
 
   /**
    * Lets {@code replacement} stand for the log items that name {@code slots}, so that their
-   * snapshots are deleted. This machine must have built it: the old ones may be the last copy of
-   * their commits, and another author's snapshot could lack those.
+   * snapshots are deleted. This machine must have built it, unless it suspects them: the old ones
+   * may be the last copy of their commits, and another author's snapshot could lack those.
    */
   void replaceLogItems(Set<Long> slots, StoredSnapshot replacement) {
     for (long slot : slots) {

@@ -2,6 +2,7 @@ package app.dunhollow.db.replication.state;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.crypto.SymmetricKey;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.proto.LogItem;
@@ -80,6 +81,28 @@ public final class LogRewrite {
             state.getAncestry().getFirstSnapshotPosition(), entries, (author, position) -> false);
   }
 
+  /**
+   * Lets {@code replacement} stand for the suspected snapshots of the log, and starts a rebuild.
+   * Returns false, with the log unchanged, unless it can be merged now.
+   */
+  public boolean tryReplaceSnapshots(StoredSnapshot replacement) {
+    SymmetricKey key = state.getKeyRing().findKey(replacement.getManifest().getKeyId());
+    if (key == null
+        || !replacement.isIntact()
+        || requireNonNull(state.getApplier())
+            .getSnapshotApplier()
+            .hasUnknownFormat(replacement, key)
+        || !state.verifySubstitute(replacement)
+        || !state.getSnapshots().tryReplaceAll(replacement)) {
+      return false;
+    }
+    state.getGate().setSnapshotSuspected(false);
+    state.getGate().setRebuilding(true);
+    // No item has left the log, so the rebuild needs nothing from a peer.
+    caughtUp |= state.getGate().getLastDetachedNumber() == 0;
+    return true;
+  }
+
   public void markCaughtUp() {
     caughtUp = true;
   }
@@ -107,17 +130,33 @@ public final class LogRewrite {
     }
     if (caughtUp && !detached.hasGap() && canReplayLog()) {
       state.getGate().setRebuilding(false);
-      requireNonNull(state.getApplier())
-          .replaceTables(
-              () -> {
-                state.getEraser().replayLog();
-                detached.replayItems();
-              });
-      requireNonNull(state.getOverwrites()).extendToLogEnd();
+      replayLog();
       if (state.getGate().getLastDetachedNumber() == 0) {
         state.getSnapshots().deleteIncomplete(listSnapshotsOfLog());
       }
     }
+  }
+
+  /** Derives the tables from the unchanged log at once. Returns false if that could lose rows. */
+  public boolean tryReplayLog() {
+    state.getUnsignedCommits().appendEntries();
+    if (!state.canBuildSnapshot()
+        || state.getGate().getLastDetachedNumber() > 0
+        || !canReplayLog()) {
+      return false;
+    }
+    replayLog();
+    return true;
+  }
+
+  private void replayLog() {
+    requireNonNull(state.getApplier())
+        .replaceTables(
+            () -> {
+              state.getEraser().replayLog();
+              state.getDetachedItems().replayItems();
+            });
+    requireNonNull(state.getOverwrites()).extendToLogEnd();
   }
 
   private boolean canReplayLog() {

@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.state;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
@@ -21,8 +22,11 @@ public final class SnapshotRequirement {
   private SnapshotRequirement() {}
 
   public static boolean appliesToSelf(ReplicaState state) {
-    InvitationRecord invitation =
-        state.getMembership().findInvitationOf(state.getMachine().identity().getId());
+    return appliesTo(state.getSelf(), state);
+  }
+
+  public static boolean appliesTo(MachineId device, ReplicaState state) {
+    InvitationRecord invitation = state.getMembership().findInvitationOf(device);
     return invitation != null && invitation.getRequiresSnapshot();
   }
 
