@@ -44,6 +44,6 @@ flag of the product, and excused a download that was itself the fault. A reader 
 
 ## What remains
 
-[The results](../docs/simulator.md#results) list the open failures. The traced late heals have 900 ms links, and most need
+[heal-slack.md](heal-slack.md) continues this. [The results](../docs/simulator.md#results) list the open failures. The traced late heals have 900 ms links, and most need
 a membership proof. Detection, those round trips and three hops exceed 10 s without any transfer.
 A proof in the opening message would save 1.8 s, but costs 3-5 KB per attempt and peer. It was not built.

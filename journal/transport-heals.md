@@ -70,3 +70,4 @@ although their answer is what resumes the search. Registrations now have a share
 The sync rules that date from slow reconnects remain: the redundancy window, the switch and bridge delays, and the waits of
 [backlog sources](backlog-sources.md). A dial over TCP or `wss` is as slow as before, and their removal has not been tried.
 In virtual time, devices sent 4 MB of what the first host had given them on to the other two, through the redundancy window.
+[heal-slack.md](heal-slack.md) has the later removals.
