@@ -55,6 +55,10 @@ public final class ConnectionWindow {
     return delayed;
   }
 
+  boolean hasTransferInFlight() {
+    return bytesInFlight >= MIN_BYTES;
+  }
+
   boolean isStarting() {
     return deliveredBytes < STARTING_BYTES;
   }

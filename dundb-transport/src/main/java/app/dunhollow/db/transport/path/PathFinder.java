@@ -143,7 +143,7 @@ public final class PathFinder implements ChannelSearch.Owner {
             && (transferPaused || lastBulkPacketMicros < nowMicros - MIN_PAUSE_MICROS);
     lastBulkPacketMicros = nowMicros;
     path.bulkPacketMicros = nowMicros;
-    if (isFastLink
+    if ((isFastLink || path.awaitsParallelPaths())
         && (transferPaused || !connections.usesProxy(channel))
         && !searching
         && !inBulkTransfer

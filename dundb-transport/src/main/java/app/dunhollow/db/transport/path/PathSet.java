@@ -250,7 +250,11 @@ public final class PathSet {
 
   private void setActivePaths(List<NetworkPath> selected) {
     activePaths.forEach(path -> path.active = false);
-    expectsParallelPaths &= selected.size() > 1 || activePaths.size() <= 1;
+    if (selected.size() == 1 && activePaths.size() > 1) {
+      // In the middle of a transfer, the others have merely not seen the new round yet.
+      expectsParallelPaths &=
+          activePaths.stream().anyMatch(path -> path.getWindow().hasTransferInFlight());
+    }
     activePaths = selected;
     selectionRound = round;
     for (NetworkPath path : selected) {

@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,6 +16,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The limits on the connections of a relay, host or device. */
 class PacketSocketTest {
@@ -56,6 +59,27 @@ class PacketSocketTest {
             .toArray());
 
     assertThat(client.isOpen()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "AAAAAQcAAAABBw==, 2, true",
+    "'', 0, true",
+    "not Base64, 0, false",
+    "/////w==, 0, false"
+  })
+  void readsThePacketsInAWebSocketUpgrade(String header, int expectedCount, boolean staysOpen) {
+    List<PacketChannel> sources = new ArrayList<>();
+    server.onPacket = sources::add;
+    EmbeddedChannel client = server.connectClient();
+    String request =
+        SocketFuzzTest.UPGRADE_REQUEST + "\r\nDundb-Early-Data: " + header + "\r\n\r\n";
+
+    client.writeInbound(Unpooled.copiedBuffer(request, StandardCharsets.US_ASCII));
+    server.runTasks();
+
+    assertThat(sources).hasSize(expectedCount);
+    assertThat(client.isOpen()).isEqualTo(staysOpen);
   }
 
   @Test

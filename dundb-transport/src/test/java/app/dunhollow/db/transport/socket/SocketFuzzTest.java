@@ -9,7 +9,7 @@ import net.jqwik.api.constraints.Size;
 
 /** A Jazzer target for the TCP and WebSocket framing of a listening port. */
 public class SocketFuzzTest {
-  private static final String UPGRADE_REQUEST =
+  static final String UPGRADE_REQUEST =
       String.join(
           "\r\n",
           "GET / HTTP/1.1",
