@@ -121,7 +121,8 @@ public final class ReliableSender {
     if (nowMicros >= losses.getLossDueMicros()) {
       detectLosses(false, nowMicros);
     }
-    segments.closeBlockIfDue(nowMicros);
+    segments.closeBlockIfDue(
+        byteCount -> bottlenecks.tryChargeRepairs(byteCount, nowMicros), nowMicros);
   }
 
   /** Returns whether the rate of {@code path} allows a payload now. */

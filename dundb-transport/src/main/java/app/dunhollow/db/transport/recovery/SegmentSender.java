@@ -7,6 +7,7 @@ import app.dunhollow.db.transport.wire.Repair;
 import com.google.protobuf.ByteString;
 import java.net.ProtocolException;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,6 +15,7 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,11 @@ import org.jspecify.annotations.Nullable;
 final class SegmentSender {
   /** More data often follows within this time, and then shares the block's repair symbols. */
   private static final long BLOCK_DELAY_MICROS = 8_000;
+
+  /** From this size on, the symbols add little to a block, and need no budget. */
+  private static final int MIN_LARGE_BLOCK_BYTES = 24_000;
+
+  private static final long BUDGET_RETRY_MICROS = 200_000;
 
   private static final class SentSegment {
     final ByteString bytes;
@@ -88,9 +95,25 @@ final class SegmentSender {
     return hasPayload() ? Long.MAX_VALUE : blockDueMicros;
   }
 
-  void closeBlockIfDue(long nowMicros) {
-    if (nowMicros >= getBlockDueMicros()) {
+  /**
+   * {@code tryCharge} gets the size of a small block's repair symbols. If it refuses, the block
+   * stays open, and later segments share its symbols.
+   */
+  void closeBlockIfDue(LongPredicate tryCharge, long nowMicros) {
+    if (nowMicros < getBlockDueMicros()) {
+      return;
+    }
+    IntSummaryStatistics sizes =
+        segments.tailMap(openBlockStart).values().stream()
+            .mapToInt(segment -> segment.bytes.size())
+            .summaryStatistics();
+    long repairCount = countRepairs.apply((int) sizes.getCount()).total();
+    if (repairCount == 0
+        || sizes.getSum() >= MIN_LARGE_BLOCK_BYTES
+        || tryCharge.test(repairCount * sizes.getMax())) {
       closeBlock();
+    } else {
+      blockDueMicros = nowMicros + BUDGET_RETRY_MICROS;
     }
   }
 

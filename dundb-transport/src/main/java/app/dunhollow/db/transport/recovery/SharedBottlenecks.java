@@ -21,6 +21,7 @@ public final class SharedBottlenecks {
   private final AtomicInteger totalCount = new AtomicInteger();
   private final UplinkMeter uplinkMeter = new UplinkMeter();
   private final RateHistory rateHistory = new RateHistory();
+  private final RepairBudget repairBudget = new RepairBudget();
   private volatile boolean fastUplink;
 
   private volatile double measuredBytesPerSecond;
@@ -55,6 +56,11 @@ public final class SharedBottlenecks {
   /** Forgets the rates of the previous network. */
   public void notifyNetworkChanged() {
     rateHistory.clear();
+  }
+
+  /** See {@link RepairBudget}. */
+  boolean tryChargeRepairs(long byteCount, long nowMicros) {
+    return fastUplink || repairBudget.tryCharge(byteCount, nowMicros);
   }
 
   RateHistory getRateHistory() {
