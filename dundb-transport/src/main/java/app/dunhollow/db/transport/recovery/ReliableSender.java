@@ -17,6 +17,9 @@ public final class ReliableSender {
   /** After this time without data, the path is measured again. */
   private static final long RATE_LIFETIME_MICROS = 10_000_000;
 
+  /** A train can overflow a queue and so cost a round trip. A long path keeps its rate longer. */
+  private static final int RATE_LIFETIME_ROUND_TRIPS = 32;
+
   /** Enough for the end of a train, and little if the peer has only paused. */
   private static final int MAX_TIMEOUT_RETRANSMISSIONS = 16;
 
@@ -128,7 +131,9 @@ public final class ReliableSender {
   /** Returns whether the rate of {@code path} allows a payload now. */
   public boolean canSend(NetworkPath path, long nowMicros) {
     boolean moved = dataPath != null && !path.isSameRoute(dataPath);
-    if (moved || nowMicros - lastDataMicros > RATE_LIFETIME_MICROS) {
+    if (moved
+        || nowMicros - lastDataMicros
+            > Math.max(RATE_LIFETIME_MICROS, RATE_LIFETIME_ROUND_TRIPS * rtt.getMinMicros())) {
       restart(nowMicros);
     }
     dataPath = path;
