@@ -499,7 +499,10 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     }
   }
 
-  /** Reloads the file after another connection has replaced its content, and tells the listener. */
+  /** Leaves no former value of a record in the file. Nothing may be uncommitted. */
+public void eraseReplacedRecords() { keyValues.eraseReplacedRecords(); connection.commit(); connection.tryRewriteFile(); }
+
+/** Reloads the file after another connection has replaced its content, and tells the listener. */
   public void reloadReplacedContent() {
     rowCommitCount.incrementAndGet();
     connection.discardTemporarySchema();
