@@ -11,8 +11,11 @@ final class TransferMonitor {
   /** The first timeout for a transfer that is too slow. It doubles, so slow links finish. */
   static final long STALL_TIMEOUT_MILLIS = 4_000;
 
-  /** This much counts as progress without a whole message. It also exceeds a first flight. */
-  private static final long MIN_PROGRESS_BYTES = 64 * 1024;
+  /** This much counts as progress without a whole message. A queued transfer delivers more. */
+private static final long MIN_PROGRESS_BYTES = 16 * 1024;
+
+/** Exceeds the first flight, after which the donor waits for an acknowledgement. */
+private static final long FIRST_FLIGHT_BYTES = 64 * 1024;
 
   private static final long MIN_SILENCE_MILLIS = 200;
 
@@ -57,7 +60,7 @@ final class TransferMonitor {
       silenceMillis = silent ? 2 * Math.max(silenceMillis, roundTripMillis) : silenceMillis;
       arrivalMillis = nowMillis;
     }
-    long flightGapMillis = arrivedBytes < MIN_PROGRESS_BYTES ? roundTripMillis : 0;
+    long flightGapMillis = arrivedBytes < FIRST_FLIGHT_BYTES ? roundTripMillis : 0;
     silent = loop.isDue(arrivalMillis + flightGapMillis + silenceMillis);
     stalled = loop.isDue(progressMillis + stallTimeoutMillis);
     loop.runAgainBy(arrivalMillis + POLL_MILLIS);

@@ -183,16 +183,14 @@ final class CongestionController {
     }
   }
 
-  /** Starts at the rate in {@code ack}, or at the share of {@code remoteHost} if that is lower. */
+  /** Starts at the rate in {@code ack}. */
   void recordTrainReport(Ack ack, Object remoteHost, long nowMicros) {
     int gapCount = ack.getTrainGapCount();
     if (!acceptsReports || gapCount > trainPacketCount) {
       return;
     }
     double rate =
-        Math.min(
-            Math.max(ack.getTrainBytesPerSecond(), MIN_WINDOW_BYTES),
-            bottlenecks.getShareBytesPerSecond(remoteHost));
+        Math.max(ack.getTrainBytesPerSecond(), MIN_WINDOW_BYTES);
     resumedBytesPerSecond = Math.min(resumedBytesPerSecond, rate);
     if (gapCount < TRUSTED_TRAIN_GAPS) {
       rate = presumedSlow ? Math.min(rate, UNMEASURED_BYTES_PER_SECOND / 2) : rate;

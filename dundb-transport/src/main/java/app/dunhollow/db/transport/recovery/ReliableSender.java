@@ -49,7 +49,11 @@ public final class ReliableSender {
   private CongestionController congestion;
   private ConnectionPacer pacer;
   private @Nullable NetworkPath dataPath;
-  private @Nullable Cancellable transfer;
+  private AddressQueue.@Nullable Transfer transfer;
+
+/** When the queue of the remote address allows the next packet, if that has refused one. */
+private long queueEndMicros = Long.MIN_VALUE;
+
   private long lastDataMicros;
   private long repeatedEnd;
   private long acknowledgedBytes;
@@ -116,7 +120,7 @@ public final class ReliableSender {
   /** After {@link #canSend} has refused: returns when to ask again, or {@link Long#MAX_VALUE}. */
   public long getSendMicros() {
     return isOnDatagrams()
-        ? congestion.getSendMicros(losses.getBytesInFlight())
+        ? (queueEndMicros != Long.MIN_VALUE ? queueEndMicros : congestion.getSendMicros(losses.getBytesInFlight()))
         : pacer.getSendMicros();
   }
 
@@ -141,7 +145,9 @@ public final class ReliableSender {
     if (path.isReliable()) {
       return !path.hasWindow() || pacer.canSend(nowMicros);
     }
-    return congestion.canSend(
+    long sendMicros = transfer == null ? nowMicros : transfer.getSendMicros(nowMicros);
+queueEndMicros = sendMicros > nowMicros ? sendMicros : Long.MIN_VALUE;
+return sendMicros <= nowMicros && congestion.canSend(
         path.getChannel().getRemoteHost(), losses.getBytesInFlight(), nowMicros);
   }
 
@@ -188,6 +194,7 @@ public final class ReliableSender {
             paced));
     if (controlled) {
       congestion.recordSent(packet, byteCount);
+if (transfer != null) { transfer.recordSent(byteCount, nowMicros); }
     } else if (path.hasWindow() && packet.getSegmentsCount() > 0) {
       pacer.recordSent(byteCount, !path.awaitsParallelPaths(), nowMicros);
     }
@@ -215,6 +222,7 @@ public final class ReliableSender {
       if (isRateSample(packet)) {
         congestion.recordAcknowledged(packet, acknowledgedBytes, nowMicros);
         repairPolicy.recordPacket(false);
+bottlenecks.recordOutcome(packet, false, nowMicros);
       }
     }
     pacer.recordAck(acknowledged, nowMicros - ack.getDelayMicros());
@@ -275,7 +283,7 @@ public final class ReliableSender {
   /** Stops counting this session among the transfers to its remote address. */
   public void endTransfer() {
     if (transfer != null) {
-      transfer.cancel();
+      bottlenecks.removeTransfer(transfer);
       transfer = null;
     }
   }
@@ -307,6 +315,7 @@ public final class ReliableSender {
     int outageLossCount = outages.recordLost(packet);
     if (outageLossCount < MIN_OUTAGE_LOSS_COUNT) {
       congestion.recordLost(packet, nowMicros);
+bottlenecks.recordOutcome(packet, true, nowMicros);
       repairPolicy.recordPacket(!congestion.hasHeavyLoss());
     } else if (outageLossCount == MIN_OUTAGE_LOSS_COUNT) {
       congestion.recordOutage();
@@ -324,7 +333,7 @@ public final class ReliableSender {
   /** A block needs no repair if its retransmissions will arrive before the queued data has. */
   private RepairPolicy.Counts countRepairs(int segmentCount) {
     double windowBytes = congestion.getWindowBytes();
-    if (!isOnDatagrams() || source.countQueuedBytes() >= 1.5 * windowBytes) {
+    if (!isOnDatagrams() || source.countQueuedBytes() >= 1.5 * windowBytes || bottlenecks.isBacklogged(requireNonNull(dataPath).getChannel().getRemoteHost())) {
       return RepairPolicy.Counts.NONE;
     }
     boolean hasSpareCapacity =

@@ -11,12 +11,13 @@ import java.util.concurrent.atomic.AtomicInteger;
  * uplink is slower than most downlinks. Thread-safe.
  */
 public final class SharedBottlenecks {
-  /** The rate with which all transfers to one address start together: 150 Mbit/s. */
-  private static final double START_BYTES_PER_SECOND = 150e6 / 8;
+  
 
   private static final double COMMON_UPLINK_BYTES_PER_SECOND = 5e6 / 8;
 
-  private final Map<Object, Integer> transferCounts = new ConcurrentHashMap<>();
+  private static final int MIN_BACKLOGGED_COUNT = 32;
+
+private final Map<Object, AddressQueue> queues = new ConcurrentHashMap<>();
 
   private final AtomicInteger totalCount = new AtomicInteger();
   private final UplinkMeter uplinkMeter = new UplinkMeter();
@@ -44,7 +45,7 @@ public final class SharedBottlenecks {
     int shareCount = countUplinkShares();
     double divisor =
         shareCount * pathBytesPerSecond / Math.max(1, uplinkMeter.getPeakBytesPerSecond());
-    return Math.min(shareCount, Math.max(divisor, transferCounts.getOrDefault(remoteHost, 1)));
+    return Math.min(shareCount, Math.max(divisor, countTransfers(remoteHost)));
   }
 
   void recordDelivery(int byteCount, long nowMicros) {
@@ -78,23 +79,32 @@ public final class SharedBottlenecks {
         Math.max(measuredBytesPerSecond, uplinkMeter.getPeakBytesPerSecond()));
   }
 
-  /** Counts a transfer to {@code remoteHost} until the result is cancelled. */
-  Cancellable addTransfer(Object remoteHost) {
-    transferCounts.merge(remoteHost, 1, Integer::sum);
-    totalCount.incrementAndGet();
-    return Cancellable.forAction(
-        () -> {
-          totalCount.decrementAndGet();
-          transferCounts.computeIfPresent(
-              remoteHost, (host, count) -> count == 1 ? null : count - 1);
-        });
-  }
+  /** Counts a transfer to {@code remoteHost} until {@link #removeTransfer}. */
+synchronized AddressQueue.Transfer addTransfer(Object remoteHost) {
+totalCount.incrementAndGet();
+return queues.computeIfAbsent(remoteHost, AddressQueue::new).addTransfer();
+}
+
+synchronized void removeTransfer(AddressQueue.Transfer transfer) {
+totalCount.decrementAndGet();
+transfer.end();
+queues.computeIfPresent(transfer.getRemoteHost(), (host, queue) -> queue.getTransferCount() == 0 ? null : queue);
+}
+
+void recordOutcome(SentPacket packet, boolean lost, long nowMicros) {
+AddressQueue queue = fastUplink ? queues.get(packet.path().getChannel().getRemoteHost()) : null;
+if (queue != null) { queue.recordOutcome(packet.byteCount(), lost, nowMicros); }
+}
+
+/** Returns whether each further byte to {@code remoteHost} delays many other transfers. */
+boolean isBacklogged(Object remoteHost) { AddressQueue queue = queues.get(remoteHost); return queue != null && queue.getQueueLength() > MIN_BACKLOGGED_COUNT; }
 
   boolean isShared(Object remoteHost) {
-    return countUplinkShares() > 1 || transferCounts.getOrDefault(remoteHost, 1) > 1;
+    return countUplinkShares() > 1 || countTransfers(remoteHost) > 1;
   }
 
   double getShareBytesPerSecond(Object remoteHost) {
-    return START_BYTES_PER_SECOND / transferCounts.getOrDefault(remoteHost, 1);
-  }
+    return AddressQueue.START_BYTES_PER_SECOND / countTransfers(remoteHost); }
+
+private int countTransfers(Object remoteHost) { AddressQueue queue = queues.get(remoteHost); return queue == null ? 1 : Math.max(1, queue.getTransferCount()); }
 }
