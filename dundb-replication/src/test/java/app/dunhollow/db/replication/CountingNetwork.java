@@ -1,5 +1,7 @@
 package app.dunhollow.db.replication;
 
+import app.dunhollow.db.core.net.LocalPort;
+import org.jspecify.annotations.Nullable;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.DialPriority;
@@ -38,8 +40,10 @@ record CountingNetwork(PeerNetwork network, BiConsumer<MachineId, ByteString> co
 
   @Override
   public Cancellable registerAtRelay(Address relay) {
-    return network.registerAtRelay(relay);
-  }
+    return network.registerAtRelay(relay); }
+
+@Override
+public @Nullable LocalPort openLocalPort() { return network.openLocalPort(); }
 
   private StreamListener countMessages(MachineId sender, StreamListener listener) {
     return new StreamListener() {

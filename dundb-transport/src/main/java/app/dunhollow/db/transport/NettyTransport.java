@@ -114,7 +114,8 @@ public final class NettyTransport implements AutoCloseable {
     @Nullable Address listenAddress;
     @Nullable IntSupplier workQueueDepth;
     int maxIncomingCount = SocketLimit.DEFAULT_MAX_SOCKET_COUNT;
-    @Nullable Proxy proxy;
+    boolean localSharing;
+@Nullable Proxy proxy;
     @Nullable SSLContext sslContext;
     private UnaryOperator<PacketNetwork> decorator = UnaryOperator.identity();
 
@@ -130,7 +131,10 @@ public final class NettyTransport implements AutoCloseable {
       return this;
     }
 
-    /** Closes each direct incoming connection while {@code count} others are open. */
+    /** Allows {@link SessionNetwork#openLocalPort}, unless there is a proxy. */
+public Builder localSharing(boolean enabled) { localSharing = enabled; return this; }
+
+/** Closes each direct incoming connection while {@code count} others are open. */
     public Builder maxIncomingConnections(int count) {
       maxIncomingCount = count;
       return this;

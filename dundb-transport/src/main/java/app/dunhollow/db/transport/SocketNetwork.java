@@ -1,5 +1,8 @@
 package app.dunhollow.db.transport;
 
+import app.dunhollow.db.core.net.LocalPort;
+import app.dunhollow.db.transport.socket.LocalPorts;
+import java.util.function.Function;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.runtime.Cancellable;
@@ -27,7 +30,8 @@ final class SocketNetwork implements PacketNetwork, PacketListener {
   private final SocketDialer dialer;
   private final RelayRegistrations registrations;
   private final @Nullable SocketServer server;
-  private final List<Address> advertisedAddresses;
+  private final @Nullable LocalPorts localPorts;
+private final List<Address> advertisedAddresses;
   private final List<Address> relays;
   private volatile List<Address> localAddresses;
   private volatile @Nullable PacketListener listener;
@@ -47,17 +51,10 @@ final class SocketNetwork implements PacketNetwork, PacketListener {
             : new AcceptThrottle(
                 () -> handshakes.getRequestCount() + workQueueDepth.getAsInt(),
                 Runtime.getRuntime().availableProcessors());
-    server =
-        options.listenAddress == null
-            ? null
-            : new SocketServer(
-                options.listenAddress,
-                threads.getEventLoops(),
-                new SocketLimit(options.maxIncomingCount, handshakes::isHalfFull),
-                throttle,
-                BufferBudget.forSendBuffers(),
-                this);
-    localAddresses = listLocalAddresses();
+    Function<Address, SocketServer> openServer = address -> new SocketServer(address, threads.getEventLoops(), new SocketLimit(options.maxIncomingCount, handshakes::isHalfFull), throttle, BufferBudget.forSendBuffers(), this);
+server = options.listenAddress == null ? null : openServer.apply(options.listenAddress);
+localPorts = options.localSharing && options.proxy == null ? new LocalPorts(openServer) : null;
+localAddresses = listLocalAddresses();
   }
 
   /** The first call also starts to register at the configured relays. */
@@ -85,8 +82,14 @@ final class SocketNetwork implements PacketNetwork, PacketListener {
     return registrations.addRequest(relay.toRelayed());
   }
 
-  @Override
-  public void onPacket(PacketChannel channel, byte[] packet) {
+  /** A configured listen address is the only one that this machine binds. */
+@Override
+public @Nullable LocalPort openLocalPort() {
+if (localPorts == null) { return null; }
+return server == null ? localPorts.openPort() : new LocalPort(server.listReachableAddresses(), () -> {});
+}
+
+@Override public void onPacket(PacketChannel channel, byte[] packet) {
     PacketListener target = listener;
     if (target != null) {
       target.onPacket(channel, packet);
@@ -117,7 +120,7 @@ final class SocketNetwork implements PacketNetwork, PacketListener {
   }
 
   void close() {
-    registrations.close();
+    registrations.close(); if (localPorts != null) { localPorts.close(); }
     if (server != null) {
       server.close();
     }

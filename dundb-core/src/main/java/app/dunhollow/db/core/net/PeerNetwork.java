@@ -1,5 +1,6 @@
 package app.dunhollow.db.core.net;
 
+import org.jspecify.annotations.Nullable;
 import app.dunhollow.db.core.runtime.Cancellable;
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -43,4 +44,7 @@ public interface PeerNetwork {
 
   /** Keeps this machine registered at {@code relay} until every such request is cancelled. */
   Cancellable registerAtRelay(Address relay);
+
+/** Accepts sessions on the local network, or returns null if this machine may not or cannot. Opening and closing the port block briefly. */
+@Nullable LocalPort openLocalPort();
 }

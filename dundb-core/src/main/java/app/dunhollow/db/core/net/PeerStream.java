@@ -1,5 +1,6 @@
 package app.dunhollow.db.core.net;
 
+import org.jspecify.annotations.Nullable;
 import app.dunhollow.db.core.id.MachineId;
 import com.google.protobuf.ByteString;
 
@@ -30,6 +31,9 @@ public interface PeerStream {
 
   /** Returns the smoothed round-trip time, or an upper bound while it is unknown. */
   long getRoundTripMillis();
+
+/** Returns a key for the peer's public IP address, or null if a relay or a proxy may hide it. */
+@Nullable Object getPublicAddressKey();
 
   /** Reports that a received message of {@code byteCount} bytes has been processed. */
   void releaseBytes(int byteCount);

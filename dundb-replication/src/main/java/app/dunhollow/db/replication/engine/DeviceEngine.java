@@ -1,5 +1,8 @@
 package app.dunhollow.db.replication.engine;
 
+import app.dunhollow.db.replication.channel.Channel;
+import app.dunhollow.db.replication.join.LocalSharing;
+import app.dunhollow.db.replication.proto.ObjectRequest;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.replication.ReplicaStatus;
@@ -20,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** The engine of a device. The phase of its gate selects a joiner, a topology or a probe. */
 final class DeviceEngine extends SyncEngine {
   private final ReliefPeriod relief;
-  private final MemberMaintenance maintenance;
+  private final LocalSharing sharing;
+private final MemberMaintenance maintenance;
   private final OverwriteTracker overwrites;
   private final @Nullable KeySwitch keySwitch;
   private GateRecord.Phase phase = GateRecord.Phase.NONE;
@@ -31,8 +35,8 @@ final class DeviceEngine extends SyncEngine {
   DeviceEngine(ReplicaState state, Executor executor) {
     super(state, null, executor);
     relief = new ReliefPeriod(state, loop);
-    maintenance =
-        new MemberMaintenance(
+    sharing = new LocalSharing(state, loop, channels, fetchScheduler, repair::scheduleRepair);
+maintenance = new MemberMaintenance(
             state, loop, redemption, new InvitationCloser(state, loop, sessions, expiryClock));
     overwrites = requireNonNull(state.getOverwrites());
     keySwitch = KeySwitch.createIfNeeded(state, progress);
@@ -88,9 +92,8 @@ final class DeviceEngine extends SyncEngine {
     if (phase != state.getGate().getPhase()) {
       enterPhase(state.getGate().getPhase());
     }
-    if (joiner != null) {
-      joiner.updateAttempts();
-    }
+    sharing.update();
+if (joiner != null) { joiner.updateAttempts(); }
     if (reinstatementProbe != null) {
       reinstatementProbe.update();
     }
@@ -106,7 +109,9 @@ final class DeviceEngine extends SyncEngine {
   }
 
   @Override
-  void handleMembershipChange() {
+void serveLocalPeer(Channel channel, ObjectRequest request) { sharing.servePeer(channel, request); }
+
+@Override void handleMembershipChange() {
     if (state.getGate().isSynced()) {
       maintenance.update();
     }
@@ -120,7 +125,7 @@ final class DeviceEngine extends SyncEngine {
 
   @Override
   void close() {
-    super.close();
+    super.close(); sharing.stop();
     maintenance.stop();
   }
 
@@ -144,8 +149,7 @@ final class DeviceEngine extends SyncEngine {
                 lastError,
                 this::startSession,
                 summarizer,
-                expiryClock,
-                relief)
+                expiryClock, relief, sharing)
             : null;
     reinstatementProbe =
         newPhase == GateRecord.Phase.REMOVED ? new ReinstatementProbe(state, loop, channels) : null;

@@ -1,5 +1,7 @@
 package app.dunhollow.db.replication.engine;
 
+import app.dunhollow.db.replication.join.LocalIntroductions;
+import app.dunhollow.db.replication.proto.ObjectRequest;
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.replication.ConnectedPeer;
 import app.dunhollow.db.replication.HostPolicy;
@@ -96,7 +98,8 @@ abstract class SyncEngine implements ChannelTable.Listener {
   /** Null on a device. */
   final @Nullable HostCatchUp catchUp;
 
-  private final FetchScheduler fetchScheduler;
+  final FetchScheduler fetchScheduler;
+
   private final HostQuota quota;
   private final SnapshotDemand snapshotDemand;
   private final HiddenAncestors hiddenAncestors;
@@ -107,6 +110,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
   private final LostItemRecovery recovery;
   private final DeletionStateMachine deletion;
   private final FanOutPacer pacer;
+private final LocalIntroductions introductions;
   private final Donor donor;
   private long membershipVersion;
   private long progressSaveMillis = Long.MAX_VALUE;
@@ -152,7 +156,8 @@ abstract class SyncEngine implements ChannelTable.Listener {
         hostPolicy == null
             ? null
             : new HostCatchUp(state, loop, channels, sessions, dials, hostPolicy);
-    pacer = new FanOutPacer(state, loop);
+    introductions = new LocalIntroductions(loop, state.getMachine().environment().random());
+pacer = new FanOutPacer(state, loop);
     donor =
         new Donor(
             state,
@@ -163,8 +168,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
             expiryClock,
             snapshotDemand,
             limitedAdmissions,
-            catchUp,
-            pacer);
+            catchUp, pacer, introductions);
     statusReporter =
         new StatusReporter(
             state, loop, channels, lastError, sessions, dials, progress, digests, redemption);
@@ -179,8 +183,10 @@ abstract class SyncEngine implements ChannelTable.Listener {
   /** Runs before the commit that holds a change of the membership. */
   abstract void handleMembershipChange();
 
-  @Override
-  public void onCorruption(CorruptRecordException failure) {
+  /** Answers a stream that starts with {@code request}. */
+void serveLocalPeer(Channel channel, ObjectRequest request) { channel.close(); }
+
+@Override public void onCorruption(CorruptRecordException failure) {
     repair.scheduleRepair(failure);
   }
 
@@ -220,8 +226,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
             quota,
             catchUp,
             parkedRequests,
-            channel,
-            donor));
+            channel, donor, this::serveLocalPeer));
     channel.dispatchMessage(opening.message());
   }
 
@@ -414,7 +419,8 @@ abstract class SyncEngine implements ChannelTable.Listener {
   private void handleGroupMessage(Session session, SyncMessage message) {
     switch (message.getKindCase()) {
       case ANCESTOR_QUERY -> hiddenAncestors.handleQuery(session, message.getAncestorQuery());
-      case DIGESTS -> digests.handleAnnouncement(session, message.getDigests());
+      case LOCAL_REPORT -> introductions.handleReport(session.getChannel(), message.getLocalReport());
+case DIGESTS -> digests.handleAnnouncement(session, message.getDigests());
       case HISTORY_REQUEST -> history.answerRequest(session, message.getHistoryRequest());
       case HISTORY_REPLY -> history.handleReply(session, message.getHistoryReply());
       case REPLAY_REQUEST -> replays.handleRequest(session, message.getReplayRequest());

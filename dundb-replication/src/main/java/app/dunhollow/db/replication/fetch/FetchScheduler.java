@@ -39,7 +39,9 @@ public final class FetchScheduler {
   private final EventLoop loop;
   private final Map<ObjectSetId, Download> downloads = new LinkedHashMap<>(0);
 
-  public FetchScheduler(EventLoop loop) {
+  private long postponedUntilMillis = Long.MIN_VALUE;
+
+public FetchScheduler(EventLoop loop) {
     this.loop = loop;
   }
 
@@ -124,8 +126,11 @@ public final class FetchScheduler {
         .forEach(download -> removeSources(download, source -> source.peer.equals(peer)));
   }
 
-  /** Sends the requests and cancellations that are due. Call it in every pass. */
-  public void sendRequests() {
+  /** Sends no request before {@code millis}, because a better source may connect by then. */
+public void postponeRequests(long millis) { postponedUntilMillis = millis; }
+
+/** Sends the requests and cancellations that are due. Call it in every pass. */
+  public void sendRequests() { if (!loop.isDue(postponedUntilMillis)) { return; }
     for (Download download : List.copyOf(downloads.values())) {
       if (!finishIfDone(download)) {
         download.assignObjects(loop);

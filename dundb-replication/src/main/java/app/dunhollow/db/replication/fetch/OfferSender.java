@@ -66,8 +66,7 @@ public final class OfferSender {
     offerSnapshot(snapshot, ObjectPurpose.LOG_ITEM, pushed, List.of());
   }
 
-  public void offerJoinSnapshot(StoredSnapshot snapshot, List<KeyShares> keyShares) {
-    offerSnapshot(snapshot, ObjectPurpose.LOG_ITEM, true, keyShares);
+  public void offerJoinSnapshot(StoredSnapshot snapshot, boolean pushed, List<KeyShares> keyShares) { offerSnapshot(snapshot, ObjectPurpose.LOG_ITEM, pushed, keyShares);
   }
 
   public void offerOptionalSnapshot(StoredSnapshot snapshot) {

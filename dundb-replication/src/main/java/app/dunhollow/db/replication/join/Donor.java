@@ -53,6 +53,7 @@ public final class Donor {
   private final JoinTransfers transfers;
   private final JoinQueue queue;
   private final FanOutPacer pacer;
+private final LocalIntroductions introductions;
 
   public Donor(
       ReplicaState state,
@@ -64,8 +65,7 @@ public final class Donor {
       SnapshotDemand snapshotDemand,
       LimitedAdmissions limitedAdmissions,
       @Nullable HostCatchUp catchUp,
-      FanOutPacer pacer) {
-    this.state = state;
+      FanOutPacer pacer, LocalIntroductions introductions) { this.state = state; this.introductions = introductions;
     this.hostPolicy = hostPolicy;
     this.sessionFactory = sessionFactory;
     this.expiryClock = expiryClock;
@@ -105,7 +105,7 @@ public final class Donor {
         new AdmissionRequest(
             state.getMembership(),
             state.getSelf(),
-            new Endpoint(channel.getPeer(), parseAddresses(request.getAddressesList())),
+            new Endpoint(channel.getPeer(), EndpointMessages.parseAddresses(request.getAddressesList())),
             request.getProof(),
             wallMillis);
     AdmissionDecision decision = limitedAdmissions.decideRequest(channel, admission);
@@ -163,11 +163,7 @@ public final class Donor {
     return null;
   }
 
-  static List<Address> parseAddresses(List<String> uris) {
-    List<Address> addresses = new ArrayList<>();
-    uris.forEach(uri -> addresses.add(RefusedInputException.decodeInput(() -> new Address(uri))));
-    return addresses;
-  }
+  
 
   /** Returns why this machine serves no joiner at present, or null. */
   private @Nullable String findParkingReason() {
@@ -221,6 +217,7 @@ public final class Donor {
     } else {
       snapshot.getManifest().getFrontier().forEach(target::remove);
       accepted.setSnapshotId(snapshot.getManifest().getId());
+introductions.introduceJoiner(channel, snapshot.getManifest(), accepted);
       byteCount +=
           snapshot.getManifest().getByteCount() - snapshot.getState().getCoveredCommitBytes();
     }
@@ -233,8 +230,7 @@ public final class Donor {
 
       session
           .getSender()
-          .startWithSnapshot(
-              snapshot,
+          .startWithSnapshot(snapshot, !accepted.getLocalPeers().getReachable(),
               state
                   .getKeyRing()
                   .listSharesOf(
@@ -300,13 +296,6 @@ public final class Donor {
   }
 
   private static JoinParked createParking(String reason, List<Endpoint> donors) {
-    JoinParked.Builder parked = JoinParked.newBuilder().setReason(reason);
-    for (Endpoint donor : donors) {
-      JoinParked.Donor.Builder alternative =
-          JoinParked.Donor.newBuilder().setId(donor.id().bytes());
-      donor.addresses().forEach(address -> alternative.addAddresses(address.uri()));
-      parked.addAlternatives(alternative);
-    }
-    return parked.build();
+    return JoinParked.newBuilder().setReason(reason).addAllAlternatives(EndpointMessages.toMessages(donors)).build();
   }
 }

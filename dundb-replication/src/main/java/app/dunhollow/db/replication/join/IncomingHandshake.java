@@ -1,5 +1,7 @@
 package app.dunhollow.db.replication.join;
 
+import app.dunhollow.db.replication.proto.ObjectRequest;
+import java.util.function.BiConsumer;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.replication.channel.Channel;
@@ -45,6 +47,7 @@ public final class IncomingHandshake implements ChannelHandler {
   private final Set<IncomingHandshake> parkedRequests;
   private final Channel channel;
   private final Donor donor;
+private final BiConsumer<Channel, ObjectRequest> serveLocalPeer;
   private @Nullable SessionState openingState;
   private @Nullable JoinRequest joinRequest;
   private @Nullable StagedControls proof;
@@ -64,8 +67,7 @@ public final class IncomingHandshake implements ChannelHandler {
       @Nullable HostCatchUp catchUp,
       Set<IncomingHandshake> parkedRequests,
       Channel channel,
-      Donor donor) {
-    this.state = state;
+      Donor donor, BiConsumer<Channel, ObjectRequest> serveLocalPeer) { this.state = state; this.serveLocalPeer = serveLocalPeer;
     this.loop = loop;
     this.sessions = sessions;
     this.sessionFactory = sessionFactory;
@@ -85,7 +87,7 @@ public final class IncomingHandshake implements ChannelHandler {
     } else if (message.hasJoinRequest() && firstRequest) {
       joinRequest = message.getJoinRequest();
       serveRequest();
-    } else if (message.hasReinstatement() && firstRequest) {
+    } else if (message.hasObjectRequest() && firstRequest) { serveLocalPeer.accept(channel, message.getObjectRequest()); } else if (message.hasReinstatement() && firstRequest) {
       if (canAnswer()) {
         ReinstatementProbe.answerProbe(state, channel, message.getReinstatement());
       } else {

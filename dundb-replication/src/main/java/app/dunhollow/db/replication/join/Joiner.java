@@ -62,6 +62,7 @@ public final class Joiner {
   private final LogSummarizer summarizer;
   private final ExpiryClock expiryClock;
   private final ReliefPeriod relief;
+private final LocalSharing sharing;
   private final Invitation invitation;
   private final ByteString proof;
   private final List<Endpoint> candidates = new ArrayList<>();
@@ -89,8 +90,7 @@ public final class Joiner {
       SessionFactory sessionFactory,
       LogSummarizer summarizer,
       ExpiryClock expiryClock,
-      ReliefPeriod relief) {
-    this.state = state;
+      ReliefPeriod relief, LocalSharing sharing) { this.state = state; this.sharing = sharing;
     this.loop = loop;
     this.channels = channels;
     this.backoff = backoff;
@@ -242,7 +242,8 @@ public final class Joiner {
         .getExchange()
         .applySummary(
             LogSummary.newBuilder().setComplete(true).addAllTips(accepted.getTargetList()).build());
-    monitor.startTransfer(channel);
+    sharing.startJoin(channel, accepted);
+monitor.startTransfer(channel);
     if (accepted.hasFleetMillis()) {
       expiryClock.recordFleetTime(accepted.getFleetMillis());
     }
@@ -252,12 +253,7 @@ public final class Joiner {
   }
 
   void handleParked(JoinParked parked) {
-    for (JoinParked.Donor donor : parked.getAlternativesList()) {
-      addCandidate(
-          new Endpoint(
-              RefusedInputException.decodeInput(() -> new MachineId(donor.getId())),
-              Donor.parseAddresses(donor.getAddressesList())));
-    }
+    EndpointMessages.fromMessages(parked.getAlternativesList()).forEach(this::addCandidate);
   }
 
   void handleAttemptClosed(Channel channel) {
@@ -333,7 +329,7 @@ public final class Joiner {
       transfer = null;
       return false;
     }
-    return monitor.isProgressing(channel);
+    return monitor.isProgressing(channel, sharing.getArrivedBytes());
   }
 
   private void addCandidate(Endpoint donor) {

@@ -44,12 +44,12 @@ private static final long FIRST_FLIGHT_BYTES = 64 * 1024;
     arrivedBytes = channel.getStream().getArrivedBytes();
   }
 
-  boolean isProgressing(Channel channel) {
+  /** {@code localBytes} have arrived from other sources since the start of the transfer. */
+boolean isProgressing(Channel channel, long localBytes) {
     long nowMillis = loop.getNowMillis();
     long roundTripMillis = channel.getStream().getRoundTripMillis();
     long previousBytes = arrivedBytes;
-    arrivedBytes = channel.getStream().getArrivedBytes();
-    boolean hasNewMessage = channel.getReceivedBytes() > progressMessageBytes;
+    arrivedBytes = channel.getStream().getArrivedBytes() + localBytes; boolean hasNewMessage = channel.getReceivedBytes() > progressMessageBytes;
     if (hasNewMessage || arrivedBytes - progressArrivedBytes >= MIN_PROGRESS_BYTES) {
       progressMessageBytes = channel.getReceivedBytes();
       progressArrivedBytes = arrivedBytes;

@@ -1,5 +1,7 @@
 package app.dunhollow.db.rig.simulator;
 
+import app.dunhollow.db.core.net.LocalPort;
+import org.jspecify.annotations.Nullable;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.DialPriority;
@@ -55,8 +57,10 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
 
   @Override
   public Cancellable registerAtRelay(Address relay) {
-    return network.registerAtRelay(relay);
-  }
+    return network.registerAtRelay(relay); }
+
+@Override
+public @Nullable LocalPort openLocalPort() { return network.openLocalPort(); }
 
   private StreamListener traceListener(String prefix, MachineId peer, StreamListener listener) {
     return new StreamListener() {

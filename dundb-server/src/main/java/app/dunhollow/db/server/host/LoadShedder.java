@@ -1,5 +1,6 @@
 package app.dunhollow.db.server.host;
 
+import org.jspecify.annotations.Nullable;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.PeerNetwork;
@@ -184,8 +185,10 @@ final class LoadShedder implements PeerNetwork.StreamAcceptor, MeterBinder {
 
     @Override
     public long getRoundTripMillis() {
-      return stream.getRoundTripMillis();
-    }
+      return stream.getRoundTripMillis(); }
+
+@Override
+public @Nullable Object getPublicAddressKey() { return stream.getPublicAddressKey(); }
 
     @Override
     public void releaseBytes(int byteCount) {

@@ -1,5 +1,7 @@
 package app.dunhollow.db.transport.packet;
 
+import app.dunhollow.db.core.net.LocalPort;
+import org.jspecify.annotations.Nullable;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.PeerNetwork;
@@ -19,4 +21,7 @@ public interface PacketNetwork {
 
   /** See {@link PeerNetwork#registerAtRelay}. */
   Cancellable registerAtRelay(Address relay);
+
+/** See {@link PeerNetwork#openLocalPort}. */
+default @Nullable LocalPort openLocalPort() { return null; }
 }

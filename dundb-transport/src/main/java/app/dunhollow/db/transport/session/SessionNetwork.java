@@ -1,5 +1,6 @@
 package app.dunhollow.db.transport.session;
 
+import app.dunhollow.db.core.net.LocalPort;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.DialPriority;
@@ -111,8 +112,10 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
 
   @Override
   public Cancellable registerAtRelay(Address relay) {
-    return context.network().registerAtRelay(relay);
-  }
+    return context.network().registerAtRelay(relay); }
+
+@Override
+public @Nullable LocalPort openLocalPort() { return context.network().openLocalPort(); }
 
   /**
    * Selects the mode; the default is foreground. In the background, dialing backs off

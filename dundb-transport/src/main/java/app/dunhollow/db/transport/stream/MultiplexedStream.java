@@ -112,9 +112,10 @@ public final class MultiplexedStream implements PeerStream {
   @Override
   public long getRoundTripMillis() {
     synchronized (peer) {
-      return multiplexer == null ? Integer.MAX_VALUE : multiplexer.getRoundTripMicros() / 1_000;
-    }
-  }
+      return multiplexer == null ? Integer.MAX_VALUE : multiplexer.getRoundTripMicros() / 1_000; } }
+
+@Override
+public @Nullable Object getPublicAddressKey() { synchronized (peer) { return multiplexer == null ? null : multiplexer.getPublicAddressKey(); } }
 
   @Override
   public void releaseBytes(int byteCount) {

@@ -1,5 +1,6 @@
 package app.dunhollow.db.transport.stream;
 
+import org.jspecify.annotations.Nullable;
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.transport.recovery.SegmentSource;
@@ -34,7 +35,8 @@ public final class StreamMultiplexer implements SegmentSource {
   private final Queue<Long> closedStreamIds = new ArrayDeque<>(0);
   private long nextStreamId;
   private long lookaheadBytes;
-  private long roundTripMicros;
+  private @Nullable Object publicAddressKey;
+private long roundTripMicros;
   private boolean confirmed;
   private long outOfOrderBytes;
   private boolean stalled;
@@ -191,7 +193,12 @@ public final class StreamMultiplexer implements SegmentSource {
     roundTripMicros = micros;
   }
 
-  long getRoundTripMicros() {
+  /** See {@link MultiplexedStream#getPublicAddressKey}. */
+public void setPublicAddressKey(@Nullable Object key) { publicAddressKey = key; }
+
+@Nullable Object getPublicAddressKey() { return publicAddressKey; }
+
+long getRoundTripMicros() {
     return roundTripMicros;
   }
 

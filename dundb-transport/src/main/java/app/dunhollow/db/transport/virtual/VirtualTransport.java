@@ -1,5 +1,6 @@
 package app.dunhollow.db.transport.virtual;
 
+import app.dunhollow.db.core.net.LocalPort;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.Identity;
@@ -33,7 +34,9 @@ public final class VirtualTransport implements PacketNetwork {
   /** As on a machine with eight cores. */
   private static final int HANDSHAKE_BACKLOG_BYTES = 16 << 20;
 
-  private final VirtualNetwork network;
+  private static final Address LOCAL_ADDRESS = Address.parse("local-network:1");
+
+private final VirtualNetwork network;
   private final MachineId id;
   private final List<Address> addresses;
   private final List<Address> registrations = new ArrayList<>();
@@ -107,7 +110,10 @@ public final class VirtualTransport implements PacketNetwork {
     return Cancellable.forAction(() -> registrations.remove(relayed));
   }
 
-  public MachineId getId() {
+  @Override
+public LocalPort openLocalPort() { registrations.add(LOCAL_ADDRESS); return new LocalPort(List.of(LOCAL_ADDRESS), Cancellable.forAction(() -> registrations.remove(LOCAL_ADDRESS))); }
+
+public MachineId getId() {
     return id;
   }
 

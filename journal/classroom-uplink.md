@@ -1,0 +1,35 @@
+# A classroom's uplink
+
+300 joiners of a 20,000-row group need 411 MB, which fills the 150 Mbit/s uplink of `school` for 22 s.
+
+## Isolated devices: arrival order
+
+The figures are from the transport alone in virtual time: 1.37 MB per device, delays of 50-900 ms, 1% loss, one run each.
+They are p50 / p99 in seconds, and the bytes sent as a multiple of the size.
+
+| Option | 300 within 1 s | 300 within 10 s | 100 within 1 s on 40 Mbit/s |
+| --- | --- | --- | --- |
+| Each session starts at an equal share | 23.7 / 26.6, 1.09 | | |
+| One token bucket, lowered to the delivered rate after loss | 19.1 / 28.0, 1.11 | 14.8 / 23.1, 1.13 | 25.2 / 35.6, 1.20 |
+| Lowered by the loss rate | | 12.7 / 19.4, 1.12 | 36.9 / 50.1, 1.18 |
+| The same, with 4% growth for 2% | | 12.8 / 21.0, 1.16 | 29.7 / 42.0, 1.23 |
+| **Lowered by 0.6 of the loss rate** | | 12.0 / 18.2, 1.14 | 21.1 / 32.9, 1.26 |
+| By 0.4 | 17.4 / 26.4, 1.14 | 12.0 / 18.4, 1.14 | 21.0 / 34.1, 1.32 |
+
+A later transfer needs a fuller bucket, so it gets what the earlier ones leave. A fixed number of concurrent transfers
+would need to know each downlink. The delivered rate failed as a signal, because acknowledgements arrive in bunches when
+delays differ by a factor of 18. A waiting transfer still gets a packet every 120 ms; otherwise its joiner would ask a
+second host, whose copy would cross the same uplink.
+
+## Devices that reach each other: introductions
+
+| Question | Chosen | Rejected by reasoning |
+| --- | --- | --- |
+| When a port opens | After the donor has seen three joins from the address | At every join: a firewall prompt for each user. mDNS: often filtered, and needs a lock on Android |
+| Whether the donor still pushes | Until a joiner reports that it reached a peer | Never: isolated devices would lose a timeout and a round trip. Always: a cancellation arrives after the data has left |
+| Who may fetch | Whoever knows the snapshot's id | A membership check: the source may lack the new admission |
+| Who is a source | A device that has every object | One that is still downloading: it is as slow as the uplink |
+
+Joiners that were accepted before the first report get their own copy, so sharing gains little when all arrive within a
+second. The source address of a first flight is not validated yet, so an admitted device that forges it can learn local
+addresses. A TCP connection may come from a reverse proxy, so it gets no introduction.
