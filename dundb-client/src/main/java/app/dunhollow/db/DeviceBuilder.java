@@ -50,10 +50,18 @@ public final class DeviceBuilder {
    * set.
    */
   public DeviceBuilder lanDiscovery(boolean enabled) {
-    options.lanDiscovery = enabled; return this; }
+    options.lanDiscovery = enabled;
+    return this;
+  }
 
-/** Whether devices that join behind one IP address pass the encrypted snapshot to each other, for which each opens a local port for a minute. The default is true. */
-public DeviceBuilder localSharing(boolean enabled) { options.localSharing = enabled; return this; }
+  /**
+   * Whether devices that join behind one IP address pass the encrypted snapshot to each other, for
+   * which each opens a local port for a minute. The default is true.
+   */
+  public DeviceBuilder localSharing(boolean enabled) {
+    options.localSharing = enabled;
+    return this;
+  }
 
   /**
    * Hosts the groups founded here on a fleet. For the operator's own machines; an app that others

@@ -11,7 +11,8 @@ final class DeviceNetwork {
   private final NettyTransport transport;
 
   DeviceNetwork(DeviceOptions options, @Nullable Address listenAddress, Identity identity) {
-    NettyTransport.Builder builder = NettyTransport.builder(identity).localSharing(options.localSharing);
+    NettyTransport.Builder builder =
+        NettyTransport.builder(identity).localSharing(options.localSharing);
     options.relays.forEach(builder::relay);
     options.advertisedAddresses.forEach(builder::advertise);
     if (listenAddress != null) {

@@ -17,7 +17,7 @@ public final class DeviceOptions {
   public @Nullable Address listenAddress;
   public @Nullable String proxyUri;
   public boolean lanDiscovery;
-public boolean localSharing = true;
+  public boolean localSharing = true;
   public @Nullable FleetCredential fleet;
   public @Nullable DeviceKeyStore keyStore;
   public @Nullable Executor listenerExecutor;

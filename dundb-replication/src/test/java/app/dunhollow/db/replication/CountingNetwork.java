@@ -1,11 +1,10 @@
 package app.dunhollow.db.replication;
 
-import app.dunhollow.db.core.net.LocalPort;
-import org.jspecify.annotations.Nullable;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.DialPriority;
 import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.core.net.LocalPort;
 import app.dunhollow.db.core.net.PeerNetwork;
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.core.net.StreamListener;
@@ -14,6 +13,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reports every message that a machine receives, without the transport's overhead. */
 record CountingNetwork(PeerNetwork network, BiConsumer<MachineId, ByteString> counter)
@@ -40,10 +40,13 @@ record CountingNetwork(PeerNetwork network, BiConsumer<MachineId, ByteString> co
 
   @Override
   public Cancellable registerAtRelay(Address relay) {
-    return network.registerAtRelay(relay); }
+    return network.registerAtRelay(relay);
+  }
 
-@Override
-public @Nullable LocalPort openLocalPort() { return network.openLocalPort(); }
+  @Override
+  public @Nullable LocalPort openLocalPort() {
+    return network.openLocalPort();
+  }
 
   private StreamListener countMessages(MachineId sender, StreamListener listener) {
     return new StreamListener() {

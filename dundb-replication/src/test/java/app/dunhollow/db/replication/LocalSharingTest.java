@@ -1,12 +1,12 @@
 package app.dunhollow.db.replication;
 
-import app.dunhollow.db.replication.invitation.Invitation;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.replication.invitation.Invitation;
+import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 class LocalSharingTest {
   private static final int GROUP_BYTES = 600_000;
@@ -35,14 +35,17 @@ class LocalSharingTest {
 
   @Test
   void isolatedJoinerIsAsFastAsTheFirst() {
-    long firstMillis = timeFirstJoin(); joinDevices(3, false);
+    long firstMillis = timeFirstJoin();
+    joinDevices(3, false);
 
     assertJoinsWithin(firstMillis + 50, startJoin("school", false));
   }
 
   @Test
   void joinerAsksItsDonorWhenTheLocalPeersAreGone() {
-    long firstMillis = timeFirstJoin(); joinDevices(3, true); joiners.forEach(TestMachine::powerOff);
+    long firstMillis = timeFirstJoin();
+    joinDevices(3, true);
+    joiners.forEach(TestMachine::powerOff);
 
     TestMachine joiner = startJoin("school", true);
 
@@ -73,9 +76,13 @@ class LocalSharingTest {
     assertThat(peers).allMatch(peer -> group.getLink(joiner, peer).getByteCount() == 0);
   }
 
-  private long timeFirstJoin() { long startMillis = group.scheduler.getMonotonicMillis(); joinDevices(1, true); return group.scheduler.getMonotonicMillis() - startMillis; }
+  private long timeFirstJoin() {
+    long startMillis = group.scheduler.getMonotonicMillis();
+    joinDevices(1, true);
+    return group.scheduler.getMonotonicMillis() - startMillis;
+  }
 
-private void joinDevices(int count, boolean reachesPeers) {
+  private void joinDevices(int count, boolean reachesPeers) {
     for (int index = 0; index < count; index++) {
       assertJoinsWithin(5_000, startJoin("school", reachesPeers));
     }
@@ -85,7 +92,9 @@ private void joinDevices(int count, boolean reachesPeers) {
     TestMachine joiner = group.startJoin(invitation);
     joiner.transport.setPublicHost(publicHost);
     joiners.forEach(peer -> group.network.setDelayMillis(peer.transport, joiner.transport, 2));
-    if (!reachesPeers) { group.partition(joiners, List.of(joiner)); }
+    if (!reachesPeers) {
+      group.partition(joiners, List.of(joiner));
+    }
     joiners.add(joiner);
     return joiner;
   }
@@ -95,5 +104,7 @@ private void joinDevices(int count, boolean reachesPeers) {
     assertThat(joiner.disk.getRows().equals(group.founder.disk.getRows())).isTrue();
   }
 
-  private long countHostBytes(TestMachine joiner) { return group.hosts.stream().mapToLong(joiner::getReceivedBytes).sum(); }
+  private long countHostBytes(TestMachine joiner) {
+    return group.hosts.stream().mapToLong(joiner::getReceivedBytes).sum();
+  }
 }

@@ -175,11 +175,13 @@ class LostRecordTest {
     List<TestMachine> members = group.addMembers(3);
     members.forEach(TestMachine::powerOff);
     group.founder.writeRow("corrupt");
-ByteString key = findLastItemKey(group.founder);
-group.founder.restartWith(group.founder.disk.copy());
-group.founder.writeRow("later");
-restartWithCorruptRecord(group.founder, key);
-members.get(0).start(); group.assertConvergence(RECOVERY_TIMEOUT_MILLIS, List.of(group.founder, members.get(0))); members.get(0).powerOff();
+    ByteString key = findLastItemKey(group.founder);
+    group.founder.restartWith(group.founder.disk.copy());
+    group.founder.writeRow("later");
+    restartWithCorruptRecord(group.founder, key);
+    members.get(0).start();
+    group.assertConvergence(RECOVERY_TIMEOUT_MILLIS, List.of(group.founder, members.get(0)));
+    members.get(0).powerOff();
 
     group.founder.disk.corruptRecord(RecordType.CHUNK.createKey(1, 1));
     members.get(1).start();

@@ -27,7 +27,8 @@ class SnapshotInstallationTest {
 
     TestMachine joiner = group.startJoin(invitation);
     group.partition(List.of(joiner), List.of(group.founder));
-group.getLink(group.hosts.get(0), joiner).stallAfterBytes(300_000); group.scheduler.advanceTime(1_000);
+    group.getLink(group.hosts.get(0), joiner).stallAfterBytes(300_000);
+    group.scheduler.advanceTime(1_000);
 
     assertThat(joiner.isWritable()).isFalse();
     assertThat(joiner.disk.getRows()).hasSizeBetween(20, 31);

@@ -147,9 +147,7 @@ public final class DatabaseSalvage implements AutoCloseable {
     return complete;
   }
 
-  
-
-/** Copies every page of the source, damaged or not, to {@code file}. */
+  /** Copies every page of the source, damaged or not, to {@code file}. */
   public void saveSource(Path file) {
     source.saveCopy(file);
   }

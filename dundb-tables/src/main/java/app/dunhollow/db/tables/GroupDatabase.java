@@ -500,9 +500,13 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   }
 
   /** Leaves no former value of a record in the file. Nothing may be uncommitted. */
-public void eraseReplacedRecords() { keyValues.eraseReplacedRecords(); connection.commit(); connection.tryRewriteFile(); }
+  public void eraseReplacedRecords() {
+    keyValues.eraseReplacedRecords();
+    connection.commit();
+    connection.tryRewriteFile();
+  }
 
-/** Reloads the file after another connection has replaced its content, and tells the listener. */
+  /** Reloads the file after another connection has replaced its content, and tells the listener. */
   public void reloadReplacedContent() {
     rowCommitCount.incrementAndGet();
     connection.discardTemporarySchema();

@@ -115,7 +115,7 @@ public final class NettyTransport implements AutoCloseable {
     @Nullable IntSupplier workQueueDepth;
     int maxIncomingCount = SocketLimit.DEFAULT_MAX_SOCKET_COUNT;
     boolean localSharing;
-@Nullable Proxy proxy;
+    @Nullable Proxy proxy;
     @Nullable SSLContext sslContext;
     private UnaryOperator<PacketNetwork> decorator = UnaryOperator.identity();
 
@@ -132,9 +132,12 @@ public final class NettyTransport implements AutoCloseable {
     }
 
     /** Allows {@link SessionNetwork#openLocalPort}, unless there is a proxy. */
-public Builder localSharing(boolean enabled) { localSharing = enabled; return this; }
+    public Builder localSharing(boolean enabled) {
+      localSharing = enabled;
+      return this;
+    }
 
-/** Closes each direct incoming connection while {@code count} others are open. */
+    /** Closes each direct incoming connection while {@code count} others are open. */
     public Builder maxIncomingConnections(int count) {
       maxIncomingCount = count;
       return this;

@@ -1,10 +1,8 @@
 package app.dunhollow.db.transport;
 
-import app.dunhollow.db.core.net.LocalPort;
-import app.dunhollow.db.transport.socket.LocalPorts;
-import java.util.function.Function;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.net.LocalPort;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.transport.packet.ChannelDialer;
 import app.dunhollow.db.transport.packet.PacketChannel;
@@ -17,11 +15,13 @@ import app.dunhollow.db.transport.relay.RelayRegistrations;
 import app.dunhollow.db.transport.session.HandshakeQueue;
 import app.dunhollow.db.transport.socket.AcceptThrottle;
 import app.dunhollow.db.transport.socket.BufferBudget;
+import app.dunhollow.db.transport.socket.LocalPorts;
 import app.dunhollow.db.transport.socket.SocketDialer;
 import app.dunhollow.db.transport.socket.SocketLimit;
 import app.dunhollow.db.transport.socket.SocketServer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,7 @@ final class SocketNetwork implements PacketNetwork, PacketListener {
   private final RelayRegistrations registrations;
   private final @Nullable SocketServer server;
   private final @Nullable LocalPorts localPorts;
-private final List<Address> advertisedAddresses;
+  private final List<Address> advertisedAddresses;
   private final List<Address> relays;
   private volatile List<Address> localAddresses;
   private volatile @Nullable PacketListener listener;
@@ -51,10 +51,18 @@ private final List<Address> advertisedAddresses;
             : new AcceptThrottle(
                 () -> handshakes.getRequestCount() + workQueueDepth.getAsInt(),
                 Runtime.getRuntime().availableProcessors());
-    Function<Address, SocketServer> openServer = address -> new SocketServer(address, threads.getEventLoops(), new SocketLimit(options.maxIncomingCount, handshakes::isHalfFull), throttle, BufferBudget.forSendBuffers(), this);
-server = options.listenAddress == null ? null : openServer.apply(options.listenAddress);
-localPorts = options.localSharing && options.proxy == null ? new LocalPorts(openServer) : null;
-localAddresses = listLocalAddresses();
+    Function<Address, SocketServer> openServer =
+        address ->
+            new SocketServer(
+                address,
+                threads.getEventLoops(),
+                new SocketLimit(options.maxIncomingCount, handshakes::isHalfFull),
+                throttle,
+                BufferBudget.forSendBuffers(),
+                this);
+    server = options.listenAddress == null ? null : openServer.apply(options.listenAddress);
+    localPorts = options.localSharing && options.proxy == null ? new LocalPorts(openServer) : null;
+    localAddresses = listLocalAddresses();
   }
 
   /** The first call also starts to register at the configured relays. */
@@ -83,13 +91,18 @@ localAddresses = listLocalAddresses();
   }
 
   /** A configured listen address is the only one that this machine binds. */
-@Override
-public @Nullable LocalPort openLocalPort() {
-if (localPorts == null) { return null; }
-return server == null ? localPorts.openPort() : new LocalPort(server.listReachableAddresses(), () -> {});
-}
+  @Override
+  public @Nullable LocalPort openLocalPort() {
+    if (localPorts == null) {
+      return null;
+    }
+    return server == null
+        ? localPorts.openPort()
+        : new LocalPort(server.listReachableAddresses(), () -> {});
+  }
 
-@Override public void onPacket(PacketChannel channel, byte[] packet) {
+  @Override
+  public void onPacket(PacketChannel channel, byte[] packet) {
     PacketListener target = listener;
     if (target != null) {
       target.onPacket(channel, packet);
@@ -120,7 +133,10 @@ return server == null ? localPorts.openPort() : new LocalPort(server.listReachab
   }
 
   void close() {
-    registrations.close(); if (localPorts != null) { localPorts.close(); }
+    registrations.close();
+    if (localPorts != null) {
+      localPorts.close();
+    }
     if (server != null) {
       server.close();
     }

@@ -98,8 +98,8 @@ record GroupFileRebuilder(Machine machine, GroupId groupId, Path file) {
       salvage.copyConflicts();
       boolean localTablesIntact = salvage.copyLocalTables();
       target.commit(new TreeMap<>(Bytes.ORDER));
-target.eraseReplacedRecords();
-if (!logIntact || !localTablesIntact) {
+      target.eraseReplacedRecords();
+      if (!logIntact || !localTablesIntact) {
         Path copy = getSibling(DAMAGED_COPY_SUFFIX + environment.clock().getWallMillis());
         LOG.error(
             "A part of the log or of a local table may be lost; keeping the damaged file as {}",

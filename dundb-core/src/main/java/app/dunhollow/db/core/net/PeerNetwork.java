@@ -1,10 +1,10 @@
 package app.dunhollow.db.core.net;
 
-import org.jspecify.annotations.Nullable;
 import app.dunhollow.db.core.runtime.Cancellable;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Message streams between machines. All streams to one peer share a session. Methods are
@@ -45,6 +45,9 @@ public interface PeerNetwork {
   /** Keeps this machine registered at {@code relay} until every such request is cancelled. */
   Cancellable registerAtRelay(Address relay);
 
-/** Accepts sessions on the local network, or returns null if this machine may not or cannot. Opening and closing the port block briefly. */
-@Nullable LocalPort openLocalPort();
+  /**
+   * Accepts sessions on the local network, or returns null if this machine may not or cannot.
+   * Opening and closing the port block briefly.
+   */
+  @Nullable LocalPort openLocalPort();
 }

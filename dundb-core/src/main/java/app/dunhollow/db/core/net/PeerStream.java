@@ -1,8 +1,8 @@
 package app.dunhollow.db.core.net;
 
-import org.jspecify.annotations.Nullable;
 import app.dunhollow.db.core.id.MachineId;
 import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
 
 /** An ordered, flow-controlled, two-way sequence of messages. Thread-safe; never blocks. */
 public interface PeerStream {
@@ -32,8 +32,8 @@ public interface PeerStream {
   /** Returns the smoothed round-trip time, or an upper bound while it is unknown. */
   long getRoundTripMillis();
 
-/** Returns a key for the peer's public IP address, or null if a relay or a proxy may hide it. */
-@Nullable Object getPublicAddressKey();
+  /** Returns a key for the peer's public IP address, or null if a relay or a proxy may hide it. */
+  @Nullable Object getPublicAddressKey();
 
   /** Reports that a received message of {@code byteCount} bytes has been processed. */
   void releaseBytes(int byteCount);

@@ -1,18 +1,18 @@
 package app.dunhollow.db.replication.engine;
 
-import app.dunhollow.db.replication.channel.Channel;
-import app.dunhollow.db.replication.join.LocalSharing;
-import app.dunhollow.db.replication.proto.ObjectRequest;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.replication.ReplicaStatus;
+import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.join.Joiner;
+import app.dunhollow.db.replication.join.LocalSharing;
 import app.dunhollow.db.replication.join.ReinstatementProbe;
 import app.dunhollow.db.replication.maintenance.InvitationCloser;
 import app.dunhollow.db.replication.maintenance.KeySwitch;
 import app.dunhollow.db.replication.maintenance.MemberMaintenance;
 import app.dunhollow.db.replication.proto.GateRecord;
+import app.dunhollow.db.replication.proto.ObjectRequest;
 import app.dunhollow.db.replication.state.OverwriteTracker;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.topology.DeviceTopology;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class DeviceEngine extends SyncEngine {
   private final ReliefPeriod relief;
   private final LocalSharing sharing;
-private final MemberMaintenance maintenance;
+  private final MemberMaintenance maintenance;
   private final OverwriteTracker overwrites;
   private final @Nullable KeySwitch keySwitch;
   private GateRecord.Phase phase = GateRecord.Phase.NONE;
@@ -36,7 +36,8 @@ private final MemberMaintenance maintenance;
     super(state, null, executor);
     relief = new ReliefPeriod(state, loop);
     sharing = new LocalSharing(state, loop, channels, fetchScheduler, repair::scheduleRepair);
-maintenance = new MemberMaintenance(
+    maintenance =
+        new MemberMaintenance(
             state, loop, redemption, new InvitationCloser(state, loop, sessions, expiryClock));
     overwrites = requireNonNull(state.getOverwrites());
     keySwitch = KeySwitch.createIfNeeded(state, progress);
@@ -93,7 +94,9 @@ maintenance = new MemberMaintenance(
       enterPhase(state.getGate().getPhase());
     }
     sharing.update();
-if (joiner != null) { joiner.updateAttempts(); }
+    if (joiner != null) {
+      joiner.updateAttempts();
+    }
     if (reinstatementProbe != null) {
       reinstatementProbe.update();
     }
@@ -109,9 +112,12 @@ if (joiner != null) { joiner.updateAttempts(); }
   }
 
   @Override
-void serveLocalPeer(Channel channel, ObjectRequest request) { sharing.servePeer(channel, request); }
+  void serveLocalPeer(Channel channel, ObjectRequest request) {
+    sharing.servePeer(channel, request);
+  }
 
-@Override void handleMembershipChange() {
+  @Override
+  void handleMembershipChange() {
     if (state.getGate().isSynced()) {
       maintenance.update();
     }
@@ -125,7 +131,8 @@ void serveLocalPeer(Channel channel, ObjectRequest request) { sharing.servePeer(
 
   @Override
   void close() {
-    super.close(); sharing.stop();
+    super.close();
+    sharing.stop();
     maintenance.stop();
   }
 
@@ -149,7 +156,9 @@ void serveLocalPeer(Channel channel, ObjectRequest request) { sharing.servePeer(
                 lastError,
                 this::startSession,
                 summarizer,
-                expiryClock, relief, sharing)
+                expiryClock,
+                relief,
+                sharing)
             : null;
     reinstatementProbe =
         newPhase == GateRecord.Phase.REMOVED ? new ReinstatementProbe(state, loop, channels) : null;

@@ -1,7 +1,5 @@
 package app.dunhollow.db.replication.engine;
 
-import app.dunhollow.db.replication.join.LocalIntroductions;
-import app.dunhollow.db.replication.proto.ObjectRequest;
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.replication.ConnectedPeer;
 import app.dunhollow.db.replication.HostPolicy;
@@ -22,6 +20,7 @@ import app.dunhollow.db.replication.join.FanOutPacer;
 import app.dunhollow.db.replication.join.IncomingHandshake;
 import app.dunhollow.db.replication.join.Joiner;
 import app.dunhollow.db.replication.join.LimitedAdmissions;
+import app.dunhollow.db.replication.join.LocalIntroductions;
 import app.dunhollow.db.replication.join.MemberRedemption;
 import app.dunhollow.db.replication.maintenance.DeletionStateMachine;
 import app.dunhollow.db.replication.maintenance.DigestComparison;
@@ -29,6 +28,7 @@ import app.dunhollow.db.replication.maintenance.HistoryTransfer;
 import app.dunhollow.db.replication.maintenance.LostItemRecovery;
 import app.dunhollow.db.replication.maintenance.ReplayedSnapshots;
 import app.dunhollow.db.replication.maintenance.SnapshotScheduler;
+import app.dunhollow.db.replication.proto.ObjectRequest;
 import app.dunhollow.db.replication.proto.Refusal;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.proto.SyncMessage;
@@ -110,7 +110,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
   private final LostItemRecovery recovery;
   private final DeletionStateMachine deletion;
   private final FanOutPacer pacer;
-private final LocalIntroductions introductions;
+  private final LocalIntroductions introductions;
   private final Donor donor;
   private long membershipVersion;
   private long progressSaveMillis = Long.MAX_VALUE;
@@ -157,7 +157,7 @@ private final LocalIntroductions introductions;
             ? null
             : new HostCatchUp(state, loop, channels, sessions, dials, hostPolicy);
     introductions = new LocalIntroductions(loop, state.getMachine().environment().random());
-pacer = new FanOutPacer(state, loop);
+    pacer = new FanOutPacer(state, loop);
     donor =
         new Donor(
             state,
@@ -168,7 +168,9 @@ pacer = new FanOutPacer(state, loop);
             expiryClock,
             snapshotDemand,
             limitedAdmissions,
-            catchUp, pacer, introductions);
+            catchUp,
+            pacer,
+            introductions);
     statusReporter =
         new StatusReporter(
             state, loop, channels, lastError, sessions, dials, progress, digests, redemption);
@@ -184,9 +186,12 @@ pacer = new FanOutPacer(state, loop);
   abstract void handleMembershipChange();
 
   /** Answers a stream that starts with {@code request}. */
-void serveLocalPeer(Channel channel, ObjectRequest request) { channel.close(); }
+  void serveLocalPeer(Channel channel, ObjectRequest request) {
+    channel.close();
+  }
 
-@Override public void onCorruption(CorruptRecordException failure) {
+  @Override
+  public void onCorruption(CorruptRecordException failure) {
     repair.scheduleRepair(failure);
   }
 
@@ -226,7 +231,9 @@ void serveLocalPeer(Channel channel, ObjectRequest request) { channel.close(); }
             quota,
             catchUp,
             parkedRequests,
-            channel, donor, this::serveLocalPeer));
+            channel,
+            donor,
+            this::serveLocalPeer));
     channel.dispatchMessage(opening.message());
   }
 
@@ -419,8 +426,9 @@ void serveLocalPeer(Channel channel, ObjectRequest request) { channel.close(); }
   private void handleGroupMessage(Session session, SyncMessage message) {
     switch (message.getKindCase()) {
       case ANCESTOR_QUERY -> hiddenAncestors.handleQuery(session, message.getAncestorQuery());
-      case LOCAL_REPORT -> introductions.handleReport(session.getChannel(), message.getLocalReport());
-case DIGESTS -> digests.handleAnnouncement(session, message.getDigests());
+      case LOCAL_REPORT ->
+          introductions.handleReport(session.getChannel(), message.getLocalReport());
+      case DIGESTS -> digests.handleAnnouncement(session, message.getDigests());
       case HISTORY_REQUEST -> history.answerRequest(session, message.getHistoryRequest());
       case HISTORY_REPLY -> history.handleReply(session, message.getHistoryReply());
       case REPLAY_REQUEST -> replays.handleRequest(session, message.getReplayRequest());

@@ -41,7 +41,7 @@ public final class FetchScheduler {
 
   private long postponedUntilMillis = Long.MIN_VALUE;
 
-public FetchScheduler(EventLoop loop) {
+  public FetchScheduler(EventLoop loop) {
     this.loop = loop;
   }
 
@@ -127,10 +127,15 @@ public FetchScheduler(EventLoop loop) {
   }
 
   /** Sends no request before {@code millis}, because a better source may connect by then. */
-public void postponeRequests(long millis) { postponedUntilMillis = millis; }
+  public void postponeRequests(long millis) {
+    postponedUntilMillis = millis;
+  }
 
-/** Sends the requests and cancellations that are due. Call it in every pass. */
-  public void sendRequests() { if (!loop.isDue(postponedUntilMillis)) { return; }
+  /** Sends the requests and cancellations that are due. Call it in every pass. */
+  public void sendRequests() {
+    if (!loop.isDue(postponedUntilMillis)) {
+      return;
+    }
     for (Download download : List.copyOf(downloads.values())) {
       if (!finishIfDone(download)) {
         download.assignObjects(loop);

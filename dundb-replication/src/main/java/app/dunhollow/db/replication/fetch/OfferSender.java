@@ -66,7 +66,9 @@ public final class OfferSender {
     offerSnapshot(snapshot, ObjectPurpose.LOG_ITEM, pushed, List.of());
   }
 
-  public void offerJoinSnapshot(StoredSnapshot snapshot, boolean pushed, List<KeyShares> keyShares) { offerSnapshot(snapshot, ObjectPurpose.LOG_ITEM, pushed, keyShares);
+  public void offerJoinSnapshot(
+      StoredSnapshot snapshot, boolean pushed, List<KeyShares> keyShares) {
+    offerSnapshot(snapshot, ObjectPurpose.LOG_ITEM, pushed, keyShares);
   }
 
   public void offerOptionalSnapshot(StoredSnapshot snapshot) {

@@ -1,6 +1,5 @@
 package app.dunhollow.db.replication.join;
 
-import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.channel.Channel;
@@ -33,7 +32,6 @@ import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.state.SnapshotRequirement;
 import app.dunhollow.db.replication.topology.HostCatchUp;
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -53,7 +51,7 @@ public final class Donor {
   private final JoinTransfers transfers;
   private final JoinQueue queue;
   private final FanOutPacer pacer;
-private final LocalIntroductions introductions;
+  private final LocalIntroductions introductions;
 
   public Donor(
       ReplicaState state,
@@ -65,7 +63,10 @@ private final LocalIntroductions introductions;
       SnapshotDemand snapshotDemand,
       LimitedAdmissions limitedAdmissions,
       @Nullable HostCatchUp catchUp,
-      FanOutPacer pacer, LocalIntroductions introductions) { this.state = state; this.introductions = introductions;
+      FanOutPacer pacer,
+      LocalIntroductions introductions) {
+    this.state = state;
+    this.introductions = introductions;
     this.hostPolicy = hostPolicy;
     this.sessionFactory = sessionFactory;
     this.expiryClock = expiryClock;
@@ -105,7 +106,8 @@ private final LocalIntroductions introductions;
         new AdmissionRequest(
             state.getMembership(),
             state.getSelf(),
-            new Endpoint(channel.getPeer(), EndpointMessages.parseAddresses(request.getAddressesList())),
+            new Endpoint(
+                channel.getPeer(), EndpointMessages.parseAddresses(request.getAddressesList())),
             request.getProof(),
             wallMillis);
     AdmissionDecision decision = limitedAdmissions.decideRequest(channel, admission);
@@ -163,8 +165,6 @@ private final LocalIntroductions introductions;
     return null;
   }
 
-  
-
   /** Returns why this machine serves no joiner at present, or null. */
   private @Nullable String findParkingReason() {
     if (!state.canSync()) {
@@ -217,7 +217,7 @@ private final LocalIntroductions introductions;
     } else {
       snapshot.getManifest().getFrontier().forEach(target::remove);
       accepted.setSnapshotId(snapshot.getManifest().getId());
-introductions.introduceJoiner(channel, snapshot.getManifest(), accepted);
+      introductions.introduceJoiner(channel, snapshot.getManifest(), accepted);
       byteCount +=
           snapshot.getManifest().getByteCount() - snapshot.getState().getCoveredCommitBytes();
     }
@@ -230,7 +230,9 @@ introductions.introduceJoiner(channel, snapshot.getManifest(), accepted);
 
       session
           .getSender()
-          .startWithSnapshot(snapshot, !accepted.getLocalPeers().getReachable(),
+          .startWithSnapshot(
+              snapshot,
+              !accepted.getLocalPeers().getReachable(),
               state
                   .getKeyRing()
                   .listSharesOf(
@@ -296,6 +298,9 @@ introductions.introduceJoiner(channel, snapshot.getManifest(), accepted);
   }
 
   private static JoinParked createParking(String reason, List<Endpoint> donors) {
-    return JoinParked.newBuilder().setReason(reason).addAllAlternatives(EndpointMessages.toMessages(donors)).build();
+    return JoinParked.newBuilder()
+        .setReason(reason)
+        .addAllAlternatives(EndpointMessages.toMessages(donors))
+        .build();
   }
 }

@@ -7,31 +7,35 @@ import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.proto.PeerEndpoint;
 import java.util.ArrayList;
 import java.util.List;
+
 /** Converts between endpoints and their form in a join's messages. */
 final class EndpointMessages {
-private EndpointMessages() {}
+  private EndpointMessages() {}
 
-static List<PeerEndpoint> toMessages(List<Endpoint> endpoints) {
-List<PeerEndpoint> messages = new ArrayList<>();
-for (Endpoint endpoint : endpoints) {
-PeerEndpoint.Builder message = PeerEndpoint.newBuilder().setId(endpoint.id().bytes());
-endpoint.addresses().forEach(address -> message.addAddresses(address.uri()));
-messages.add(message.build());
-}
-return messages;
-}
+  static List<PeerEndpoint> toMessages(List<Endpoint> endpoints) {
+    List<PeerEndpoint> messages = new ArrayList<>();
+    for (Endpoint endpoint : endpoints) {
+      PeerEndpoint.Builder message = PeerEndpoint.newBuilder().setId(endpoint.id().bytes());
+      endpoint.addresses().forEach(address -> message.addAddresses(address.uri()));
+      messages.add(message.build());
+    }
+    return messages;
+  }
 
-static List<Endpoint> fromMessages(List<PeerEndpoint> messages) {
-List<Endpoint> endpoints = new ArrayList<>();
-for (PeerEndpoint message : messages) {
-endpoints.add(new Endpoint(RefusedInputException.decodeInput(() -> new MachineId(message.getId())), parseAddresses(message.getAddressesList())));
-}
-return endpoints;
-}
+  static List<Endpoint> fromMessages(List<PeerEndpoint> messages) {
+    List<Endpoint> endpoints = new ArrayList<>();
+    for (PeerEndpoint message : messages) {
+      endpoints.add(
+          new Endpoint(
+              RefusedInputException.decodeInput(() -> new MachineId(message.getId())),
+              parseAddresses(message.getAddressesList())));
+    }
+    return endpoints;
+  }
 
-static List<Address> parseAddresses(List<String> uris) {
-List<Address> addresses = new ArrayList<>();
-uris.forEach(uri -> addresses.add(RefusedInputException.decodeInput(() -> new Address(uri))));
-return addresses;
-}
+  static List<Address> parseAddresses(List<String> uris) {
+    List<Address> addresses = new ArrayList<>();
+    uris.forEach(uri -> addresses.add(RefusedInputException.decodeInput(() -> new Address(uri))));
+    return addresses;
+  }
 }

@@ -1,7 +1,5 @@
 package app.dunhollow.db.replication.join;
 
-import app.dunhollow.db.replication.proto.ObjectRequest;
-import java.util.function.BiConsumer;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.replication.channel.Channel;
@@ -15,6 +13,7 @@ import app.dunhollow.db.replication.proto.JoinParked;
 import app.dunhollow.db.replication.proto.JoinRequest;
 import app.dunhollow.db.replication.proto.LogSummary;
 import app.dunhollow.db.replication.proto.MembershipProof;
+import app.dunhollow.db.replication.proto.ObjectRequest;
 import app.dunhollow.db.replication.proto.ProofRequest;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.proto.SessionState;
@@ -30,6 +29,7 @@ import app.dunhollow.db.replication.topology.HostCatchUp;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +47,7 @@ public final class IncomingHandshake implements ChannelHandler {
   private final Set<IncomingHandshake> parkedRequests;
   private final Channel channel;
   private final Donor donor;
-private final BiConsumer<Channel, ObjectRequest> serveLocalPeer;
+  private final BiConsumer<Channel, ObjectRequest> serveLocalPeer;
   private @Nullable SessionState openingState;
   private @Nullable JoinRequest joinRequest;
   private @Nullable StagedControls proof;
@@ -67,7 +67,10 @@ private final BiConsumer<Channel, ObjectRequest> serveLocalPeer;
       @Nullable HostCatchUp catchUp,
       Set<IncomingHandshake> parkedRequests,
       Channel channel,
-      Donor donor, BiConsumer<Channel, ObjectRequest> serveLocalPeer) { this.state = state; this.serveLocalPeer = serveLocalPeer;
+      Donor donor,
+      BiConsumer<Channel, ObjectRequest> serveLocalPeer) {
+    this.state = state;
+    this.serveLocalPeer = serveLocalPeer;
     this.loop = loop;
     this.sessions = sessions;
     this.sessionFactory = sessionFactory;
@@ -87,7 +90,9 @@ private final BiConsumer<Channel, ObjectRequest> serveLocalPeer;
     } else if (message.hasJoinRequest() && firstRequest) {
       joinRequest = message.getJoinRequest();
       serveRequest();
-    } else if (message.hasObjectRequest() && firstRequest) { serveLocalPeer.accept(channel, message.getObjectRequest()); } else if (message.hasReinstatement() && firstRequest) {
+    } else if (message.hasObjectRequest() && firstRequest) {
+      serveLocalPeer.accept(channel, message.getObjectRequest());
+    } else if (message.hasReinstatement() && firstRequest) {
       if (canAnswer()) {
         ReinstatementProbe.answerProbe(state, channel, message.getReinstatement());
       } else {

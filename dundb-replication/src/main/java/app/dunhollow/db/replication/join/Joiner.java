@@ -13,7 +13,6 @@ import app.dunhollow.db.replication.channel.LastError;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.EntryId;
-import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.JoinAccepted;
@@ -62,7 +61,7 @@ public final class Joiner {
   private final LogSummarizer summarizer;
   private final ExpiryClock expiryClock;
   private final ReliefPeriod relief;
-private final LocalSharing sharing;
+  private final LocalSharing sharing;
   private final Invitation invitation;
   private final ByteString proof;
   private final List<Endpoint> candidates = new ArrayList<>();
@@ -90,7 +89,10 @@ private final LocalSharing sharing;
       SessionFactory sessionFactory,
       LogSummarizer summarizer,
       ExpiryClock expiryClock,
-      ReliefPeriod relief, LocalSharing sharing) { this.state = state; this.sharing = sharing;
+      ReliefPeriod relief,
+      LocalSharing sharing) {
+    this.state = state;
+    this.sharing = sharing;
     this.loop = loop;
     this.channels = channels;
     this.backoff = backoff;
@@ -243,7 +245,7 @@ private final LocalSharing sharing;
         .applySummary(
             LogSummary.newBuilder().setComplete(true).addAllTips(accepted.getTargetList()).build());
     sharing.startJoin(channel, accepted);
-monitor.startTransfer(channel);
+    monitor.startTransfer(channel);
     if (accepted.hasFleetMillis()) {
       expiryClock.recordFleetTime(accepted.getFleetMillis());
     }

@@ -1,5 +1,7 @@
 package app.dunhollow.db.replication.join;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.core.net.LocalPort;
@@ -25,91 +27,133 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /**
- * On a device that joins behind the same IP address as others: fetches the snapshot from them, and passes it on. The snapshot's id, which only admitted devices learn, authorizes a request; the objects are encrypted.
+ * On a device that joins behind the same IP address as others: fetches the snapshot from them, and
+ * passes it on. The snapshot's id, which only admitted devices learn, authorizes a request; the
+ * objects are encrypted.
  */
 public final class LocalSharing {
-static final long DURATION_MILLIS = 60_000;
+  static final long DURATION_MILLIS = 60_000;
 
-private final ReplicaState state;
-private final EventLoop loop;
-private final ChannelTable channels;
-private final FetchScheduler fetchScheduler;
-private final Consumer<CorruptRecordException> onCorruption;
-private final Map<Channel, ObjectServer> servers = new LinkedHashMap<>(0);
-private ByteString snapshotId = ByteString.EMPTY;
-private @Nullable LocalPort port;
-private @Nullable LocalSources sources;
-private long endMillis;
+  private final ReplicaState state;
+  private final EventLoop loop;
+  private final ChannelTable channels;
+  private final FetchScheduler fetchScheduler;
+  private final Consumer<CorruptRecordException> onCorruption;
+  private final Map<Channel, ObjectServer> servers = new LinkedHashMap<>(0);
+  private ByteString snapshotId = ByteString.EMPTY;
+  private @Nullable LocalPort port;
+  private @Nullable LocalSources sources;
+  private long endMillis;
 
-/** The donor, until it knows that this device has the snapshot. */
-private @Nullable Channel donor;
+  /** The donor, until it knows that this device has the snapshot. */
+  private @Nullable Channel donor;
 
-public LocalSharing(ReplicaState state, EventLoop loop, ChannelTable channels, FetchScheduler fetchScheduler, Consumer<CorruptRecordException> onCorruption) {
-this.state = state; this.loop = loop; this.channels = channels; this.fetchScheduler = fetchScheduler; this.onCorruption = onCorruption; }
+  public LocalSharing(
+      ReplicaState state,
+      EventLoop loop,
+      ChannelTable channels,
+      FetchScheduler fetchScheduler,
+      Consumer<CorruptRecordException> onCorruption) {
+    this.state = state;
+    this.loop = loop;
+    this.channels = channels;
+    this.fetchScheduler = fetchScheduler;
+    this.onCorruption = onCorruption;
+  }
 
-/** Answers a stream that starts with {@code request}. */
-public void servePeer(Channel channel, ObjectRequest request) {
-if (findObjects(request.getSet()) == null) { channel.close(); return; }
-channel.getStream().markAuthorized();
-ObjectServer server = new ObjectServer(channel, this::findObjects, onCorruption);
-servers.put(channel, server);
-channel.setHandler(new ChannelHandler() {
-@Override
-public void handleMessage(SyncMessage message) { if (message.hasObjectRequest()) { server.handleRequest(message.getObjectRequest()); } }
+  /** Answers a stream that starts with {@code request}. */
+  public void servePeer(Channel channel, ObjectRequest request) {
+    if (findObjects(request.getSet()) == null) {
+      channel.close();
+      return;
+    }
+    channel.getStream().markAuthorized();
+    ObjectServer server = new ObjectServer(channel, this::findObjects, onCorruption);
+    servers.put(channel, server);
+    channel.setHandler(
+        new ChannelHandler() {
+          @Override
+          public void handleMessage(SyncMessage message) {
+            if (message.hasObjectRequest()) {
+              server.handleRequest(message.getObjectRequest());
+            }
+          }
 
-@Override
-public void handleClose() { server.close(); servers.remove(channel); }
-});
-server.handleRequest(request);
-}
+          @Override
+          public void handleClose() {
+            server.close();
+            servers.remove(channel);
+          }
+        });
+    server.handleRequest(request);
+  }
 
-/** Sends what is due. Call it in every pass. */
-public void update() {
-if (port == null) { return; }
-if (loop.isDue(endMillis)) { stop(); return; }
-List<Address> addresses = port.addresses();
-ObjectSet objects = findSnapshotObjects();
-requireNonNull(sources).update(objects);
-if (donor != null && objects != null && objects.listMissing().isEmpty()) {
-LocalReport.Builder report = LocalReport.newBuilder().setSnapshotId(snapshotId);
-addresses.forEach(address -> report.addAddresses(address.uri()));
-donor.sendMessage(SyncMessage.newBuilder().setLocalReport(report));
-donor = null;
-extendDuration();
-}
-List.copyOf(servers.values()).forEach(server -> server.sendObjects(ObjectPurpose.LOG_ITEM));
-}
+  /** Sends what is due. Call it in every pass. */
+  public void update() {
+    if (port == null) {
+      return;
+    }
+    if (loop.isDue(endMillis)) {
+      stop();
+      return;
+    }
+    List<Address> addresses = port.addresses();
+    ObjectSet objects = findSnapshotObjects();
+    requireNonNull(sources).update(objects);
+    if (donor != null && objects != null && objects.listMissing().isEmpty()) {
+      LocalReport.Builder report = LocalReport.newBuilder().setSnapshotId(snapshotId);
+      addresses.forEach(address -> report.addAddresses(address.uri()));
+      donor.sendMessage(SyncMessage.newBuilder().setLocalReport(report));
+      donor = null;
+      extendDuration();
+    }
+    List.copyOf(servers.values()).forEach(server -> server.sendObjects(ObjectPurpose.LOG_ITEM));
+  }
 
-/** Closes the port and the local streams. */
-public void stop() {
-if (port == null) { return; }
-LocalPort openPort = port;
-requireNonNull(sources).close();
-List.copyOf(servers.keySet()).forEach(Channel::close);
-openPort.lease().cancel();
-port = null; sources = null; donor = null;
-}
+  /** Closes the port and the local streams. */
+  public void stop() {
+    if (port == null) {
+      return;
+    }
+    LocalPort openPort = port;
+    requireNonNull(sources).close();
+    List.copyOf(servers.keySet()).forEach(Channel::close);
+    openPort.lease().cancel();
+    port = null;
+    sources = null;
+    donor = null;
+  }
 
-void startJoin(Channel newDonor, JoinAccepted accepted) {
-stop();
-List<Endpoint> peers = EndpointMessages.fromMessages(accepted.getLocalPeers().getPeersList());
-port = accepted.hasLocalPeers() ? state.getMachine().network().openLocalPort() : null;
-if (port != null) {
-donor = newDonor;
-snapshotId = accepted.getSnapshotId();
-sources = new LocalSources(loop, channels, fetchScheduler, newDonor, accepted, peers);
-extendDuration();
-}
-}
+  void startJoin(Channel newDonor, JoinAccepted accepted) {
+    stop();
+    List<Endpoint> peers = EndpointMessages.fromMessages(accepted.getLocalPeers().getPeersList());
+    port = accepted.hasLocalPeers() ? state.getMachine().network().openLocalPort() : null;
+    if (port != null) {
+      donor = newDonor;
+      snapshotId = accepted.getSnapshotId();
+      sources = new LocalSources(loop, channels, fetchScheduler, newDonor, accepted, peers);
+      extendDuration();
+    }
+  }
 
-/** Returns how much has arrived from local devices since {@link #startJoin}. */
-long getArrivedBytes() { return sources == null ? 0 : sources.getArrivedBytes(); }
+  /** Returns how much has arrived from local devices since {@link #startJoin}. */
+  long getArrivedBytes() {
+    return sources == null ? 0 : sources.getArrivedBytes();
+  }
 
-private void extendDuration() { endMillis = loop.getNowMillis() + DURATION_MILLIS; loop.runAgainBy(endMillis); }
+  private void extendDuration() {
+    endMillis = loop.getNowMillis() + DURATION_MILLIS;
+    loop.runAgainBy(endMillis);
+  }
 
-private @Nullable ObjectSet findObjects(ObjectSetId id) { return port != null && id.getSnapshotId().equals(snapshotId) ? findSnapshotObjects() : null; }
+  private @Nullable ObjectSet findObjects(ObjectSetId id) {
+    return port != null && id.getSnapshotId().equals(snapshotId) ? findSnapshotObjects() : null;
+  }
 
-private @Nullable ObjectSet findSnapshotObjects() { StoredSnapshot snapshot = state.getSnapshots().findById(snapshotId); return snapshot == null ? null : snapshot.getObjects(); }
+  private @Nullable ObjectSet findSnapshotObjects() {
+    StoredSnapshot snapshot = state.getSnapshots().findById(snapshotId);
+    return snapshot == null ? null : snapshot.getObjects();
+  }
 }

@@ -18,69 +18,120 @@ import app.dunhollow.db.replication.proto.SyncMessage;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** A joiner's streams to the devices on its local network that share its snapshot. */
 final class LocalSources {
-static final int MAX_PEER_COUNT = 2;
+  static final int MAX_PEER_COUNT = 2;
 
-/** Allows for a busy peer, but not for a device that is isolated. */
-private static final long CONNECT_TIMEOUT_MILLIS = 700;
+  /** Allows for a busy peer, but not for a device that is isolated. */
+  private static final long CONNECT_TIMEOUT_MILLIS = 700;
 
-/** With the next rate, limits how long a slow peer keeps the joiner from asking its donor. */
-private static final long MIN_TRANSFER_TIMEOUT_MILLIS = 2_000;
+  /** With the next rate, limits how long a slow peer keeps the joiner from asking its donor. */
+  private static final long MIN_TRANSFER_TIMEOUT_MILLIS = 2_000;
 
-private static final long MIN_BYTES_PER_MILLISECOND = 250;
+  private static final long MIN_BYTES_PER_MILLISECOND = 250;
 
-private final class Peer implements ChannelHandler {
-final Channel channel;
-boolean added;
+  private final class Peer implements ChannelHandler {
+    final Channel channel;
+    boolean added;
 
-Peer(ChannelTable channels, Endpoint endpoint, SyncMessage opening) { channel = channels.dial(this, new Candidate(endpoint, DialPriority.NORMAL), () -> opening); }
+    Peer(ChannelTable channels, Endpoint endpoint, SyncMessage opening) {
+      channel = channels.dial(this, new Candidate(endpoint, DialPriority.NORMAL), () -> opening);
+    }
 
-@Override
-public void handleMessage(SyncMessage message) { fetchScheduler.handleReply(channel, message.getObjectReply()); }
+    @Override
+    public void handleMessage(SyncMessage message) {
+      fetchScheduler.handleReply(channel, message.getObjectReply());
+    }
 
-@Override
-public void handleClose() { fetchScheduler.removePeer(channel); }
-}
+    @Override
+    public void handleClose() {
+      fetchScheduler.removePeer(channel);
+    }
+  }
 
-private final EventLoop loop;
-private final FetchScheduler fetchScheduler;
-private final Channel donor;
-private final List<Peer> peers = new ArrayList<>();
-private final long connectDeadlineMillis;
-private final long transferDeadlineMillis;
-private boolean connecting;
+  private final EventLoop loop;
+  private final FetchScheduler fetchScheduler;
+  private final Channel donor;
+  private final List<Peer> peers = new ArrayList<>();
+  private final long connectDeadlineMillis;
+  private final long transferDeadlineMillis;
+  private boolean connecting;
 
-LocalSources(EventLoop loop, ChannelTable channels, FetchScheduler fetchScheduler, Channel donor, JoinAccepted accepted, List<Endpoint> endpoints) {
-this.loop = loop; this.fetchScheduler = fetchScheduler; this.donor = donor;
-connectDeadlineMillis = loop.getNowMillis() + CONNECT_TIMEOUT_MILLIS;
-transferDeadlineMillis = loop.getNowMillis() + MIN_TRANSFER_TIMEOUT_MILLIS + accepted.getEstimatedBytes() / MIN_BYTES_PER_MILLISECOND;
-SyncMessage opening = SyncMessage.newBuilder().setObjectRequest(ObjectRequest.newBuilder().setSet(ObjectSetId.newBuilder().setSnapshotId(accepted.getSnapshotId())).setPurpose(ObjectPurpose.LOG_ITEM)).build();
-endpoints.stream().limit(MAX_PEER_COUNT).forEach(endpoint -> peers.add(new Peer(channels, endpoint, opening)));
-connecting = !peers.isEmpty();
-if (connecting) { fetchScheduler.postponeRequests(connectDeadlineMillis); }
-}
+  LocalSources(
+      EventLoop loop,
+      ChannelTable channels,
+      FetchScheduler fetchScheduler,
+      Channel donor,
+      JoinAccepted accepted,
+      List<Endpoint> endpoints) {
+    this.loop = loop;
+    this.fetchScheduler = fetchScheduler;
+    this.donor = donor;
+    connectDeadlineMillis = loop.getNowMillis() + CONNECT_TIMEOUT_MILLIS;
+    transferDeadlineMillis =
+        loop.getNowMillis()
+            + MIN_TRANSFER_TIMEOUT_MILLIS
+            + accepted.getEstimatedBytes() / MIN_BYTES_PER_MILLISECOND;
+    SyncMessage opening =
+        SyncMessage.newBuilder()
+            .setObjectRequest(
+                ObjectRequest.newBuilder()
+                    .setSet(ObjectSetId.newBuilder().setSnapshotId(accepted.getSnapshotId()))
+                    .setPurpose(ObjectPurpose.LOG_ITEM))
+            .build();
+    endpoints.stream()
+        .limit(MAX_PEER_COUNT)
+        .forEach(endpoint -> peers.add(new Peer(channels, endpoint, opening)));
+    connecting = !peers.isEmpty();
+    if (connecting) {
+      fetchScheduler.postponeRequests(connectDeadlineMillis);
+    }
+  }
 
-long getArrivedBytes() { return peers.stream().mapToLong(peer -> peer.channel.getStream().getArrivedBytes()).sum(); }
+  long getArrivedBytes() {
+    return peers.stream().mapToLong(peer -> peer.channel.getStream().getArrivedBytes()).sum();
+  }
 
-/** {@code objects} is null until the snapshot's manifest has arrived. */
-void update(@Nullable ObjectSet objects) {
-boolean connected = peers.stream().anyMatch(peer -> peer.channel.isConnected());
-if (connecting && (connected || loop.isDue(connectDeadlineMillis))) {
-stopConnecting();
-donor.sendMessage(SyncMessage.newBuilder().setLocalReport(LocalReport.newBuilder().setReachedPeer(connected)));
-}
-if (connecting) { return; }
-if (!connected || loop.isDue(transferDeadlineMillis) || (objects != null && objects.listMissing().isEmpty())) { close(); return; }
-for (Peer peer : peers) {
-if (objects != null && peer.channel.isConnected() && !peer.added) {
-peer.added = true;
-fetchScheduler.addSource(objects, peer.channel, ObjectPurpose.LOG_ITEM, 0, true, new FetchScheduler.Listener() {});
-}
-}
-}
+  /** {@code objects} is null until the snapshot's manifest has arrived. */
+  void update(@Nullable ObjectSet objects) {
+    boolean connected = peers.stream().anyMatch(peer -> peer.channel.isConnected());
+    if (connecting && (connected || loop.isDue(connectDeadlineMillis))) {
+      stopConnecting();
+      donor.sendMessage(
+          SyncMessage.newBuilder()
+              .setLocalReport(LocalReport.newBuilder().setReachedPeer(connected)));
+    }
+    if (connecting) {
+      return;
+    }
+    if (!connected
+        || loop.isDue(transferDeadlineMillis)
+        || (objects != null && objects.listMissing().isEmpty())) {
+      close();
+      return;
+    }
+    for (Peer peer : peers) {
+      if (objects != null && peer.channel.isConnected() && !peer.added) {
+        peer.added = true;
+        fetchScheduler.addSource(
+            objects,
+            peer.channel,
+            ObjectPurpose.LOG_ITEM,
+            0,
+            true,
+            new FetchScheduler.Listener() {});
+      }
+    }
+  }
 
-void close() { stopConnecting(); peers.forEach(peer -> peer.channel.close()); }
+  void close() {
+    stopConnecting();
+    peers.forEach(peer -> peer.channel.close());
+  }
 
-private void stopConnecting() { connecting = false; fetchScheduler.postponeRequests(Long.MIN_VALUE); }
+  private void stopConnecting() {
+    connecting = false;
+    fetchScheduler.postponeRequests(Long.MIN_VALUE);
+  }
 }

@@ -12,10 +12,10 @@ final class TransferMonitor {
   static final long STALL_TIMEOUT_MILLIS = 4_000;
 
   /** This much counts as progress without a whole message. A queued transfer delivers more. */
-private static final long MIN_PROGRESS_BYTES = 16 * 1024;
+  private static final long MIN_PROGRESS_BYTES = 16 * 1024;
 
-/** Exceeds the first flight, after which the donor waits for an acknowledgement. */
-private static final long FIRST_FLIGHT_BYTES = 64 * 1024;
+  /** Exceeds the first flight, after which the donor waits for an acknowledgement. */
+  private static final long FIRST_FLIGHT_BYTES = 64 * 1024;
 
   private static final long MIN_SILENCE_MILLIS = 200;
 
@@ -45,11 +45,12 @@ private static final long FIRST_FLIGHT_BYTES = 64 * 1024;
   }
 
   /** {@code localBytes} have arrived from other sources since the start of the transfer. */
-boolean isProgressing(Channel channel, long localBytes) {
+  boolean isProgressing(Channel channel, long localBytes) {
     long nowMillis = loop.getNowMillis();
     long roundTripMillis = channel.getStream().getRoundTripMillis();
     long previousBytes = arrivedBytes;
-    arrivedBytes = channel.getStream().getArrivedBytes() + localBytes; boolean hasNewMessage = channel.getReceivedBytes() > progressMessageBytes;
+    arrivedBytes = channel.getStream().getArrivedBytes() + localBytes;
+    boolean hasNewMessage = channel.getReceivedBytes() > progressMessageBytes;
     if (hasNewMessage || arrivedBytes - progressArrivedBytes >= MIN_PROGRESS_BYTES) {
       progressMessageBytes = channel.getReceivedBytes();
       progressArrivedBytes = arrivedBytes;

@@ -141,7 +141,8 @@ public final class LogSender {
   /**
    * Starts the stream to a joiner with {@code snapshot}, in place of the entries that it covers.
    */
-  public void startWithSnapshot(StoredSnapshot snapshot, boolean pushed, List<KeyShares> keyShares) {
+  public void startWithSnapshot(
+      StoredSnapshot snapshot, boolean pushed, List<KeyShares> keyShares) {
     stageControls(snapshot);
     offers.offerJoinSnapshot(snapshot, pushed, keyShares);
     position = peerCoverage.extendPrefix(position, log.getEnd());

@@ -1,11 +1,10 @@
 package app.dunhollow.db.rig.simulator;
 
-import app.dunhollow.db.core.net.LocalPort;
-import org.jspecify.annotations.Nullable;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.DialPriority;
 import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.core.net.LocalPort;
 import app.dunhollow.db.core.net.PeerNetwork;
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.core.net.StreamListener;
@@ -21,6 +20,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Counts and prints the events of the sync streams of one machine. It changes nothing. */
 record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements PeerNetwork {
@@ -57,10 +57,13 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
 
   @Override
   public Cancellable registerAtRelay(Address relay) {
-    return network.registerAtRelay(relay); }
+    return network.registerAtRelay(relay);
+  }
 
-@Override
-public @Nullable LocalPort openLocalPort() { return network.openLocalPort(); }
+  @Override
+  public @Nullable LocalPort openLocalPort() {
+    return network.openLocalPort();
+  }
 
   private StreamListener traceListener(String prefix, MachineId peer, StreamListener listener) {
     return new StreamListener() {

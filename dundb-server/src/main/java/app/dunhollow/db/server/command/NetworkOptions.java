@@ -42,8 +42,10 @@ public final class NetworkOptions {
   @Option(names = "--lan-discovery", description = "Find members on the local network by mDNS.")
   private boolean lanDiscovery;
 
-@Option(names = "--no-local-sharing", description = "Exchange no snapshots with other joiners on the local network.")
-private boolean noLocalSharing;
+  @Option(
+      names = "--no-local-sharing",
+      description = "Exchange no snapshots with other joiners on the local network.")
+  private boolean noLocalSharing;
 
   /** Returns whether the user gave none of these options. */
   public boolean isEmpty() {
@@ -52,12 +54,14 @@ private boolean noLocalSharing;
         && advertisedAddresses.isEmpty()
         && listenAddress == null
         && proxy.getUri() == null
-        && !lanDiscovery && !noLocalSharing;
+        && !lanDiscovery
+        && !noLocalSharing;
   }
 
   /** Configures a device; {@code deviceIndex} replaces <code>{index}</code> in the proxy's URI. */
   public DeviceBuilder createBuilder(Path dataDirectory, int deviceIndex) throws IOException {
-    DeviceBuilder builder = Device.builder(dataDirectory).lanDiscovery(lanDiscovery).localSharing(!noLocalSharing);
+    DeviceBuilder builder =
+        Device.builder(dataDirectory).lanDiscovery(lanDiscovery).localSharing(!noLocalSharing);
     relays.forEach(builder::relay);
     advertisedAddresses.forEach(builder::advertise);
     if (fleetFile != null) {

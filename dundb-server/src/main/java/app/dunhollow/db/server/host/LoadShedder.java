@@ -1,6 +1,5 @@
 package app.dunhollow.db.server.host;
 
-import org.jspecify.annotations.Nullable;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.PeerNetwork;
@@ -23,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the requests, which are the device streams that the host has accepted and not answered.
@@ -185,10 +185,13 @@ final class LoadShedder implements PeerNetwork.StreamAcceptor, MeterBinder {
 
     @Override
     public long getRoundTripMillis() {
-      return stream.getRoundTripMillis(); }
+      return stream.getRoundTripMillis();
+    }
 
-@Override
-public @Nullable Object getPublicAddressKey() { return stream.getPublicAddressKey(); }
+    @Override
+    public @Nullable Object getPublicAddressKey() {
+      return stream.getPublicAddressKey();
+    }
 
     @Override
     public void releaseBytes(int byteCount) {

@@ -74,18 +74,23 @@ public final class KeyValueTable {
 
   /** Writes {@code changes} in the open transaction. An empty value deletes its key. */
   public void writeChanges(SortedMap<ByteString, ByteString> changes) {
-    if (!recent.tryAppend(changes)) { storeRecords(changes, changes.containsValue(ByteString.EMPTY)); } }
+    if (!recent.tryAppend(changes)) {
+      storeRecords(changes, changes.containsValue(ByteString.EMPTY));
+    }
+  }
 
-/** Overwrites, in the open transaction, the stored values that buffered records have replaced. */
-public void eraseReplacedRecords() { storeRecords(Map.of(), true); }
+  /** Overwrites, in the open transaction, the stored values that buffered records have replaced. */
+  public void eraseReplacedRecords() {
+    storeRecords(Map.of(), true);
+  }
 
-private void storeRecords(Map<ByteString, ByteString> changes, boolean erasesBuffer) {
-inserts.discardRows();
-recent.getRecords().forEach(this::storeRecord);
-recent.clearRecords(erasesBuffer);
-changes.forEach(this::storeRecord);
-inserts.flushRows();
-}
+  private void storeRecords(Map<ByteString, ByteString> changes, boolean erasesBuffer) {
+    inserts.discardRows();
+    recent.getRecords().forEach(this::storeRecord);
+    recent.clearRecords(erasesBuffer);
+    changes.forEach(this::storeRecord);
+    inserts.flushRows();
+  }
 
   private void storeRecord(ByteString key, ByteString value) {
     if (value.isEmpty()) {

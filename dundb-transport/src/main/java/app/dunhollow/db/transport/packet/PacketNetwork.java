@@ -1,12 +1,12 @@
 package app.dunhollow.db.transport.packet;
 
-import app.dunhollow.db.core.net.LocalPort;
-import org.jspecify.annotations.Nullable;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.net.LocalPort;
 import app.dunhollow.db.core.net.PeerNetwork;
 import app.dunhollow.db.core.runtime.Cancellable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The injected network of one machine. Methods are thread-safe and never block. */
 public interface PacketNetwork {
@@ -22,6 +22,8 @@ public interface PacketNetwork {
   /** See {@link PeerNetwork#registerAtRelay}. */
   Cancellable registerAtRelay(Address relay);
 
-/** See {@link PeerNetwork#openLocalPort}. */
-default @Nullable LocalPort openLocalPort() { return null; }
+  /** See {@link PeerNetwork#openLocalPort}. */
+  default @Nullable LocalPort openLocalPort() {
+    return null;
+  }
 }

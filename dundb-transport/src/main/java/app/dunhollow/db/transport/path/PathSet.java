@@ -43,9 +43,13 @@ public final class PathSet {
 
   /** Returns the cost of the active paths, or {@link Integer#MAX_VALUE} if there is none. */
   /** Returns the remote host of the active path, if that carries datagrams directly. */
-public @Nullable Object findDirectHost() { return activePaths.isEmpty() || getActiveCost() > 0 ? null : activePaths.get(0).getChannel().getRemoteHost(); }
+  public @Nullable Object findDirectHost() {
+    return activePaths.isEmpty() || getActiveCost() > 0
+        ? null
+        : activePaths.get(0).getChannel().getRemoteHost();
+  }
 
-public int getActiveCost() {
+  public int getActiveCost() {
     return activePaths.isEmpty() ? Integer.MAX_VALUE : activePaths.get(0).getChannel().getCost();
   }
 

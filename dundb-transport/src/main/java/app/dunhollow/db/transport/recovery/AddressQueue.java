@@ -2,6 +2,7 @@ package app.dunhollow.db.transport.recovery;
 
 import java.util.ArrayList;
 import java.util.List;
+
 /**
  * Serves the large transfers to one IP address in arrival order, at the rate of their shared link.
  * That halves the mean time of equal shares. Thread-safe. See journal/classroom-uplink.md.
@@ -24,8 +25,8 @@ final class AddressQueue {
   private static final double MAX_LOSS_RATE = 0.06;
   private static final double GROWTH_FACTOR = 1.02;
 
-/** Below 1, because the losses of one overload appear in more than one sample. */
-private static final double DECREASE_PER_LOSS = 0.6;
+  /** Below 1, because the losses of one overload appear in more than one sample. */
+  private static final double DECREASE_PER_LOSS = 0.6;
 
   private static final double MIN_BYTES_PER_SECOND = 1e6 / 8;
 
@@ -42,7 +43,9 @@ private static final double DECREASE_PER_LOSS = 0.6;
       synchronized (AddressQueue.this) {
         refill(nowMicros);
         double lackingBytes = (double) rank * STEP_BYTES - creditBytes;
-        if (rank <= 0 || lackingBytes <= 0) { return nowMicros; }
+        if (rank <= 0 || lackingBytes <= 0) {
+          return nowMicros;
+        }
         limited = true;
         long waitMicros = Math.max(MIN_WAIT_MICROS, (long) (lackingBytes * 1e6 / bytesPerSecond));
         return Math.min(nowMicros + waitMicros, sentMicros + TRICKLE_MICROS);
@@ -54,13 +57,18 @@ private static final double DECREASE_PER_LOSS = 0.6;
         creditBytes = Math.max(-bytesPerSecond / 10, creditBytes - byteCount);
         sentMicros = nowMicros;
         sentBytes += byteCount;
-        if (rank < 0 && sentBytes > STEP_BYTES) { rank = queue.size(); queue.add(this); }
+        if (rank < 0 && sentBytes > STEP_BYTES) {
+          rank = queue.size();
+          queue.add(this);
+        }
       }
     }
 
-    Object getRemoteHost() { return remoteHost; }
+    Object getRemoteHost() {
+      return remoteHost;
+    }
 
-void end() {
+    void end() {
       synchronized (AddressQueue.this) {
         transferCount--;
         if (rank >= 0) {
@@ -72,7 +80,7 @@ void end() {
   }
 
   private final Object remoteHost;
-private final List<Transfer> queue = new ArrayList<>(0);
+  private final List<Transfer> queue = new ArrayList<>(0);
   private int transferCount;
   private double bytesPerSecond = START_BYTES_PER_SECOND;
   private double creditBytes;
@@ -82,31 +90,52 @@ private final List<Transfer> queue = new ArrayList<>(0);
   private long deliveredBytes;
   private long lostBytes;
 
-  AddressQueue(Object remoteHost) { this.remoteHost = remoteHost; }
+  AddressQueue(Object remoteHost) {
+    this.remoteHost = remoteHost;
+  }
 
-synchronized Transfer addTransfer() { transferCount++; return new Transfer(); }
+  synchronized Transfer addTransfer() {
+    transferCount++;
+    return new Transfer();
+  }
 
-  synchronized int getTransferCount() { return transferCount; }
+  synchronized int getTransferCount() {
+    return transferCount;
+  }
 
-  synchronized int getQueueLength() { return queue.size(); }
+  synchronized int getQueueLength() {
+    return queue.size();
+  }
 
   synchronized void recordOutcome(int byteCount, boolean lost, long nowMicros) {
-    if (deliveredBytes + lostBytes == 0) { sampleStartMicros = nowMicros; }
+    if (deliveredBytes + lostBytes == 0) {
+      sampleStartMicros = nowMicros;
+    }
     deliveredBytes += lost ? 0 : byteCount;
     lostBytes += lost ? byteCount : 0;
-    if (nowMicros - sampleStartMicros < SAMPLE_MICROS) { return; }
+    if (nowMicros - sampleStartMicros < SAMPLE_MICROS) {
+      return;
+    }
     if (lostBytes > MAX_LOSS_RATE * (deliveredBytes + lostBytes) && queue.size() > 1) {
       double lossRate = (double) lostBytes / (deliveredBytes + lostBytes);
-bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond * (1 - DECREASE_PER_LOSS * (lossRate - MAX_LOSS_RATE / 2)));
+      bytesPerSecond =
+          Math.max(
+              MIN_BYTES_PER_SECOND,
+              bytesPerSecond * (1 - DECREASE_PER_LOSS * (lossRate - MAX_LOSS_RATE / 2)));
     } else if (limited) {
       bytesPerSecond *= GROWTH_FACTOR;
     }
-    
-limited = false;
-    deliveredBytes = 0;
-    lostBytes = 0; }
 
-private void refill(long nowMicros) {
-creditBytes = Math.min(creditBytes + Math.max(0, nowMicros - creditMicros) * bytesPerSecond / 1e6, (queue.size() + 2.0) * STEP_BYTES);
-creditMicros = nowMicros;
-} }
+    limited = false;
+    deliveredBytes = 0;
+    lostBytes = 0;
+  }
+
+  private void refill(long nowMicros) {
+    creditBytes =
+        Math.min(
+            creditBytes + Math.max(0, nowMicros - creditMicros) * bytesPerSecond / 1e6,
+            (queue.size() + 2.0) * STEP_BYTES);
+    creditMicros = nowMicros;
+  }
+}

@@ -189,8 +189,7 @@ final class CongestionController {
     if (!acceptsReports || gapCount > trainPacketCount) {
       return;
     }
-    double rate =
-        Math.max(ack.getTrainBytesPerSecond(), MIN_WINDOW_BYTES);
+    double rate = Math.max(ack.getTrainBytesPerSecond(), MIN_WINDOW_BYTES);
     resumedBytesPerSecond = Math.min(resumedBytesPerSecond, rate);
     if (gapCount < TRUSTED_TRAIN_GAPS) {
       rate = presumedSlow ? Math.min(rate, UNMEASURED_BYTES_PER_SECOND / 2) : rate;

@@ -3,7 +3,6 @@ package app.dunhollow.db.transport.recovery;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.MachineId;
-import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.path.NetworkPath;
 import app.dunhollow.db.transport.wire.Ack;
@@ -51,8 +50,8 @@ public final class ReliableSender {
   private @Nullable NetworkPath dataPath;
   private AddressQueue.@Nullable Transfer transfer;
 
-/** When the queue of the remote address allows the next packet, if that has refused one. */
-private long queueEndMicros = Long.MIN_VALUE;
+  /** When the queue of the remote address allows the next packet, if that has refused one. */
+  private long queueEndMicros = Long.MIN_VALUE;
 
   private long lastDataMicros;
   private long repeatedEnd;
@@ -120,7 +119,9 @@ private long queueEndMicros = Long.MIN_VALUE;
   /** After {@link #canSend} has refused: returns when to ask again, or {@link Long#MAX_VALUE}. */
   public long getSendMicros() {
     return isOnDatagrams()
-        ? (queueEndMicros != Long.MIN_VALUE ? queueEndMicros : congestion.getSendMicros(losses.getBytesInFlight()))
+        ? (queueEndMicros != Long.MIN_VALUE
+            ? queueEndMicros
+            : congestion.getSendMicros(losses.getBytesInFlight()))
         : pacer.getSendMicros();
   }
 
@@ -146,9 +147,10 @@ private long queueEndMicros = Long.MIN_VALUE;
       return !path.hasWindow() || pacer.canSend(nowMicros);
     }
     long sendMicros = transfer == null ? nowMicros : transfer.getSendMicros(nowMicros);
-queueEndMicros = sendMicros > nowMicros ? sendMicros : Long.MIN_VALUE;
-return sendMicros <= nowMicros && congestion.canSend(
-        path.getChannel().getRemoteHost(), losses.getBytesInFlight(), nowMicros);
+    queueEndMicros = sendMicros > nowMicros ? sendMicros : Long.MIN_VALUE;
+    return sendMicros <= nowMicros
+        && congestion.canSend(
+            path.getChannel().getRemoteHost(), losses.getBytesInFlight(), nowMicros);
   }
 
   /**
@@ -194,7 +196,9 @@ return sendMicros <= nowMicros && congestion.canSend(
             paced));
     if (controlled) {
       congestion.recordSent(packet, byteCount);
-if (transfer != null) { transfer.recordSent(byteCount, nowMicros); }
+      if (transfer != null) {
+        transfer.recordSent(byteCount, nowMicros);
+      }
     } else if (path.hasWindow() && packet.getSegmentsCount() > 0) {
       pacer.recordSent(byteCount, !path.awaitsParallelPaths(), nowMicros);
     }
@@ -222,7 +226,7 @@ if (transfer != null) { transfer.recordSent(byteCount, nowMicros); }
       if (isRateSample(packet)) {
         congestion.recordAcknowledged(packet, acknowledgedBytes, nowMicros);
         repairPolicy.recordPacket(false);
-bottlenecks.recordOutcome(packet, false, nowMicros);
+        bottlenecks.recordOutcome(packet, false, nowMicros);
       }
     }
     pacer.recordAck(acknowledged, nowMicros - ack.getDelayMicros());
@@ -315,7 +319,7 @@ bottlenecks.recordOutcome(packet, false, nowMicros);
     int outageLossCount = outages.recordLost(packet);
     if (outageLossCount < MIN_OUTAGE_LOSS_COUNT) {
       congestion.recordLost(packet, nowMicros);
-bottlenecks.recordOutcome(packet, true, nowMicros);
+      bottlenecks.recordOutcome(packet, true, nowMicros);
       repairPolicy.recordPacket(!congestion.hasHeavyLoss());
     } else if (outageLossCount == MIN_OUTAGE_LOSS_COUNT) {
       congestion.recordOutage();
@@ -333,7 +337,9 @@ bottlenecks.recordOutcome(packet, true, nowMicros);
   /** A block needs no repair if its retransmissions will arrive before the queued data has. */
   private RepairPolicy.Counts countRepairs(int segmentCount) {
     double windowBytes = congestion.getWindowBytes();
-    if (!isOnDatagrams() || source.countQueuedBytes() >= 1.5 * windowBytes || bottlenecks.isBacklogged(requireNonNull(dataPath).getChannel().getRemoteHost())) {
+    if (!isOnDatagrams()
+        || source.countQueuedBytes() >= 1.5 * windowBytes
+        || bottlenecks.isBacklogged(requireNonNull(dataPath).getChannel().getRemoteHost())) {
       return RepairPolicy.Counts.NONE;
     }
     boolean hasSpareCapacity =

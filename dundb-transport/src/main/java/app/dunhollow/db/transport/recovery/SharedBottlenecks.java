@@ -1,6 +1,5 @@
 package app.dunhollow.db.transport.recovery;
 
-import app.dunhollow.db.core.runtime.Cancellable;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -11,13 +10,12 @@ import java.util.concurrent.atomic.AtomicInteger;
  * uplink is slower than most downlinks. Thread-safe.
  */
 public final class SharedBottlenecks {
-  
 
   private static final double COMMON_UPLINK_BYTES_PER_SECOND = 5e6 / 8;
 
   private static final int MIN_BACKLOGGED_COUNT = 32;
 
-private final Map<Object, AddressQueue> queues = new ConcurrentHashMap<>();
+  private final Map<Object, AddressQueue> queues = new ConcurrentHashMap<>();
 
   private final AtomicInteger totalCount = new AtomicInteger();
   private final UplinkMeter uplinkMeter = new UplinkMeter();
@@ -80,31 +78,41 @@ private final Map<Object, AddressQueue> queues = new ConcurrentHashMap<>();
   }
 
   /** Counts a transfer to {@code remoteHost} until {@link #removeTransfer}. */
-synchronized AddressQueue.Transfer addTransfer(Object remoteHost) {
-totalCount.incrementAndGet();
-return queues.computeIfAbsent(remoteHost, AddressQueue::new).addTransfer();
-}
+  synchronized AddressQueue.Transfer addTransfer(Object remoteHost) {
+    totalCount.incrementAndGet();
+    return queues.computeIfAbsent(remoteHost, AddressQueue::new).addTransfer();
+  }
 
-synchronized void removeTransfer(AddressQueue.Transfer transfer) {
-totalCount.decrementAndGet();
-transfer.end();
-queues.computeIfPresent(transfer.getRemoteHost(), (host, queue) -> queue.getTransferCount() == 0 ? null : queue);
-}
+  synchronized void removeTransfer(AddressQueue.Transfer transfer) {
+    totalCount.decrementAndGet();
+    transfer.end();
+    queues.computeIfPresent(
+        transfer.getRemoteHost(), (host, queue) -> queue.getTransferCount() == 0 ? null : queue);
+  }
 
-void recordOutcome(SentPacket packet, boolean lost, long nowMicros) {
-AddressQueue queue = fastUplink ? queues.get(packet.path().getChannel().getRemoteHost()) : null;
-if (queue != null) { queue.recordOutcome(packet.byteCount(), lost, nowMicros); }
-}
+  void recordOutcome(SentPacket packet, boolean lost, long nowMicros) {
+    AddressQueue queue = fastUplink ? queues.get(packet.path().getChannel().getRemoteHost()) : null;
+    if (queue != null) {
+      queue.recordOutcome(packet.byteCount(), lost, nowMicros);
+    }
+  }
 
-/** Returns whether each further byte to {@code remoteHost} delays many other transfers. */
-boolean isBacklogged(Object remoteHost) { AddressQueue queue = queues.get(remoteHost); return queue != null && queue.getQueueLength() > MIN_BACKLOGGED_COUNT; }
+  /** Returns whether each further byte to {@code remoteHost} delays many other transfers. */
+  boolean isBacklogged(Object remoteHost) {
+    AddressQueue queue = queues.get(remoteHost);
+    return queue != null && queue.getQueueLength() > MIN_BACKLOGGED_COUNT;
+  }
 
   boolean isShared(Object remoteHost) {
     return countUplinkShares() > 1 || countTransfers(remoteHost) > 1;
   }
 
   double getShareBytesPerSecond(Object remoteHost) {
-    return AddressQueue.START_BYTES_PER_SECOND / countTransfers(remoteHost); }
+    return AddressQueue.START_BYTES_PER_SECOND / countTransfers(remoteHost);
+  }
 
-private int countTransfers(Object remoteHost) { AddressQueue queue = queues.get(remoteHost); return queue == null ? 1 : Math.max(1, queue.getTransferCount()); }
+  private int countTransfers(Object remoteHost) {
+    AddressQueue queue = queues.get(remoteHost);
+    return queue == null ? 1 : Math.max(1, queue.getTransferCount());
+  }
 }

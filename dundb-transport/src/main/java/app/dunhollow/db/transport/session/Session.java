@@ -273,7 +273,7 @@ final class Session implements PathFinder.Listener {
     }
     sender.runDueWork(nowMicros);
     streams.setRoundTripMicros(sender.getRoundTripMicros());
-streams.setPublicAddressKey(paths.findDirectHost());
+    streams.setPublicAddressKey(paths.findDirectHost());
     // Before the payloads, which would take all space that a TCP connection has.
     long ackMicros = exchange.sendDueAck(updateTask, nowMicros);
     if (!liveness.isSuspected() || paths.isReliable()) {

@@ -1,10 +1,10 @@
 package app.dunhollow.db.transport.session;
 
-import app.dunhollow.db.core.net.LocalPort;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.DialPriority;
 import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.core.net.LocalPort;
 import app.dunhollow.db.core.net.PeerNetwork;
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.core.net.StreamListener;
@@ -112,10 +112,13 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
 
   @Override
   public Cancellable registerAtRelay(Address relay) {
-    return context.network().registerAtRelay(relay); }
+    return context.network().registerAtRelay(relay);
+  }
 
-@Override
-public @Nullable LocalPort openLocalPort() { return context.network().openLocalPort(); }
+  @Override
+  public @Nullable LocalPort openLocalPort() {
+    return context.network().openLocalPort();
+  }
 
   /**
    * Selects the mode; the default is foreground. In the background, dialing backs off

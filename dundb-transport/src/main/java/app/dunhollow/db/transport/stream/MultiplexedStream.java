@@ -112,10 +112,16 @@ public final class MultiplexedStream implements PeerStream {
   @Override
   public long getRoundTripMillis() {
     synchronized (peer) {
-      return multiplexer == null ? Integer.MAX_VALUE : multiplexer.getRoundTripMicros() / 1_000; } }
+      return multiplexer == null ? Integer.MAX_VALUE : multiplexer.getRoundTripMicros() / 1_000;
+    }
+  }
 
-@Override
-public @Nullable Object getPublicAddressKey() { synchronized (peer) { return multiplexer == null ? null : multiplexer.getPublicAddressKey(); } }
+  @Override
+  public @Nullable Object getPublicAddressKey() {
+    synchronized (peer) {
+      return multiplexer == null ? null : multiplexer.getPublicAddressKey();
+    }
+  }
 
   @Override
   public void releaseBytes(int byteCount) {

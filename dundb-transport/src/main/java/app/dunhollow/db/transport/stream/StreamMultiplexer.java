@@ -1,6 +1,5 @@
 package app.dunhollow.db.transport.stream;
 
-import org.jspecify.annotations.Nullable;
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.transport.recovery.SegmentSource;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** The streams of one session. Those with data take turns, one frame at a time. */
 public final class StreamMultiplexer implements SegmentSource {
@@ -36,7 +36,7 @@ public final class StreamMultiplexer implements SegmentSource {
   private long nextStreamId;
   private long lookaheadBytes;
   private @Nullable Object publicAddressKey;
-private long roundTripMicros;
+  private long roundTripMicros;
   private boolean confirmed;
   private long outOfOrderBytes;
   private boolean stalled;
@@ -194,11 +194,15 @@ private long roundTripMicros;
   }
 
   /** See {@link MultiplexedStream#getPublicAddressKey}. */
-public void setPublicAddressKey(@Nullable Object key) { publicAddressKey = key; }
+  public void setPublicAddressKey(@Nullable Object key) {
+    publicAddressKey = key;
+  }
 
-@Nullable Object getPublicAddressKey() { return publicAddressKey; }
+  @Nullable Object getPublicAddressKey() {
+    return publicAddressKey;
+  }
 
-long getRoundTripMicros() {
+  long getRoundTripMicros() {
     return roundTripMicros;
   }
 

@@ -1,12 +1,12 @@
 package app.dunhollow.db.transport.virtual;
 
-import app.dunhollow.db.core.net.LocalPort;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.core.net.LocalPort;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.transport.noise.Handshaker;
@@ -36,7 +36,7 @@ public final class VirtualTransport implements PacketNetwork {
 
   private static final Address LOCAL_ADDRESS = Address.parse("local-network:1");
 
-private final VirtualNetwork network;
+  private final VirtualNetwork network;
   private final MachineId id;
   private final List<Address> addresses;
   private final List<Address> registrations = new ArrayList<>();
@@ -111,9 +111,13 @@ private final VirtualNetwork network;
   }
 
   @Override
-public LocalPort openLocalPort() { registrations.add(LOCAL_ADDRESS); return new LocalPort(List.of(LOCAL_ADDRESS), Cancellable.forAction(() -> registrations.remove(LOCAL_ADDRESS))); }
+  public LocalPort openLocalPort() {
+    registrations.add(LOCAL_ADDRESS);
+    return new LocalPort(
+        List.of(LOCAL_ADDRESS), Cancellable.forAction(() -> registrations.remove(LOCAL_ADDRESS)));
+  }
 
-public MachineId getId() {
+  public MachineId getId() {
     return id;
   }
 

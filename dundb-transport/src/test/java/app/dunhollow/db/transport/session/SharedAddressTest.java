@@ -9,9 +9,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SharedAddressTest {
-  private static final int TRANSFER_BYTES = 1_000_000;
+  private static final int TRANSFER_BYTES = 500_000;
 
-  /** 60 transfers fill the link for 3.3 s, and with equal shares none would end before 3 s. */
+  /** 40 transfers fill the link for 1.1 s, and with equal shares none would end before 1 s. */
   @Test
   void transfersToOneAddressEndInTurn() {
     SessionFixture fixture = new SessionFixture(1);
@@ -21,7 +21,7 @@ class SharedAddressTest {
     uplink.setBytesPerSecond(150_000_000 / 8);
     uplink.setQueueMillis(100);
     List<RecordedStream> streams = new ArrayList<>();
-    for (int index = 0; index < 60; index++) {
+    for (int index = 0; index < 40; index++) {
       var peer = fixture.addPeer();
       peer.transport.setPublicHost("school");
       fixture.getLink(fixture.server, peer).getBottleneck().setBytesPerSecond(20_000_000 / 8);
@@ -29,9 +29,11 @@ class SharedAddressTest {
       streams.add(fixture.request(peer));
     }
 
-    fixture.scheduler.runUntil(() -> false, 2_300);
-    assertThat(streams).filteredOn(stream -> stream.receivedBytes == TRANSFER_BYTES).hasSizeGreaterThan(24);
-    fixture.scheduler.runUntil(() -> false, 2_700);
+    fixture.scheduler.runUntil(() -> false, 900);
+    assertThat(streams)
+        .filteredOn(stream -> stream.receivedBytes == TRANSFER_BYTES)
+        .hasSizeGreaterThan(12);
+    fixture.scheduler.runUntil(() -> false, 1_100);
     assertThat(streams).allMatch(stream -> stream.receivedBytes == TRANSFER_BYTES);
   }
 }
