@@ -263,6 +263,12 @@ public final class PathFinder implements ChannelSearch.Owner {
       announceChoice();
       paths.getActivePaths().forEach(session::sendPing); // One loss must not end UDP.
       probeCostlierChannels();
+      if (session.isTransferring()) {
+        fallbackChannels.stream()
+            .filter(channel -> connections.expectsConnections(channel, dialPriority))
+            .findFirst()
+            .ifPresent(connections::openConnections);
+      }
     }
   }
 

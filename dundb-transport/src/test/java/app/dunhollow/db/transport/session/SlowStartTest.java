@@ -33,14 +33,19 @@ class SlowStartTest extends SlowLinkFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"900, 14, 400", "900, 17, 400", "50, 14, 50"})
-  void filterAfterTheHandshakeCostsOneMoreRoundTrip(
-      long delayMillis, int upstreamCount, long marginMillis) {
+  @CsvSource({
+    "900, 14, 130000, 5800",
+    "900, 17, 130000, 5800",
+    "50, 14, 130000, 450",
+    "50, 14, 70000, 350"
+  })
+  void filterAfterTheHandshakeCostsNoRoundTrip(
+      long delayMillis, int upstreamCount, int byteCount, long limitMillis) {
     virtualNetwork.setDefaultDelayMillis(delayMillis);
     getLink(client, server).blockDatagramsAfter(upstreamCount);
     getLink(server, client).blockDatagramsAfter(2);
 
-    assertThat(download(generateBytes(130_000))).isLessThan(8 * delayMillis + marginMillis);
+    assertThat(download(generateBytes(byteCount))).isLessThan(limitMillis);
   }
 
   @Test
