@@ -1,6 +1,5 @@
 package app.dunhollow.db.transport.path;
 
-import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.DialPriority;
@@ -11,28 +10,18 @@ import app.dunhollow.db.transport.packet.Protocol;
 import app.dunhollow.db.transport.packet.Requests;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Owns the channels that one machine opens to the addresses of another, and probes them in rounds
- * until its owner stops it. Each round uses the protocol that is likely to work; some use both. The
- * owner's lock guards all state, and the owner is called with it held.
+ * Probes the addresses of another machine in rounds, until its owner stops it. Each round uses the
+ * protocol that is likely to work; some use both. The owner's lock guards all state, and the owner
+ * is called with it held.
  */
 public final class ChannelSearch implements PacketListener {
-  /** Covers proxy, TLS and WebSocket at a round-trip time of 1.8 s. */
-  private static final long ATTEMPT_TIMEOUT_MICROS = 15_000_000;
-
   /** A channel that has carried a refusal within this time needs no replacement. */
   private static final long REFUSAL_LIFETIME_MICROS = 4_500_000;
-
-  /** Only a server that answers every attempt without completing one reaches this limit. */
-  private static final int MAX_CHANNELS_PER_ADDRESS = 48;
 
   /** TLS 1.2 takes two round trips after TCP has connected, and the handshake one. */
   private static final int ANSWER_ROUND_TRIPS = 3;
@@ -71,9 +60,8 @@ public final class ChannelSearch implements PacketListener {
   private final DeadlineTimer repeatTimer;
   private final DeadlineTimer streamTimer;
   private final DeadlineTimer parallelTimer;
-  private final Map<PacketChannel, Attempt> attempts = new LinkedHashMap<>(4);
-  private final ParallelConnections connections =
-      new ParallelConnections(attempts, address -> openChannel(address, Protocol.STREAM));
+  private final ChannelPool pool;
+  private final ParallelConnections connections;
   private final Set<Address> addressesWithoutStreams = new HashSet<>(0);
   private volatile Owner owner;
   private volatile List<Address> addresses = List.of();
@@ -88,6 +76,8 @@ public final class ChannelSearch implements PacketListener {
     this.policy = policy;
     this.dialer = dialer;
     this.owner = owner;
+    pool = new ChannelPool(policy, dialer);
+    connections = new ParallelConnections(pool, address -> openChannel(address, Protocol.STREAM));
     roundTimer = new DeadlineTimer(policy.getEnvironment(), lock, this::runRound);
     repeatTimer =
         new DeadlineTimer(
@@ -140,48 +130,16 @@ public final class ChannelSearch implements PacketListener {
   public void close() {
     closed = true;
     stop();
-    closeChannels(channel -> true);
+    pool.closeChannels(channel -> true);
   }
 
-  public List<PacketChannel> listOpenChannels() {
-    return attempts.values().stream()
-        .filter(attempt -> attempt.open)
-        .map(attempt -> attempt.channel)
-        .collect(Collectors.toList());
-  }
-
-  /** Closes the channels that {@code filter} accepts, without telling the owner. */
-  public void closeChannels(Predicate<PacketChannel> filter) {
-    for (PacketChannel channel : List.copyOf(attempts.keySet())) {
-      if (filter.test(channel)) {
-        attempts.remove(channel);
-        channel.close();
-      }
-    }
-  }
-
-  /** Makes later searches start with the protocol of {@code channel}. */
-  public void recordSuccess(PacketChannel channel) {
-    Attempt attempt = attempts.get(channel);
-    if (attempt != null && dialer.supportsDatagrams(attempt.address)) {
-      policy.recordProtocol(attempt.address, attempt.protocol);
-    }
-  }
-
-  /**
-   * Makes the next search try TCP at once. A firewall that passes only the start of each UDP flow
-   * would otherwise end one session after another.
-   */
-  public void recordFailure(PacketChannel channel) {
-    Attempt attempt = attempts.get(channel);
-    if (attempt != null && attempt.protocol == Protocol.DATAGRAM) {
-      policy.doubtDatagrams(attempt.address);
-    }
+  public ChannelPool getPool() {
+    return pool;
   }
 
   /** Returns the actions that open each kind of channel that is cheaper than {@code channel}. */
   public List<Runnable> listUpgrades(PacketChannel channel) {
-    Attempt current = attempts.get(channel);
+    Attempt current = pool.findAttempt(channel);
     List<Runnable> upgrades = new ArrayList<>();
     for (Address address : addresses) {
       for (Protocol protocol : listProtocols(address)) {
@@ -237,7 +195,7 @@ public final class ChannelSearch implements PacketListener {
         return;
       }
       long previousTickMicros = getNowMicros() - DialPolicy.TICK_MICROS * 3 / 2;
-      if (findLatest(address, attempt -> attempt.probedMicros > previousTickMicros) == null) {
+      if (pool.findLatest(address, attempt -> attempt.probedMicros > previousTickMicros) == null) {
         probeAddresses(List.of(address));
       } else {
         repeatDatagram(address);
@@ -258,7 +216,7 @@ public final class ChannelSearch implements PacketListener {
   @Override
   public void onConnect(PacketChannel channel) {
     synchronized (lock) {
-      Attempt attempt = attempts.get(channel);
+      Attempt attempt = pool.findAttempt(channel);
       if (attempt != null) {
         attempt.connectMicros = getNowMicros() - attempt.startMicros;
         if (channel.hasSlowStart() && answerDeadlineMicros == Long.MIN_VALUE) {
@@ -276,7 +234,7 @@ public final class ChannelSearch implements PacketListener {
   @Override
   public void onOpen(PacketChannel channel) {
     synchronized (lock) {
-      Attempt attempt = attempts.get(channel);
+      Attempt attempt = pool.findAttempt(channel);
       if (attempt != null) {
         attempt.open = true;
         owner.onOpen(channel);
@@ -288,7 +246,7 @@ public final class ChannelSearch implements PacketListener {
   @Override
   public void onPacket(PacketChannel channel, byte[] packet) {
     synchronized (lock) {
-      Attempt attempt = attempts.get(channel);
+      Attempt attempt = pool.findAttempt(channel);
       if (attempt == null) {
         return;
       }
@@ -307,7 +265,7 @@ public final class ChannelSearch implements PacketListener {
   @Override
   public void onClose(PacketChannel channel, String cause) {
     synchronized (lock) {
-      Attempt attempt = attempts.remove(channel);
+      Attempt attempt = pool.removeAttempt(channel);
       if (attempt == null) {
         return;
       }
@@ -322,7 +280,7 @@ public final class ChannelSearch implements PacketListener {
               && !addressesWithoutStreams.contains(attempt.address)
               && !policy.hasWorkingDatagrams(attempt.address);
       if (!mayAcceptStreams
-          && attempts.values().stream()
+          && pool.streamAttempts()
               .noneMatch(
                   other ->
                       other.address.equals(attempt.address)
@@ -359,7 +317,7 @@ public final class ChannelSearch implements PacketListener {
 
   private void probeAddresses(List<Address> targets) {
     roundMicros = getNowMicros();
-    closeChannels(channel -> isExpired(requireNonNull(attempts.get(channel))));
+    pool.closeExpiredChannels(roundMicros);
     boolean full = roundCount % ROUNDS_PER_FULL_ROUND == FIRST_FULL_ROUND;
     targets.forEach(address -> probeAddress(address, full));
     roundCount++;
@@ -367,7 +325,7 @@ public final class ChannelSearch implements PacketListener {
 
   /** Between two rounds, only a datagram is cheap enough to repeat. */
   private void repeatDatagram(Address address) {
-    Attempt datagram = findLatest(address, attempt -> attempt.protocol == Protocol.DATAGRAM);
+    Attempt datagram = pool.findLatest(address, attempt -> attempt.protocol == Protocol.DATAGRAM);
     if (datagram != null && datagram.open) {
       owner.sendProbe(datagram.channel);
     }
@@ -375,7 +333,7 @@ public final class ChannelSearch implements PacketListener {
 
   private void probeAddress(Address address, boolean full) {
     Attempt refused =
-        findLatest(
+        pool.findLatest(
             address, attempt -> attempt.refusedMicros > roundMicros - REFUSAL_LIFETIME_MICROS);
     if (refused != null) {
       owner.sendProbe(refused.channel);
@@ -390,7 +348,7 @@ public final class ChannelSearch implements PacketListener {
         || (roundCount == 0 && priority == DialPriority.BULK)) {
       openChannel(address, Protocol.STREAM);
     }
-    Attempt datagram = findLatest(address, attempt -> attempt.protocol == Protocol.DATAGRAM);
+    Attempt datagram = pool.findLatest(address, attempt -> attempt.protocol == Protocol.DATAGRAM);
     if (!datagrams
         || (likely == Protocol.STREAM
             && !full
@@ -412,7 +370,7 @@ public final class ChannelSearch implements PacketListener {
   private void raceStreams() {
     for (Address address : addresses) {
       if ((owner.isDial() || !policy.hasWorkingDatagrams(address))
-          && findLatest(
+          && pool.findLatest(
                   address,
                   attempt ->
                       attempt.protocol == Protocol.STREAM || attempt.refusedMicros >= roundMicros)
@@ -433,30 +391,7 @@ public final class ChannelSearch implements PacketListener {
         && policy.postponesConnection(address, getNowMicros())) {
       return;
     }
-    List<Attempt> earlier =
-        attempts.values().stream()
-            .filter(attempt -> attempt.address.equals(address))
-            .collect(Collectors.toList());
-    PacketChannel channel = dialer.openChannel(address, protocol, this);
-    attempts.put(channel, new Attempt(address, protocol, channel, getNowMicros()));
-    if (earlier.size() >= MAX_CHANNELS_PER_ADDRESS) {
-      earlier.get(0).channel.close();
-      onClose(earlier.get(0).channel, "Too many attempts");
-    }
-  }
-
-  private @Nullable Attempt findLatest(Address address, Predicate<Attempt> filter) {
-    Attempt latest = null;
-    for (Attempt attempt : attempts.values()) {
-      latest = attempt.address.equals(address) && filter.test(attempt) ? attempt : latest;
-    }
-    return latest;
-  }
-
-  private boolean isExpired(Attempt attempt) {
-    return !attempt.answered
-        && Math.max(attempt.probedMicros, attempt.refusedMicros)
-            < roundMicros - ATTEMPT_TIMEOUT_MICROS;
+    pool.openChannel(address, protocol, this);
   }
 
   private List<Protocol> listProtocols(Address address) {

@@ -5,7 +5,6 @@ import app.dunhollow.db.core.net.DialPriority;
 import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.packet.Protocol;
 import java.util.Comparator;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,19 +29,19 @@ final class ParallelConnections {
   /** An answer over UDP arrives at most this long after a TCP connection has opened. */
   private static final long DATAGRAM_DELAY_MICROS = 30_000;
 
-  private final Map<PacketChannel, Attempt> attempts;
+  private final ChannelPool pool;
   private final Consumer<Address> openConnection;
   private boolean anticipated;
 
-  /** {@code openConnection} adds to {@code attempts}. */
-  ParallelConnections(Map<PacketChannel, Attempt> attempts, Consumer<Address> openConnection) {
-    this.attempts = attempts;
+  /** {@code openConnection} adds to {@code pool}. */
+  ParallelConnections(ChannelPool pool, Consumer<Address> openConnection) {
+    this.pool = pool;
     this.openConnection = openConnection;
   }
 
   /** Adds connections to the address of {@code channel}, if that is a connection. */
   void openConnections(PacketChannel channel) {
-    Attempt first = attempts.get(channel);
+    Attempt first = pool.findAttempt(channel);
     if (first == null || first.protocol != Protocol.STREAM) {
       return;
     }
@@ -53,7 +52,7 @@ final class ParallelConnections {
     // Earlier attempts may date from an outage, and never connect.
     long minStartMicros = first.getConnectedMicros() - roundTripMicros;
     long count =
-        attempts.values().stream()
+        pool.streamAttempts()
             .filter(attempt -> attempt.open || attempt.startMicros >= minStartMicros)
             .filter(attempt -> areParallel(channel, attempt.channel))
             .count();
@@ -82,7 +81,7 @@ final class ParallelConnections {
   /** Saves a transfer one round trip. A server that closes each connection gets them only once. */
   void anticipateTransfer(@Nullable DialPriority priority) {
     Attempt first =
-        attempts.values().stream()
+        pool.streamAttempts()
             .filter(attempt -> anticipatesTransfer(attempt, priority))
             .min(Comparator.comparingLong(Attempt::getConnectedMicros))
             .orElse(null);
@@ -98,7 +97,7 @@ final class ParallelConnections {
 
   /** Returns whether a sender on {@code channel} should leave data for later connections. */
   boolean expectsConnections(PacketChannel channel, @Nullable DialPriority priority) {
-    Attempt attempt = attempts.get(channel);
+    Attempt attempt = pool.findAttempt(channel);
     return attempt != null
         && channel.hasSlowStart()
         && attempt.connectMicros >= MIN_ROUND_TRIP_MICROS
@@ -107,8 +106,8 @@ final class ParallelConnections {
 
   /** Returns whether both channels are connections to one address. */
   boolean areParallel(PacketChannel firstChannel, PacketChannel secondChannel) {
-    Attempt first = attempts.get(firstChannel);
-    Attempt second = attempts.get(secondChannel);
+    Attempt first = pool.findAttempt(firstChannel);
+    Attempt second = pool.findAttempt(secondChannel);
     return first != null
         && second != null
         && first.protocol == Protocol.STREAM
@@ -117,8 +116,8 @@ final class ParallelConnections {
   }
 
   boolean hasConnectedBefore(PacketChannel firstChannel, PacketChannel secondChannel) {
-    Attempt first = attempts.get(firstChannel);
-    Attempt second = attempts.get(secondChannel);
+    Attempt first = pool.findAttempt(firstChannel);
+    Attempt second = pool.findAttempt(secondChannel);
     return first != null
         && second != null
         && first.getConnectedMicros() < second.getConnectedMicros();
@@ -129,7 +128,7 @@ final class ParallelConnections {
    * After two repetitions, its initial window is one segment instead of ten.
    */
   boolean hasConnectedLate(PacketChannel channel) {
-    return attempts.values().stream()
+    return pool.streamAttempts()
         .anyMatch(
             other ->
                 other.connectMicros >= 0
@@ -139,19 +138,19 @@ final class ParallelConnections {
 
   /** Requires that {@code channel} has opened. */
   boolean usesProxy(PacketChannel channel) {
-    Attempt attempt = attempts.get(channel);
+    Attempt attempt = pool.findAttempt(channel);
     return attempt != null && attempt.protocol == Protocol.STREAM && attempt.connectMicros < 0;
   }
 
   /** See {@link Attempt#connectMicros}. */
   long getConnectMicros(PacketChannel channel) {
-    Attempt attempt = attempts.get(channel);
+    Attempt attempt = pool.findAttempt(channel);
     return attempt == null ? -1 : attempt.connectMicros;
   }
 
   /** Returns -1 through a proxy. */
   long getRoundTripMicros(Address address) {
-    return attempts.values().stream()
+    return pool.streamAttempts()
         .filter(attempt -> attempt.connectMicros >= 0 && attempt.address.equals(address))
         .mapToLong(attempt -> Math.min(attempt.connectMicros, MAX_ROUND_TRIP_MICROS))
         .min()

@@ -95,7 +95,7 @@ public final class PathFinder implements ChannelSearch.Owner {
     offerParallelConnections();
     // An earlier connection has not answered its handshake, so it may be dead.
     PacketChannel first = paths.getActivePaths().get(0).getChannel();
-    search.listOpenChannels().stream()
+    search.getPool().listOpenChannels().stream()
         .filter(channel -> !connections.hasConnectedBefore(channel, first))
         .forEach(this::onOpen);
     probeCostlierChannels();
@@ -166,13 +166,13 @@ public final class PathFinder implements ChannelSearch.Owner {
 
   /** Closes every channel, because its socket may be bound to an address that is gone. */
   public void closeChannels() {
-    search.closeChannels(channel -> true);
+    search.getPool().closeChannels(channel -> true);
     paths.listChannels().forEach(paths::removePath);
   }
 
   public void close() {
     if (searching) {
-      paths.getActivePaths().forEach(path -> search.recordFailure(path.getChannel()));
+      paths.getActivePaths().forEach(path -> search.getPool().recordFailure(path.getChannel()));
     }
     search.close();
     fallbackTimer.cancel();
@@ -252,7 +252,7 @@ public final class PathFinder implements ChannelSearch.Owner {
 
   /** These opened before the handshake ended, or were not the first to answer the last round. */
   private void offerParallelConnections() {
-    search.listOpenChannels().stream()
+    search.getPool().listOpenChannels().stream()
         .filter(channel -> isParallel(channel) && !paths.getPath(channel).isActive())
         .forEach(this::offerChannel);
   }
@@ -273,13 +273,13 @@ public final class PathFinder implements ChannelSearch.Owner {
   }
 
   private void probeCostlierChannels() {
-    search.listOpenChannels().stream()
+    search.getPool().listOpenChannels().stream()
         .filter(channel -> channel.getCost() > paths.getActiveCost())
         .forEach(this::sendProbe);
   }
 
   private void probeFallbacks() {
-    fallbackChannels.retainAll(search.listOpenChannels());
+    fallbackChannels.retainAll(search.getPool().listOpenChannels());
     if (searching || paths.getActivePaths().stream().noneMatch(paths::hasAnswered)) {
       if (!searching
           && fallbackChannels.stream()
@@ -306,9 +306,9 @@ public final class PathFinder implements ChannelSearch.Owner {
   }
 
   private void scheduleCleanUp() {
-    paths.getActivePaths().forEach(path -> search.recordSuccess(path.getChannel()));
+    paths.getActivePaths().forEach(path -> search.getPool().recordSuccess(path.getChannel()));
     // A cheaper channel may have lost the race through one lost datagram.
-    search.listOpenChannels().stream()
+    search.getPool().listOpenChannels().stream()
         .filter(channel -> channel.getCost() < paths.getActiveCost())
         .forEach(this::sendProbe);
     standbyTimer.runAfter(STANDBY_MICROS);
@@ -329,11 +329,11 @@ public final class PathFinder implements ChannelSearch.Owner {
     }
     List<PacketChannel> used =
         paths.getActivePaths().stream().map(NetworkPath::getChannel).collect(Collectors.toList());
-    search.closeChannels(channel -> !used.contains(channel));
+    search.getPool().closeChannels(channel -> !used.contains(channel));
     paths.listChannels().stream()
         .filter(channel -> !used.contains(channel))
         .forEach(paths::removePath);
-    used.forEach(search::recordSuccess);
+    used.forEach(search.getPool()::recordSuccess);
     if (!listUpgrades().isEmpty()) {
       upgradeTimer.runAfter(upgradeIntervalMicros);
     }

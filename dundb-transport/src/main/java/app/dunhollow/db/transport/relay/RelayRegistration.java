@@ -113,7 +113,7 @@ final class RelayRegistration implements ChannelSearch.Owner {
 
   /** Registers on a new socket. */
   synchronized void restart() {
-    search.closeChannels(other -> true);
+    search.getPool().closeChannels(other -> true);
     startSearch();
   }
 
@@ -238,8 +238,8 @@ final class RelayRegistration implements ChannelSearch.Owner {
       searching = false;
       failureLogged = false;
       search.stop();
-      search.recordSuccess(source);
-      search.closeChannels(other -> !other.equals(source));
+      search.getPool().recordSuccess(source);
+      search.getPool().closeChannels(other -> !other.equals(source));
     }
     provingChannel = null;
     confirmedMicros = nowMicros;
@@ -275,7 +275,7 @@ final class RelayRegistration implements ChannelSearch.Owner {
   private void tryUpgrade(long nowMicros) {
     long intervalMicros = nowMicros - registeredMicros + 2 * (rttMicros + ANSWER_MARGIN_MICROS);
     upgradeMicros = nowMicros + Math.min(intervalMicros, MAX_UPGRADE_INTERVAL_MICROS);
-    search.closeChannels(other -> !other.equals(channel));
+    search.getPool().closeChannels(other -> !other.equals(channel));
     search.listUpgrades(requireNonNull(channel)).forEach(Runnable::run);
   }
 

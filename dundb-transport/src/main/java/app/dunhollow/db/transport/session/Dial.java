@@ -137,7 +137,7 @@ final class Dial implements ChannelSearch.Owner {
   }
 
   private @Nullable PacketChannel findCheaperDatagramChannel(PacketChannel connection) {
-    return search.listOpenChannels().stream()
+    return search.getPool().listOpenChannels().stream()
         .filter(other -> !other.isSourceValidated() && other.getCost() < connection.getCost())
         .reduce((earlier, later) -> later)
         .orElse(null);
@@ -145,7 +145,7 @@ final class Dial implements ChannelSearch.Owner {
 
   private void probeDelayedConnections() {
     if (!streamsById.isEmpty()) {
-      delayedConnections.retainAll(search.listOpenChannels());
+      delayedConnections.retainAll(search.getPool().listOpenChannels());
       delayedConnections.forEach(this::sendFlight);
     }
     delayedConnections.clear();
@@ -219,7 +219,7 @@ final class Dial implements ChannelSearch.Owner {
       completion = writer.getHandshake().completeHandshake(response);
     } catch (IOException e) {
       // A response costs four key agreements, so each channel gets one.
-      search.closeChannels(channel::equals);
+      search.getPool().closeChannels(channel::equals);
       return;
     }
     Session session =
@@ -283,14 +283,14 @@ final class Dial implements ChannelSearch.Owner {
       removeStreams(stream -> {});
     } else if (cancelledIds.size() > MAX_CANCELLED_STREAM_COUNT) {
       abandonHandshake();
-      search.closeChannels(channel -> true);
+      search.getPool().closeChannels(channel -> true);
     }
   }
 
   private void abandonHandshake() {
     if (writer != null) {
       byte[] reset = PacketCodec.createReset(writer.getDialId());
-      search.listOpenChannels().forEach(channel -> channel.sendPacket(reset));
+      search.getPool().listOpenChannels().forEach(channel -> channel.sendPacket(reset));
       writer = null;
     }
     cancelledIds.clear();
