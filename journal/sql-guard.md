@@ -47,6 +47,10 @@ trigger passes through a function that limits its size, and the other values can
 statement can evaluate it. Two options were not built. A lower limit only while the trigger runs still fails a trigger that
 searches the large value. Replacing SQLite's functions by checked ones cannot be undone on a connection.
 
+A view that a trigger reads, an evaluated default and a generated column still lowered the limit. The last two now always
+pass their patterns through that function. A view does so only during the second run, for which it is replaced inside the
+savepoint: a permanent call would slow each join on `a LIKE '%' || b || '%'`, and rename a column without an alias.
+
 The catalog keeps an unsafe view or index, so devices converge, but SQLite never gets it. A merge evaluates no CHECK and
 only literal defaults. A column that is nested too deeply makes its commit invalid, because a table cannot be left out.
 

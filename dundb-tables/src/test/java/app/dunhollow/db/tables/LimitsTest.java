@@ -20,6 +20,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Input at each limit works and input past it is refused. The build gives this JVM 256 MiB. */
 class LimitsTest extends TwoDeviceFixture {
@@ -247,6 +249,46 @@ class LimitsTest extends TwoDeviceFixture {
     assertThatThrownBy(() -> first.execute("UPDATE notes SET word = hex(zeroblob(20000)) || 1"))
         .isInstanceOf(LimitExceededException.class)
         .hasMessageContaining("pattern");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO audit (found) SELECT `instr(a, word)` FROM main.matches",
+        "INSERT INTO derived (id, word) VALUES (1, 0); INSERT INTO audit SELECT id, found FROM derived",
+        "INSERT INTO coded (found) VALUES (1); INSERT INTO audit SELECT id, found FROM coded"
+      })
+  void largeMergedRowStaysEditableIfItsTriggerReachesASearch(String body, @TempDir Path directory) {
+    first.execute(
+        "CREATE TABLE notes (id TEXT PRIMARY KEY, a, b, word)",
+        "CREATE TABLE audit (id TEXT PRIMARY KEY DEFAULT (uuid()), found)",
+        "CREATE TABLE coded (id TEXT PRIMARY KEY DEFAULT (replace(uuid(), char(45), '')), found, code DEFAULT (instr(uuid(), char(45))))",
+        "CREATE TABLE derived (id TEXT PRIMARY KEY, word, found AS (instr(word, word)))",
+        "CREATE VIEW matches AS SELECT instr(a, word) FROM notes",
+        "CREATE TRIGGER search AFTER UPDATE OF word ON notes BEGIN " + body + "; END",
+        "INSERT INTO notes (id) VALUES ('a')");
+    mergeConcurrentChanges(
+        directory,
+        2,
+        index -> List.of("UPDATE notes SET " + "ab".charAt(index) + " = hex(zeroblob(20000))"));
+
+    first.execute("UPDATE notes SET word = '00'");
+
+    assertSyncedRows("SELECT found FROM audit", "[[1]]");
+    first.execute(
+        "INSERT INTO notes (id, a, word) VALUES ('b', hex(zeroblob(2e6)), hex(zeroblob(20000)) || 1)",
+        "CREATE TABLE costly (id TEXT PRIMARY KEY, n DEFAULT (instr(zeroblob(4e6), randomblob(40000))))");
+    for (String sql :
+        List.of(
+            "INSERT INTO audit (found) SELECT * FROM matches",
+            "INSERT INTO costly (id) VALUES ('a')")) {
+      assertThatThrownBy(() -> first.execute(sql))
+          .isInstanceOf(LimitExceededException.class)
+          .hasMessageContaining("Size of a computed pattern");
+    }
+    assertSyncedRows(
+        "SELECT sql FROM sqlite_schema WHERE name = 'matches'",
+        "[[CREATE VIEW `matches` AS SELECT instr(a, word) FROM notes]]");
   }
 
   @Test

@@ -72,7 +72,6 @@ public final class ChangeRecorder {
     UnchangedColumns unchangedColumns = new UnchangedColumns();
     unchangedColumnIds = unchangedColumns.getColumnIds();
     connection.createFunction(UnchangedColumns.FUNCTION, unchangedColumns);
-    connection.createFunction(Names.PATTERN_FUNCTION, connection.getPatternFunction());
     connection.createFunction(
         Names.MODE_FUNCTION,
         new Function() {

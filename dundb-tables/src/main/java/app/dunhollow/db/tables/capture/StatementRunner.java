@@ -68,7 +68,8 @@ final class StatementRunner {
           .callWithLimit(
               checked.maxValueBytes(),
               () ->
-                  store.runAtomically(
+                  CheckedViews.runAtomically(
+                      store,
                       () -> runWithDeferredChecks(statement, unconstrained, parameters, memory)));
     }
   }

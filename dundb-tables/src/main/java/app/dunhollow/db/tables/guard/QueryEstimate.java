@@ -271,9 +271,7 @@ final class QueryEstimate {
     if (characterCount >= 0) {
       return Cost.ofSteps(SEARCH_STEP_WEIGHT * characterCount, 0);
     }
-    return text.allowsRaise && guard.limitsTriggerPatterns()
-        ? Cost.ZERO
-        : Cost.ofSteps(0, SEARCH_STEP_WEIGHT);
+    return guard.limitsPatterns() ? Cost.ZERO : Cost.ofSteps(0, SEARCH_STEP_WEIGHT);
   }
 
   private QueryEstimate estimateSubquery(int index) {

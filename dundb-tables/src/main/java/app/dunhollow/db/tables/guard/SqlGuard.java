@@ -55,7 +55,7 @@ public final class SqlGuard {
 
   /**
    * Like {@link #checkStatement}, for an execution that evaluates no CHECK, and limits the size of
-   * its triggers' computed patterns.
+   * the computed patterns of all other definitions.
    */
   public static int checkUnconstrainedStatement(ParsedStatement statement, Catalog catalog) {
     SqlGuard guard = new SqlGuard(catalog);
@@ -63,7 +63,8 @@ public final class SqlGuard {
     return guard.checkStatement(statement);
   }
 
-  boolean limitsTriggerPatterns() {
+  /** Returns whether all definitions run with {@link SearchPatterns#addSizeChecks}. */
+  boolean limitsPatterns() {
     return unconstrained;
   }
 

@@ -1,6 +1,7 @@
 package app.dunhollow.db.tables.schema;
 
 import app.dunhollow.db.error.InvalidSqlException;
+import app.dunhollow.db.tables.guard.SearchPatterns;
 import app.dunhollow.db.tables.sql.Names;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +64,7 @@ public record Column(
     // A merge must not even evaluate an application's expression, which could raise an error.
     String checkPrefix =
         " CONSTRAINT " + Names.quote(name) + " CHECK (CASE WHEN " + isExempt + " THEN 1 ELSE ";
-    return toUnconstrainedSql()
+    return toUnconstrainedSql(toDefaultSql())
         + (notNull ? notNullCheck : "")
         + Names.joinSql(checks, "", check -> checkPrefix + check + " END)");
   }
@@ -80,19 +81,22 @@ public record Column(
 
   /** Returns the expression of the value that an INSERT which omits this column stores. */
   public String toDefaultSql() {
-    return defaultSql.isEmpty() ? "NULL" : defaultSql;
+    if (defaultSql.isEmpty()) {
+      return "NULL";
+    }
+    return constantDefault ? defaultSql : SearchPatterns.addSizeChecks(defaultSql);
   }
 
-  private String toUnconstrainedSql() {
+  private String toUnconstrainedSql(String defaultText) {
     return Names.quote(name)
         + (type.isEmpty() ? "" : " " + type)
         + (collation.isEmpty() ? "" : " COLLATE " + collation)
-        + (defaultSql.isEmpty() ? "" : " DEFAULT " + defaultSql)
+        + (defaultSql.isEmpty() ? "" : " DEFAULT " + defaultText)
         + (generator == null ? "" : generator.toSql());
   }
 
   public String toSql() {
-    return toUnconstrainedSql()
+    return toUnconstrainedSql(defaultSql)
         + (notNull ? " NOT NULL" : "")
         + Names.joinSql(checks, "", check -> " CHECK " + check);
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.error.UnsupportedSchemaException;
 import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.guard.SearchPatterns;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.Token;
 import app.dunhollow.db.tables.sql.TokenStream;
@@ -125,7 +126,11 @@ public final class GeneratedColumn {
     String sql =
         isIndexable()
             ? declaredSql
-            : "(CASE WHEN " + Names.IN_APP_STATEMENT_FUNCTION + "() THEN " + declaredSql + " END)";
+            : "(CASE WHEN "
+                + Names.IN_APP_STATEMENT_FUNCTION
+                + "() THEN "
+                + SearchPatterns.addSizeChecks(declaredSql)
+                + " END)";
     return column.withGenerator(new Generator(sql, false, List.of()));
   }
 

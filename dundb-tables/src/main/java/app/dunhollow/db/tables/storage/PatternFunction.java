@@ -8,11 +8,11 @@ import org.sqlite.Function;
 import org.sqlite.core.Codes;
 
 /**
- * Returns its argument, a computed pattern of a trigger. A search takes time in proportion to the
- * product of two sizes, so a limit on the pattern allows a larger one on all other values.
+ * Returns its argument, a computed pattern of a definition. A search takes time in proportion to
+ * the product of two sizes, so a limit on the pattern allows a larger one on all other values.
  */
 public final class PatternFunction extends Function {
-  static final String FAILURE = "Size of a trigger's computed pattern exceeds the limit ";
+  static final String FAILURE = "Size of a computed pattern exceeds the limit ";
 
   private final IntSupplier lengthLimit;
   private long maxSizeProduct = Long.MAX_VALUE;

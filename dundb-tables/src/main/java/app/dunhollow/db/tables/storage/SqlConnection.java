@@ -528,6 +528,11 @@ public final class SqlConnection implements AutoCloseable {
         },
         org.sqlite.Function.FLAG_DETERMINISTIC);
     createFunction("uuid", uuidFunction);
+    org.sqlite.Function.create(
+        connection,
+        Names.PATTERN_FUNCTION,
+        patternFunction,
+        org.sqlite.Function.FLAG_DETERMINISTIC);
     createFunction(Names.NEXT_KEY_FUNCTION, nextKeyFunction);
     createFunction("last_insert_rowid", lastInsert);
   }
