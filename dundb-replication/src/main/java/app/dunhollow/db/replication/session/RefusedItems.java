@@ -27,6 +27,8 @@ public final class RefusedItems {
   /** The first refused item of each author. */
   private Map<MachineId, LogItem> firstItems = Map.of();
 
+  private long reportedPosition;
+
   public RefusedItems(
       ReplicaState state,
       EventLoop loop,
@@ -44,6 +46,7 @@ public final class RefusedItems {
     if (!state.getMembership().isTrustedForwarder(peer)) {
       return;
     }
+    reportedPosition = report.getQuotaMessage().isEmpty() ? report.getPosition() : 0;
     if (!report.getQuotaMessage().isEmpty()) {
       lastError.set(new ReplicaError(HostQuota.EXCEEDED_CODE, report.getQuotaMessage()));
     } else if (state.listOwnChains(false).stream()
@@ -55,6 +58,13 @@ public final class RefusedItems {
     } else if (!state.isHost()) {
       firstItems = state.getRewrite().findItems(report.getHashesList());
     }
+  }
+
+  /**
+   * Returns the log position up to which the peer has stored all but former writers' items, or 0.
+   */
+  public long getReportedPosition() {
+    return reportedPosition;
   }
 
   /** Runs after each commit, and so after the end of any other session. */

@@ -296,6 +296,10 @@ public final class Session implements ChannelHandler {
     return offered;
   }
 
+  public RefusedItems getRefusedItems() {
+    return refusedItems;
+  }
+
   private boolean canOfferSnapshot() {
     return sendPolicy.isSending() && sender.hasSentAll();
   }

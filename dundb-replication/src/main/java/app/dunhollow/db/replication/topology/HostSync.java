@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /** One request to store a host's log and current snapshot on other hosts of the group. */
 public final class HostSync {
@@ -68,11 +69,16 @@ public final class HostSync {
         channels.getOpen().stream().anyMatch(channel -> !membership.isHost(channel.getPeer()));
     List<MachineId> hosts = new ArrayList<>();
     List<MachineId> confirmedHosts = new ArrayList<>();
+    List<MachineId> refusingHosts = new ArrayList<>();
     boolean pending = repair.isPending();
     for (Endpoint host : membership.getHosts()) {
       hosts.add(host.id());
-      if (hasConfirmed(host.id())) {
+      if (hasReachedTarget(
+          host.id(), session -> session.getConfirmations().getPeerStoredPosition())) {
         confirmedHosts.add(host.id());
+      } else if (hasReachedTarget(
+          host.id(), session -> session.getRefusedItems().getReportedPosition())) {
+        refusingHosts.add(host.id());
       } else if (!host.id().equals(state.getSelf()) && isTarget(host.id())) {
         pending |=
             !sessions.getDefaultRoute().getUnreachableHostsList().contains(host.id().bytes());
@@ -86,7 +92,7 @@ public final class HostSync {
     if (pending && !loop.isDue(deadlineMillis)) {
       return false;
     }
-    result.complete(new HostSyncResult(hosts, confirmedHosts, usedByOthers));
+    result.complete(new HostSyncResult(hosts, confirmedHosts, refusingHosts, usedByOthers));
     return true;
   }
 
@@ -94,14 +100,14 @@ public final class HostSync {
     result.complete(HostSyncResult.FAILED);
   }
 
-  private boolean hasConfirmed(MachineId host) {
+  private boolean hasReachedTarget(MachineId host, ToLongFunction<Session> getPosition) {
     boolean confirmed = false;
     for (Session session : sessions) {
       if (session.getPeer().equals(host)) {
         if (session.isOfferingSnapshot()) {
           return false;
         }
-        confirmed |= session.getConfirmations().getPeerStoredPosition() >= getTargetPosition();
+        confirmed |= getPosition.applyAsLong(session) >= getTargetPosition();
       }
     }
     return confirmed;

@@ -21,12 +21,16 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The replicas that a host holds in memory. A stream loads its group, and an idle group is
  * unloaded. Thread-safe; no method blocks, so it also runs in the simulator.
  */
 public final class HostedGroups implements PeerNetwork.StreamAcceptor {
+  private static final Logger LOG = LoggerFactory.getLogger(HostedGroups.class);
+
   /** An idle replica stays loaded this long, so that a burst of short streams loads it once. */
   static final long IDLE_TIMEOUT_MILLIS = 10_000;
 
@@ -172,6 +176,14 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
     if (!policy.isOwnFleet(replica.getMembership().getHosting())) {
       // The group stays, because only its records can tell an offline member of the other fleet.
       return CompletableFuture.completedFuture(true);
+    }
+    if (!result.refusingHosts().isEmpty()
+        && result.refusingHosts().size() + result.confirmedHosts().size()
+            == result.hosts().size()) {
+      // A repetition would be refused too. A new entry or a restart offers them again.
+      LOG.warn(
+          "Keeping a group whose owners refuse commits of a former writer: groupId={}", groupId);
+      return CompletableFuture.completedFuture(!result.usedByOthers());
     }
     // The owners refuse a host that its own log never names. Its copy counted towards no majority.
     boolean handedOver =

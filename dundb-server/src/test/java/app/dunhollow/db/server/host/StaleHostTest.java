@@ -126,6 +126,33 @@ class StaleHostTest {
     assertThat(joiner.awaitWritable().texts).contains("replicated");
   }
 
+  @Test
+  void replacedHostKeepsARefusedCommitWithoutRepeatingIt() {
+    VirtualDevice member = addMemberOfStaleHost();
+    fleet.network.cutLinks(member.transport, founder.transport);
+    fleet.network.cutLinks(staleHost.transport, founder.transport);
+    otherHosts.forEach(host -> fleet.network.cutLinks(staleHost.transport, host.transport));
+    member.writeText("concurrent");
+    fleet.scheduler.advanceTime(20_000);
+    member.stop();
+    staleHost.kill();
+    founder.removeDevice(member);
+    founder.awaitReplicated();
+    founder.stop();
+    VirtualHost successor = fleet.createHost(staleHost.entry.stableId());
+    fleet.signHostList(List.of(successor, otherHosts.get(0), otherHosts.get(1)));
+    successor.start();
+    fleet.scheduler.advanceTime(20_000);
+
+    staleHost.start();
+    fleet.network.healAllLinks();
+    fleet.scheduler.advanceTime(30_000);
+
+    assertThat(staleHost.service.getPendingRepairCount()).isZero();
+    assertThat(staleHost.readGauge("dundb.loaded.groups")).isZero();
+    assertThat(staleHost.storage.getGroupCount()).isEqualTo(1);
+  }
+
   private VirtualDevice addMemberOfStaleHost() {
     VirtualDevice member = founder.startJoiner().awaitWritable();
     fleet.scheduler.advanceTime(15_000);
