@@ -202,7 +202,16 @@ Several checks still depended on a flag that one event set for good, or asked th
 | Who must erase | `Deletions`, which is under test | `ErasureRules`, written from the manual |
 | Who is removed, unconfirmed or revoked | Whatever `Membership` said | Bounded by `RevocationLedger`, which records the workload's actions |
 
-`RevocationLedger` is an upper bound, and no second implementation: within it, the checks still read roles from `Membership`.
+`RevocationLedger` is an upper bound, and no second implementation. Using that bound alone would widen most exemptions, because it
+cannot tell which of two concurrent removals is void. So a state of the product relaxes a check only together with an independent fact:
+
+| The product reports | The simulator also requires (`ExemptionFacts`, `RevocationLedger`) |
+| --- | --- |
+| A device is a reader | The workload invited it, or a linked device, as one, or made it one. Before, any removal or promotion of it or its inviter sufficed, and another machine's opinion was unchecked. |
+| An inviter or a confirming peer is no writer | That, a revocation that can affect it, or no stored admission of it |
+| A joiner is removed or awaits a confirmation | A revocation that can affect it |
+| Detached items | Damage on that machine, an invalid snapshot, or a possible reader after a revocation |
+| An item waits for a key | A stored key to which no stored share of the device or its invitations leads |
 
 Seeds 1-6,000 then had 27 failures, with the new faults and with that day's changes of the product.
 
@@ -220,6 +229,29 @@ Seeds 1-3,000, with the UDP transport and large groups, then had 35 failures. Tw
 detached commit returned to the log at a later position, and a confirmation of its old position counted for it; the
 status now withholds that position. In seed 789 the check took the founder for a reader, because its key had redeemed a
 reader's invitation. The others were 18 in the expiry scenario, 10 late heals, 4 stalls and one with damaged rows.
+
+## Review of changed checks
+
+A reviewer who wrote none of them read each change to an existing test or check after commit ba751ef0. The verdicts are model-labelled.
+
+| Change | Reason | Verdict |
+| --- | --- | --- |
+| `JOIN_COMPLETES` exempts a group with no writer left | Ending that join would deliver deleted values. | Right, but too wide: one invalid snapshot discounted all, and no requirement was needed. **Tightened** to that author's snapshots, and a stored invitation that requires one. |
+| `QUIESCENCE` counts bytes by key | A joining clone's dials were charged to its twin. | Right, but it also ignored what the twin received. **Tightened** to each receiver. |
+| `waitUntilQuiet` runs at least 10 s | A dial within the promised time is silent. | Right: it had demanded 6 s. No timeout changed. |
+| `ProbeGroup` resets a directory dated in the future | A sole host [cannot decide that](use-limits.md#a-data-directory-that-is-dated-in-the-future). | Too wide for one of three hosts. **Tightened** to a possible majority. |
+| `NO_DELETED_VALUES` counts only the commits that the invitation names | A repair reattaches later ones. | Right scope, but the product named them, so an invitation without a requirement passed. **Tightened**: it also counts each write that the ledger shows as overwritten on the inviter. |
+| `NO_KEY_AFTER_REMOVAL` skips a write that a removal directly follows | It read the key of the next write. | Looser. **Tightened**: it checks the stored entry's key against the records before it. |
+| Voidable joiners must be concurrent with a revocation | | Stricter. |
+| `WRITABLE_ONCE_SYNCED` accepts a removal by one replica's records | A proposal can remove a device until the witnesses answer. | Right; the ledger still bounds it. |
+| A reader that rebuilds gets no longer heal budget | | Stricter. |
+| A device can read its own invalid snapshot | No release writes a format that it cannot read. | Right. |
+| `JdbcTest`: `PRAGMA foreign_keys = OFF` passes in a transaction | SQLite ignores it there. | As strict: the refusal is asserted under auto-commit. |
+| `SqlRefusalTest`: RENAME, a generated column; `SnapshotTest`: version 4 | The former inputs became valid. | As strict: each has another refused input. |
+| `StreamingTest`, `SearchIndexTest`, `JdbcToolsTest`, `HostResolverTest` | New behaviour. | Stricter. |
+| `ParallelConnectionTest`: 24 connections; `EventLoopChooserTest` | The tested policy changed. | As strict: both still assert exact counts. |
+| `SnapshotInstallationTest` cuts off the founder | The stalled joiner now fails over within 1 s. | As strict: the same rows must be installed during the stall. |
+| `LostRecordTest` corrupts an item outside the cache | A cached item is never read from the disk. | As strict: the same assertions. |
 
 ## Planted faults
 

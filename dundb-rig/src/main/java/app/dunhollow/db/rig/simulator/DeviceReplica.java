@@ -289,10 +289,13 @@ final class DeviceReplica extends SimulatedReplica {
 
   private boolean mayBeRefusedOrUnreadable(Write write) {
     return group.findRefusableWrites().get(write.number())
-        || (getDatabase().hasUnappliedItems()
-            && (!corruptKeys.isEmpty()
-                || group.contentKeyIds.stream()
-                    .anyMatch(keyId -> getReplica().getKeyRing().findKey(keyId) == null)));
+        || (getDatabase().hasUnappliedItems() && (!corruptKeys.isEmpty() || lacksContentKey()));
+  }
+
+  private boolean lacksContentKey() {
+    return ExemptionFacts.lacksKeyShare(this)
+        && group.contentKeyIds.stream()
+            .anyMatch(keyId -> getReplica().getKeyRing().findKey(keyId) == null);
   }
 
   private Set<ByteString> readControlHashes() {
@@ -336,7 +339,7 @@ final class DeviceReplica extends SimulatedReplica {
   private BitSet findOptionalWrites(TrackedInvitation invitation) {
     BitSet writes = group.ledger.findWritesBy(world.replacedDevices);
     writes.and(group.undeliverableWrites);
-    if (!getMembership().isWriter(invitation.inviter())) {
+    if (!facts.checkWriter(invitation.inviter())) {
       writes.or(group.findRefusableWrites());
     }
     return writes;

@@ -30,6 +30,7 @@ final class FinalCheck {
     world = group.world;
     connectivity = new Connectivity(group);
     Membership merged = group.readMembership(group.getReplicas());
+    group.recordRestrictions(merged);
     group.getDevices().stream()
         .filter(
             device -> device.getState() == JoinState.REMOVED || merged.isRemoved(device.getId()))
@@ -121,13 +122,13 @@ final class FinalCheck {
     return !device.getMembership().getHosts().isEmpty()
         || connectivity.getNeighbors(device).stream()
             .map(SimulatedReplica::getId)
-            .anyMatch(
-                peer -> !peer.equals(device.getId()) && device.getMembership().isWriter(peer));
+            .anyMatch(peer -> !peer.equals(device.getId()) && device.facts.checkWriter(peer));
   }
 
   /** Such a device gets no new key, so it must say so, whether or not it lacks a row yet. */
   private void checkUnconfirmedDevice(DeviceReplica device, List<SimulatedReplica> component) {
     world.trace.countState(RareState.ENDED_UNCONFIRMED_WITHOUT_ADMIN);
+    group.recordRestrictions(device.getMembership());
     Invariant.EQUAL_MEMBERSHIP.check(
         component.stream()
             .noneMatch(peer -> peer instanceof DeviceReplica admin && admin.canAdminister()),
@@ -179,6 +180,9 @@ final class FinalCheck {
 
   private void checkRejection(DeviceReplica device) {
     ReplicaStatus status = device.getStatus();
+    Invariant.JUSTIFIED_RESTRICTION.check(
+        status.state() != JoinState.REMOVED || group.deleted || group.mayBeRemoved(device.getId()),
+        () -> device + " reports its removal");
     if (status.state() == JoinState.REJECTED) {
       String code = requireNonNull(status.lastError()).code();
       TrackedInvitation invitation = device.getLastInvitation();

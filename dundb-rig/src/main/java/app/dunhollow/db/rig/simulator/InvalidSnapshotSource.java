@@ -24,6 +24,7 @@ record InvalidSnapshotSource(SnapshotSource source, Random random, SimulatedDevi
   public ByteString writeChunks(Consumer<ByteString> sink) {
     device.world.trace.logEvent(device + " builds an invalid snapshot");
     device.world.trace.countState(RareState.INVALID_SNAPSHOT_BUILT);
+    device.world.invalidSnapshotAuthors.add(device.getId());
     ByteString header =
         random.nextBoolean()
             ? source.writeChunks(chunk -> {})

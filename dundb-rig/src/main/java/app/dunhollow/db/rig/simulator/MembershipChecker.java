@@ -1,5 +1,6 @@
 package app.dunhollow.db.rig.simulator;
 
+import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
@@ -11,9 +12,12 @@ import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.state.SnapshotRequirement;
+import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,18 +37,25 @@ final class MembershipChecker {
         .toList();
   }
 
-  /** Gives each removed device all control records of {@code author}, which has just written. */
-  void checkEncryptionKey(DeviceReplica author) {
-    ByteString keyId = author.getReplica().getKeyRing().getEncryptionKeyId();
-    if (keyId == null) {
-      // A removal has arrived directly after the write, so the next write rotates the key.
-      return;
-    }
+  /**
+   * Gives each removed device the control records before the write of {@code author} at {@code
+   * position}.
+   */
+  void checkEncryptionKey(DeviceReplica author, long position) {
+    ByteString entry =
+        new RecordStore(author.getStore())
+            .getMessageOrEmpty(RecordType.LOG.createKey(position), LogItem.parser())
+            .getEntry();
+    // The log record of a small commit is stored with the next change, such as a new key.
+    ByteString keyId =
+        entry.isEmpty()
+            ? requireNonNull(author.getReplica().getKeyRing().getEncryptionKeyId())
+            : Entry.parse(author.group.getId(), entry).getKeyId();
     ByteString firstKeyId = firstKeyIds.computeIfAbsent(author.group.getId(), unused -> keyId);
     author.group.world.trace.countStateIf(
         !keyId.equals(firstKeyId), RareState.WRITE_UNDER_ROTATED_KEY);
-    Membership membership = author.getMembership();
-    checkClosedInvitations(author, keyId);
+    Membership membership = readMembershipBefore(author, position);
+    checkClosedInvitations(author, membership, keyId);
     for (DeviceReplica removed : author.group.getDevices()) {
       if (membership.isRemoved(removed.getId())
           && checkedKeys.add(new KeyAndDevice(keyId, removed.getId()))) {
@@ -92,7 +103,6 @@ final class MembershipChecker {
     InvitationRecord invitation =
         device.isMember() ? device.getMembership().findInvitationOf(device.getId()) : null;
     if (invitation == null
-        || !invitation.getRequiresSnapshot()
         || device.getInvitations().size() > 1
         || device.group.repeatedJoiners.contains(device.getId())) {
       return;
@@ -103,8 +113,10 @@ final class MembershipChecker {
             .map(item -> Entry.parse(device.group.getId(), item.getEntry()))
             .noneMatch(
                 entry ->
-                    SnapshotRequirement.excludesEntry(
-                        invitation, entry.getId().chain(), entry.getId().sequence())),
+                    wasOverwritten(entry, device)
+                        || (invitation.getRequiresSnapshot()
+                            && SnapshotRequirement.excludesEntry(
+                                invitation, entry.getId().chain(), entry.getId().sequence()))),
         () -> device + " has received commits with deleted values before any snapshot");
   }
 
@@ -127,8 +139,37 @@ final class MembershipChecker {
     }
   }
 
-  private void checkClosedInvitations(DeviceReplica author, ByteString keyId) {
-    Membership membership = author.getMembership();
+  private static Membership readMembershipBefore(DeviceReplica author, long position) {
+    List<LogItem> items = new ArrayList<>(author.readRecords(RecordType.CONTROL, LogItem.parser()));
+    if (!items.removeIf(item -> item.getPosition().getPosition() > position)) {
+      return author.getMembership();
+    }
+    Membership membership = new Membership(author.group.getFounding());
+    items.forEach(item -> ReplicaState.addControlItem(membership, item));
+    return membership;
+  }
+
+  /**
+   * Returns whether the inviter held the write {@code entry}, and one that replaced a value of it.
+   */
+  private static boolean wasOverwritten(Entry entry, DeviceReplica device) {
+    if (device.getInvitations().isEmpty()) {
+      return false;
+    }
+    TrackedInvitation invitation = device.getLastInvitation();
+    WriteLedger ledger = device.group.ledger;
+    Write write = ledger.findWrite(entry.getId().hash()).orElse(null);
+    return write != null
+        && !invitation.options().linkDevice()
+        && invitation.admittedDevices().contains(device.getId())
+        && invitation.inviterWrites().get(write.number())
+        && invitation.inviterWrites().stream()
+            .mapToObj(ledger::getWrite)
+            .anyMatch(later -> later.overwrites(write));
+  }
+
+  private void checkClosedInvitations(
+      DeviceReplica author, Membership membership, ByteString keyId) {
     List<String> closedIds =
         membership.getInvitations().stream()
             .filter(InvitationView::closed)

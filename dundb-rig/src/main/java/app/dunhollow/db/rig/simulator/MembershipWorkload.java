@@ -176,6 +176,9 @@ final class MembershipWorkload {
     group.revocations.recordTarget(target.getId());
     if (!choices.drawPercent(50)) {
       Role role = choices.pickOne(List.of(Role.values()));
+      if (role == Role.READER) {
+        group.revocations.recordDemotion(target.getId());
+      }
       ByteString record = editor.createRoleChange(memberId, role);
 
       appendRevocation(admin, "makes " + target + " " + role, record, RareState.ROLE_CHANGED);

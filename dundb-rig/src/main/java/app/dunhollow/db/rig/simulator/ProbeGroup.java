@@ -21,9 +21,13 @@ final class ProbeGroup {
   ProbeGroup(World world, Choices choices, @Nullable FleetCredential fleet) {
     this.world = world;
     world.devices.forEach(SimulatedDevice::crash);
+    // A majority of correctly dated owners must admit without the operator.
+    int toleratedCount = world.hostList == null || world.hostList.getHosts().size() < 3 ? 0 : 1;
+    if (world.hosts.stream().filter(SimulatedHost::hasFutureDiskTime).count() > toleratedCount) {
+      world.hosts.forEach(SimulatedHost::correctDiskTime);
+    }
     for (SimulatedHost host : world.hosts) {
       host.setClockOffsetMillis(0);
-      host.correctDiskTime();
       host.recover();
     }
     new NetworkFaults(world).healNetwork();

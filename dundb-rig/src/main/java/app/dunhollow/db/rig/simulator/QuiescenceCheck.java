@@ -6,6 +6,7 @@ import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.invitation.IssuedInvitation;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.membership.wire.ControlRecord;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -85,7 +86,8 @@ final class QuiescenceCheck {
   }
 
   private static boolean awaitsConfirmation(DeviceReplica joiner, SimulatedReplica donor) {
-    return donor.getMembership().isUnconfirmed(joiner.getId())
+    return joiner.group.findRevocableDevices().contains(joiner.getId())
+        && donor.getMembership().isUnconfirmed(joiner.getId())
         && ReplicaError.AWAITING_CONFIRMATION.equals(joiner.getStatus().lastError());
   }
 
@@ -97,13 +99,21 @@ final class QuiescenceCheck {
     SimulatedGroup group = joiner.group;
     BitSet inviterWrites = joiner.getLastInvitation().inviterWrites();
     boolean hasSnapshot =
-        group.world.trace.getCount(RareState.INVALID_SNAPSHOT_BUILT) == 0
-            && donor.listSnapshotWrites().stream()
-                .anyMatch(writes -> WriteLedger.findMissing(inviterWrites, writes).isEmpty());
+        donor.listSnapshotWrites().stream()
+            .anyMatch(writes -> WriteLedger.findMissing(inviterWrites, writes).isEmpty());
     Set<MachineId> restricted = new HashSet<>(group.findRestrictedDevices());
     restricted.removeAll(group.findReinstatedDevices(List.of(donor)));
     return !inviterWrites.isEmpty()
         && !hasSnapshot
+        && donor.readControlRecords().stream()
+            .map(ControlRecord::getInvitation)
+            .anyMatch(
+                record ->
+                    record.getRequiresSnapshot()
+                        && (joiner.getLastInvitation().options().linkDevice()
+                            || record
+                                .getPublicKey()
+                                .equals(joiner.getLastInvitation().getPublicKey())))
         && group.getDevices().stream()
             .filter(DeviceReplica::isSynced)
             .map(DeviceReplica::getId)
@@ -136,27 +146,25 @@ final class QuiescenceCheck {
   /** Counts sync messages only: pings, and the polls between hosts, never end. */
   private long countPayloadBytes() {
     long byteCount = 0;
-    for (SimulatedHost host : world.hosts) {
-      byteCount += world.hosts.stream().mapToLong(other -> host.getSyncBytes(other.getId())).sum();
-    }
-    for (SimulatedDevice device : world.devices) {
-      for (SimulatedMachine peer : world.getMachines()) {
-        if (isAcceptedBy(device, peer)
-            && (!(peer instanceof SimulatedDevice other) || isAcceptedBy(other, device))) {
-          byteCount += device.getSyncBytes(peer.getId()) + peer.getSyncBytes(device.getId());
+    List<SimulatedMachine> machines = world.getMachines();
+    for (SimulatedMachine receiver : machines) {
+      // A receiver counts messages by key, which clones share.
+      Set<MachineId> senders = new HashSet<>();
+      machines.forEach(sender -> senders.add(sender.getId()));
+      for (SimulatedMachine sender : machines) {
+        if (mayKeepDialing(sender, receiver) || mayKeepDialing(receiver, sender)) {
+          senders.remove(sender.getId());
         }
       }
+      byteCount += senders.stream().mapToLong(receiver::getSyncBytes).sum();
     }
     return byteCount;
   }
 
   /** Joiners without a donor keep dialing, and so do members whose peer no longer has the group. */
-  private static boolean isAcceptedBy(SimulatedDevice device, SimulatedMachine peer) {
-    return !peer.equals(device)
-        // Messages are counted by key, which clones share.
-        && device.world.devices.stream()
-            .filter(clone -> clone.getId().equals(device.getId()))
-            .flatMap(clone -> clone.getReplicas().stream())
+  private static boolean mayKeepDialing(SimulatedMachine machine, SimulatedMachine peer) {
+    return machine instanceof SimulatedDevice device
+        && !device.getReplicas().stream()
             .allMatch(
                 replica ->
                     (replica.isMember() || replica.reportsDeletion())

@@ -51,5 +51,6 @@ final class RecordCorruptor {
     trace.logEvent(replica + ": " + state + " " + RecordType.readNumber(key));
     trace.countState(state);
     replica.corruptKeys.add(key);
+    replica.group.damagedMachines.add(replica.getId());
   }
 }

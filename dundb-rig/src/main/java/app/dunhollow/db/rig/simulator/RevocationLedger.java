@@ -20,6 +20,7 @@ final class RevocationLedger {
   private record Redemption(MachineId device, TrackedInvitation invitation) {}
 
   private final Set<MachineId> targets = new HashSet<>();
+  private final Set<MachineId> demotedDevices = new HashSet<>();
   private final Set<String> revokedInvitationIds = new HashSet<>();
   private final List<Redemption> redemptions = new ArrayList<>();
   private final Map<MachineId, Set<MachineId>> admittersByDevice = new HashMap<>();
@@ -47,6 +48,11 @@ final class RevocationLedger {
     invitations.forEach(invitation -> recordRevokedInvitation(invitation.issued().invitationId()));
   }
 
+  /** Records an attempt to make the member of {@code device} a reader. */
+  void recordDemotion(MachineId device) {
+    demotedDevices.add(device);
+  }
+
   void recordRevokedInvitation(String invitationId) {
     revokedInvitationIds.add(invitationId);
   }
@@ -72,9 +78,24 @@ final class RevocationLedger {
     return List.copyOf(admittersByDevice.keySet());
   }
 
+  /**
+   * Returns whether {@code device}, or one that is linked to it, was invited as or made a reader.
+   */
   boolean mayBeReader(MachineId device) {
-    return findDependents(invitation -> invitation.options().role() == Role.READER)
-        .contains(device);
+    Set<MachineId> readers = new HashSet<>(demotedDevices);
+    for (int previousCount = -1; previousCount < readers.size(); ) {
+      previousCount = readers.size();
+      for (Redemption redemption : redemptions) {
+        InvitationOptions options = redemption.invitation().options();
+        List<MachineId> pair = List.of(redemption.device(), redemption.invitation().inviter());
+        if (options.role() == Role.READER) {
+          readers.add(redemption.device());
+        } else if (options.linkDevice() && !Collections.disjoint(readers, pair)) {
+          readers.addAll(pair);
+        }
+      }
+    }
+    return readers.contains(device);
   }
 
   /**

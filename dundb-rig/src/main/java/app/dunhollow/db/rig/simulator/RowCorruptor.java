@@ -54,6 +54,7 @@ final class RowCorruptor {
     }
     world.trace.logEvent(replica + " is damaged by " + damageSql);
     world.trace.countState(RareState.ROWS_DAMAGED);
+    replica.group.damagedMachines.add(replica.getId());
 
     boolean commits =
         damagesItem && replica.getState() == JoinState.WRITABLE && choices.drawPercent(60);

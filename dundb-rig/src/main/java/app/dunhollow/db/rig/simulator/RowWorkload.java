@@ -160,7 +160,7 @@ final class RowWorkload {
       Invariant.READ_OWN_WRITES.check(
           device.observe().writes().get(write.number()),
           () -> device + " cannot read its " + write);
-      membershipChecker.checkEncryptionKey(device);
+      membershipChecker.checkEncryptionKey(device, receipt.position());
     } else {
       device.expectWrite(write);
     }

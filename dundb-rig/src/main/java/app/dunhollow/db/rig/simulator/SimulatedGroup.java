@@ -42,6 +42,9 @@ final class SimulatedGroup {
   /** The writes that no machine could deliver after the latest loss of a disk or a log record. */
   final BitSet undeliverableWrites = new BitSet();
 
+  /** The keys of the machines on which the workload has corrupted a record or a row. */
+  final Set<MachineId> damagedMachines = new HashSet<>();
+
   /** The keys that have synced on some disk. */
   final Set<MachineId> admittedDevices = new HashSet<>();
 
@@ -133,6 +136,17 @@ final class SimulatedGroup {
     return revocations.findDependents(invitation -> !canCountUses(invitation));
   }
 
+  /** Returns the devices that a revoked invitation can leave unconfirmed. */
+  Set<MachineId> findRevocableDevices() {
+    Set<MachineId> removable = findRemovableDevices();
+    return revocations.findDependents(
+        invitation -> revocations.mayBeRevoked(invitation, removable));
+  }
+
+  boolean mayBeRemoved(MachineId device) {
+    return findRemovableDevices().contains(device) || findVoidableJoiners().contains(device);
+  }
+
   /** Returns the devices whose invitation or admission can be void for an unconfirmed author. */
   Set<MachineId> findVoidableJoiners() {
     Set<MachineId> removable = findRemovableDevices();
@@ -212,8 +226,7 @@ final class SimulatedGroup {
     Set<MachineId> devices = new HashSet<>(admittedDevices);
     getDevices().forEach(device -> devices.add(device.getId()));
     Set<MachineId> removable = findRemovableDevices();
-    Set<MachineId> revocable =
-        revocations.findDependents(invitation -> revocations.mayBeRevoked(invitation, removable));
+    Set<MachineId> revocable = findRevocableDevices();
     Set<MachineId> voidable = findVoidableJoiners();
     for (MachineId device : devices) {
       boolean removed = membership.isRemoved(device);
@@ -222,10 +235,10 @@ final class SimulatedGroup {
           (!removed || removable.contains(device) || voidable.contains(device))
               && (!unconfirmed || revocable.contains(device)),
           () -> device + nameSuffix + " has removed=" + removed + ", unconfirmed=" + unconfirmed);
-      if (removed
-          || unconfirmed
-          || (membership.getRole(device) == Role.READER
-              && !revocations.hasAlwaysBeenReader(device))) {
+      boolean reader = membership.getRole(device) == Role.READER;
+      Invariant.JUSTIFIED_RESTRICTION.check(
+          !reader || revocations.mayBeReader(device), () -> device + nameSuffix + " is a reader");
+      if (removed || unconfirmed || (reader && !revocations.hasAlwaysBeenReader(device))) {
         restrictedDevices.add(device);
         refusableWrites.or(ledger.findWritesBy(Set.of(device)));
       }

@@ -53,9 +53,13 @@ final class SimulatedHost extends SimulatedMachine {
     diskCreatedAtMillis = null;
   }
 
+  boolean hasFutureDiskTime() {
+    return diskCreatedAtMillis != null && diskCreatedAtMillis > world.scheduler.getWallMillis();
+  }
+
   /** Takes the operator's step for a data directory that was created under a fast clock. */
   void correctDiskTime() {
-    if (diskCreatedAtMillis != null && diskCreatedAtMillis > world.scheduler.getWallMillis()) {
+    if (hasFutureDiskTime()) {
       crash();
       diskCreatedAtMillis = null;
     }

@@ -31,6 +31,7 @@ import java.util.function.Predicate;
 abstract class SimulatedReplica {
   final SimulatedMachine machine;
   final SimulatedGroup group;
+  final ExemptionFacts facts;
 
   /** The records that the product reads with a flipped bit until it overwrites them. */
   final Set<ByteString> corruptKeys = new LinkedHashSet<>();
@@ -38,6 +39,7 @@ abstract class SimulatedReplica {
   SimulatedReplica(SimulatedMachine machine, SimulatedGroup group) {
     this.machine = machine;
     this.group = group;
+    facts = new ExemptionFacts(this, group);
   }
 
   /** Returns the store of the latest process, without faults; an empty one before it is opened. */
@@ -64,7 +66,7 @@ abstract class SimulatedReplica {
 
   /** Returns whether a lost record keeps commits out of the log. */
   final boolean hasDetachedItems() {
-    return readGate().getLastDetachedNumber() > 0;
+    return facts.mayHaveLogGap() && readGate().getLastDetachedNumber() > 0;
   }
 
   /** Returns the writes of the longest log prefix whose items are all {@code intact}. */
@@ -91,15 +93,19 @@ abstract class SimulatedReplica {
     return contents;
   }
 
-  /** Returns the writes of each snapshot whose chunks are all stored. */
+  /** Returns the writes of each complete snapshot whose author has built no invalid one. */
   final List<BitSet> listSnapshotWrites() {
     RecordStore store = new RecordStore(getStore());
     List<BitSet> writes = new ArrayList<>();
     for (SnapshotRecord record : readRecords(RecordType.MANIFEST, SnapshotRecord.parser())) {
       ByteString stateKey = RecordType.SNAPSHOT.createKey(record.getSlot());
       if (store.getMessageOrEmpty(stateKey, SnapshotState.parser()).getComplete()) {
-        List<EntryId> tips = new Manifest(group.getId(), record.getManifest()).getFrontier();
-        writes.add(group.ledger.findWritesWithAncestors(tips.stream().map(EntryId::hash).toList()));
+        Manifest manifest = new Manifest(group.getId(), record.getManifest());
+        if (!group.world.invalidSnapshotAuthors.contains(manifest.getAuthor())) {
+          writes.add(
+              group.ledger.findWritesWithAncestors(
+                  manifest.getFrontier().stream().map(EntryId::hash).toList()));
+        }
       }
     }
     return writes;
@@ -119,16 +125,28 @@ abstract class SimulatedReplica {
   private Set<MachineId> findControlIds(
       BiFunction<SignedEntry, ControlRecord, ByteString> selectId) {
     Set<MachineId> ids = new HashSet<>();
-    for (LogItem item : readRecords(RecordType.CONTROL, LogItem.parser())) {
-      SignedEntry entry = RefusedInputException.parseInput(SignedEntry.parser(), item.getEntry());
-      ByteString id =
-          selectId.apply(
-              entry, RefusedInputException.parseInput(ControlRecord.parser(), entry.getPayload()));
+    for (ByteString id : mapControlRecords(selectId)) {
       if (!id.isEmpty()) {
         ids.add(new MachineId(id));
       }
     }
     return ids;
+  }
+
+  /** Returns the stored control records, valid or not. */
+  final List<ControlRecord> readControlRecords() {
+    return mapControlRecords((entry, record) -> record);
+  }
+
+  private <T> List<T> mapControlRecords(BiFunction<SignedEntry, ControlRecord, T> mapper) {
+    return readRecords(RecordType.CONTROL, LogItem.parser()).stream()
+        .map(item -> RefusedInputException.parseInput(SignedEntry.parser(), item.getEntry()))
+        .map(
+            entry ->
+                mapper.apply(
+                    entry,
+                    RefusedInputException.parseInput(ControlRecord.parser(), entry.getPayload())))
+        .toList();
   }
 
   final <T> List<T> readRecords(RecordType type, Parser<T> parser) {

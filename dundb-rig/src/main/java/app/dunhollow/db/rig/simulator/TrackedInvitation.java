@@ -24,6 +24,10 @@ record TrackedInvitation(
     int hostCount,
     BitSet inviterWrites,
     Set<MachineId> admittedDevices) {
+  ByteString getPublicKey() {
+    return issued.invitation().getKey().getId().bytes();
+  }
+
   /** Returns whether the invitation's text and {@code membership} yield {@code keyId}. */
   boolean canDeriveKey(Membership membership, ByteString keyId) {
     return new KeyRing(membership, issued.invitation().getKey(), List.of()).findKey(keyId) != null;

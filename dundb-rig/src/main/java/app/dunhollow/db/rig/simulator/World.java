@@ -46,6 +46,8 @@ final class World {
 
   final Set<MachineId> replacedDevices = new HashSet<>();
 
+  final Set<MachineId> invalidSnapshotAuthors = new HashSet<>();
+
   int createdDeviceCount;
 
   World(

@@ -42,6 +42,15 @@ record Write(int number, MachineId author, Kind kind, int key, String column, Bi
     return kind == Kind.INSERT_ITEM || kind == Kind.INSERT_ITEM_IF_ABSENT;
   }
 
+  /** Returns whether this write has replaced or deleted a value of {@code earlier}. */
+  boolean overwrites(Write earlier) {
+    return hasSeen(earlier)
+        && earlier.changesItem(key)
+        && (kind == Kind.DELETE_ITEM
+            || (kind == Kind.UPDATE_ITEM
+                && (earlier.insertsItem() ? !mayAddColumn() : column.equals(earlier.column))));
+  }
+
   boolean hasSeen(Write other) {
     return seen.get(other.number);
   }
