@@ -50,7 +50,7 @@ class RouteTest extends NetworkFixture {
 
   /** Connecting takes one round trip; the flights after it must be one request and its response. */
   @ParameterizedTest
-  @CsvSource({"socks5,tcp,2", "socks5,relay+tcp,2", "http,tcp,2", "socks5,ws,4", "http,relay+ws,4"})
+  @CsvSource({"socks5,tcp,2", "socks5,relay+tcp,2", "http,tcp,2", "socks5,ws,2", "http,relay+ws,2"})
   void firstResponseNeedsNoFurtherRoundTrip(
       String proxyScheme, String scheme, int expectedFlightCount) throws Exception {
     TestProxy proxy =

@@ -27,7 +27,6 @@ public final class PathSet {
   private final Map<PacketChannel, NetworkPath> paths = new LinkedHashMap<>(4);
   private List<NetworkPath> activePaths = List.of();
   private int round;
-  private int selectionRound;
   private int pathIndex;
   private boolean expectsParallelPaths;
 
@@ -211,19 +210,10 @@ public final class PathSet {
 
   /** An initiator's path of round 0 was never offered, so it is a candidate for an upgrade only. */
   private boolean isCandidate(NetworkPath path) {
-    if (!initiator || path.getChannel().getCost() < getActiveCost()) {
-      return hasAnswered(path);
-    }
-    return (path.probedRound == round && hasAnswered(path)) || hasResponderFallenBack(path);
-  }
-
-  /** After a handshake on a flow that a firewall has ended, any round's answer suffices. */
-  private boolean hasResponderFallenBack(NetworkPath path) {
-    return expectsParallelPaths
-        && selectionRound == 0
-        && path.receivedRound > 0
-        && path.getChannel().getCost() > getActiveCost()
-        && activePaths.get(0).receivedRound == 0;
+    return hasAnswered(path)
+        && (!initiator
+            || path.probedRound == round
+            || path.getChannel().getCost() < getActiveCost());
   }
 
   private void selectPaths() {
@@ -263,7 +253,6 @@ public final class PathSet {
           activePaths.stream().anyMatch(path -> path.getWindow().hasTransferInFlight());
     }
     activePaths = selected;
-    selectionRound = round;
     for (NetworkPath path : selected) {
       path.active = true;
       path.parallel = selected.size() > 1;
