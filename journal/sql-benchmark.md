@@ -166,3 +166,41 @@ bulk remote changes to a small table now meet their targets. Two misses remain.
 
 A commit of 10,000 inserts into the small table went from 1.59 to 1.99, and the signed log, whose code is unchanged, from
 1.18 to 1.60. That points to the machine or the order of operations, but the cause was not isolated.
+
+## After the row checksums
+
+98b3b9e against 9de77db, three alternating runs of `--rows 2000 --rounds 2` on eight idle cores, through the Java API. The
+host delayed the first run of 98b3b9e by 8 s.
+
+| Operation | 98b3b9e | 9de77db |
+| --- | --- | --- |
+| Query of 100 rows, ms | 0.169, 0.165, 0.189 | 0.165, 0.169, 0.167 |
+| Commit of one update, ms | 0.58, 0.37, 0.35 | 0.46, 0.44, 0.40 |
+| Commit of one insert, ms | 0.41, 0.41, 0.38 | 0.58, 0.48, 0.43 |
+| 400 commits by 16 writers, ms | 55, 44, 58 | 56, 51, 81 |
+| Commit of 10,000 inserts, ms | 272, 133, 139 | 150, 146, 150 |
+| Commit of 10,000 updates, ms | 289, 156, 170 | 193, 199, 210 |
+| Open and first write, ms | 15.7, 8.7, 10.6 | 11.0, 14.4, 12.7 |
+| Remote one-row commits, 1,000 per second | 9.2, 11.1, 9.9 | 10.2, 9.9, 9.0 |
+| Remote updates, Zipf | 80, 122, 118 | 107, 102, 95 |
+| Remote updates, uniform | 89, 117, 123 | 100, 93, 99 |
+| Remote inserts | 85, 122, 115 | 70, 81, 60 |
+
+So by the medians, a single writer's commits are 8 to 18% slower, and remote updates 14%. An update now hashes its row twice, to verify and
+to replace its [checksum](table-repair.md). Four changes were tried, each on top of the previous one. These are medians of thread CPU time in ms
+for 10,000 updates, alternating in one JVM on shared cores, where 10% is noise.
+
+| Variant | Local | Merged |
+| --- | --- | --- |
+| 98b3b9e | 205 | 167 |
+| With checksums | 265 | 195 |
+| Cache the author's hash; not kept | 287 | 195 |
+| Take the highest version from the verified state | 231 | 209 |
+| Report only the former values that change | 241 | 184 |
+| Reuse the verified checksum in a merge | 225 | 181 |
+
+9de77db has the last three. The gain is not established: before them, ba751ef took 21 and 23% longer than 98b3b9e for 10,000 updates in two runs.
+
+**Remote inserts have another cause, which was not isolated.** ba751ef still applied 97,000 and 99,000 per second, against 100,000 and 81,000
+for 98b3b9e, and the merge alone takes the same CPU time as before, 97 ms against 101 for 10,000 rows. That points to the transfer or
+the flushes of large commits.
