@@ -89,6 +89,9 @@ final class CongestionController {
   private long limitedMicros = Long.MIN_VALUE;
   private long sentBytes;
 
+  /** See {@link UplinkPacer#recordSent}. */
+  private long uplinkTurnMicros = Long.MIN_VALUE;
+
   /** Earlier packets left at a guessed rate, so their fate says nothing about the window. */
   private long reportMicros = Long.MIN_VALUE;
 
@@ -125,7 +128,10 @@ final class CongestionController {
 
   boolean canSend(Object remoteHost, long bytesInFlight, long nowMicros) {
     double previousShareCount = shareCount;
-    shareCount = bottlenecks.computeRateDivisor(remoteHost, trainBytesPerSecond);
+    shareCount =
+        bottlenecks.getUplinkPacer().isActive(nowMicros)
+            ? 1
+            : bottlenecks.computeRateDivisor(remoteHost, trainBytesPerSecond);
     if (shareCount < previousShareCount && windowBytes > computeWindow(trainBytesPerSecond)) {
       // The growth has already taken the capacity that the ended transfers left unused.
       setWindow(
@@ -156,6 +162,9 @@ final class CongestionController {
         Math.min(
             trainCreditBytes + earnedBytes, Math.max(MIN_TRAIN_BYTES, TRAIN_BYTES / shareCount));
     creditMicros = nowMicros;
+    if (nowMicros < uplinkTurnMicros) {
+      return false;
+    }
     if ((creditBytes > 0 || canExtendTrain()) && !isWindowFull(bytesInFlight)) {
       return true;
     }
@@ -165,6 +174,9 @@ final class CongestionController {
 
   /** Returns when the next burst may leave, or {@link Long#MAX_VALUE} if the window is full. */
   long getSendMicros(long bytesInFlight) {
+    if (creditMicros < uplinkTurnMicros) {
+      return uplinkTurnMicros;
+    }
     return isWindowFull(bytesInFlight)
         ? Long.MAX_VALUE
         : creditMicros + (long) Math.ceil((getQuantumBytes() - creditBytes) / getBytesPerMicro());
@@ -178,6 +190,9 @@ final class CongestionController {
     trainEndMicros =
         inTrain ? Math.min(trainEndMicros, creditMicros + MAX_TRAIN_MICROS) : trainEndMicros;
     sentBytes += byteCount;
+    if (bottlenecks.getUplinkPacer().isActive(creditMicros)) {
+      uplinkTurnMicros = bottlenecks.getUplinkPacer().recordSent(byteCount, creditMicros);
+    }
     if (inTrain && ++trainPacketCount == MAX_TRAIN_PACKETS) {
       setWindow(computeWindow(getBytesPerMicro() * 1e6 * shareCount));
     }

@@ -220,7 +220,7 @@ public final class ReliableSender {
       segments.markAcknowledged(packet);
       acknowledgedBytes += packet.byteCount();
       if (!packet.path().isReliable()) {
-        bottlenecks.recordDelivery(packet.byteCount(), nowMicros);
+        bottlenecks.recordDelivery(peer, packet.byteCount(), rtt.getQueueDelayMicros(), nowMicros);
       }
       outages.recordAcknowledged(packet);
       if (isRateSample(packet)) {

@@ -1,5 +1,6 @@
 package app.dunhollow.db.transport.recovery;
 
+import app.dunhollow.db.core.id.MachineId;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -21,6 +22,7 @@ public final class SharedBottlenecks {
   private final UplinkMeter uplinkMeter = new UplinkMeter();
   private final RateHistory rateHistory = new RateHistory();
   private final RepairBudget repairBudget = new RepairBudget();
+  private final UplinkPacer uplinkPacer = new UplinkPacer();
   private volatile boolean fastUplink;
 
   private volatile double measuredBytesPerSecond;
@@ -46,9 +48,10 @@ public final class SharedBottlenecks {
     return Math.min(shareCount, Math.max(divisor, countTransfers(remoteHost)));
   }
 
-  void recordDelivery(int byteCount, long nowMicros) {
+  void recordDelivery(MachineId peer, int byteCount, long queueDelayMicros, long nowMicros) {
     if (!fastUplink) {
       uplinkMeter.recordDelivery(byteCount, nowMicros);
+      uplinkPacer.recordDelivery(peer, byteCount, queueDelayMicros, nowMicros);
     }
   }
 
@@ -60,6 +63,10 @@ public final class SharedBottlenecks {
   /** See {@link RepairBudget}. */
   boolean tryChargeRepairs(long byteCount, long nowMicros) {
     return fastUplink || repairBudget.tryCharge(byteCount, nowMicros);
+  }
+
+  UplinkPacer getUplinkPacer() {
+    return uplinkPacer;
   }
 
   RateHistory getRateHistory() {

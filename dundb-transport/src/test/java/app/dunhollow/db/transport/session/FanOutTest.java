@@ -1,6 +1,9 @@
 package app.dunhollow.db.transport.session;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.transport.virtual.Impairments;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class FanOutTest extends SessionFixture {
   private static final int PEER_COUNT = 30;
   private static final int UPLINK_BYTES_PER_SECOND = 625_000;
-  private static final ByteString MESSAGE = Bytes.wrap(new byte[1_000]);
+  private static final ByteString MESSAGE = Bytes.wrap(new byte[2_000]);
 
   private final List<RecordedStream> receivers = new ArrayList<>();
 
@@ -25,16 +28,28 @@ class FanOutTest extends SessionFixture {
     server.transport.getUplink().setBytesPerSecond(UPLINK_BYTES_PER_SECOND);
     server.transport.getUplink().setQueueMillis(1_000);
     for (int index = 0; index < PEER_COUNT; index++) {
-      receivers.add(addPeer().open(server));
+      TestPeer peer = addPeer();
+      peer.transport.setPublicHost("relay");
+      getLink(server, peer).setImpairments(new Impairments(0.03, 1, 0, 0));
+      receivers.add(peer.open(server));
     }
     scheduler.advanceTime(3_000);
   }
 
   @Test
   void repairSymbolsDoNotOverloadAnUplinkThatTheMessagesFit() {
-    long byteCount = sendMessages(0.7, 6_000);
+    long byteCount = sendMessages(0.7, 4_000);
 
-    waitUntilReceived(byteCount, 1_000);
+    waitUntilReceived(byteCount, 3_000);
+    assertThat(virtualNetwork.getByteCount()).isLessThan(PEER_COUNT * byteCount * 3 / 2);
+  }
+
+  @Test
+  void overloadedUplinkKeepsDeliveringAtItsRate() {
+    long byteCount = sendMessages(1.5, 6_000);
+
+    // With their headers and their delay, the messages alone need 4.5 s more.
+    waitUntilReceived(byteCount, 7_000);
   }
 
   /** Returns the bytes for each peer. {@code loadFactor} is their rate over the uplink's. */
