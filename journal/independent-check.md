@@ -87,7 +87,7 @@ disks erased or restored. Those devices lost 34 writes, none of them reported as
 was deleted before its invitation, or had its value in a file as plaintext. The checker detected each of ten edits to the
 record. After seed 9301, it accepts `NOT_YET_SYNCED` from a removed device that is joining again.
 
-**Both late heals, 20.4 s and 26.6 s, are unexplained.** They were in one round at a load of 45, in which a device was restored
+**Both late heals, 20.4 s and 26.6 s, were [explained later](catch-up.md#the-heals-of-204-and-266-s).** They were in one round at a load of 45, in which a device was restored
 from a copy that lacked 2,300 commits per group. After 10 s it had applied none of them, and three members of the hostless
 group lacked 18 commits. The same restore and cut in new groups took 1.4-4.3 s at a load of 26-31 (seed 9304, two rounds).
 
