@@ -51,17 +51,14 @@ final class SocketNetwork implements PacketNetwork, PacketListener {
             : new AcceptThrottle(
                 () -> handshakes.getRequestCount() + workQueueDepth.getAsInt(),
                 Runtime.getRuntime().availableProcessors());
-    Function<Address, SocketServer> openServer =
-        address ->
-            new SocketServer(
-                address,
+    server = options.listenAddress == null ? null : new SocketServer(options.listenAddress,
                 threads.getEventLoops(),
                 new SocketLimit(options.maxIncomingCount, handshakes::isHalfFull),
                 throttle,
                 BufferBudget.forSendBuffers(),
                 this);
-    server = options.listenAddress == null ? null : openServer.apply(options.listenAddress);
-    localPorts = options.localSharing && options.proxy == null ? new LocalPorts(openServer) : null;
+    
+    localPorts = options.localSharing && options.proxy == null ? new LocalPorts(threads.getEventLoops(), this) : null;
     localAddresses = listLocalAddresses();
   }
 

@@ -1,52 +1,53 @@
 package app.dunhollow.db.transport.socket;
 
+import java.nio.channels.DatagramChannel;
+import io.netty.channel.EventLoop;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.LocalPort;
-import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.transport.packet.PacketListener;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-/** The temporary ports of a machine that has no listen address. Thread-safe. */
+/** The temporary UDP ports of a machine that has no listen address. Thread-safe. */
 public final class LocalPorts implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(LocalPorts.class);
+private static final Logger LOG = LoggerFactory.getLogger(LocalPorts.class);
 
-  private final Function<Address, SocketServer> openServer;
-  private final Set<SocketServer> servers = new HashSet<>();
-  private boolean closed;
+private final EventLoopGroup loops;
+private final PacketListener listener;
+private final Set<DatagramServer> servers = new HashSet<>();
+private boolean closed;
 
-  public LocalPorts(Function<Address, SocketServer> openServer) {
-    this.openServer = openServer;
-  }
+public LocalPorts(EventLoopGroup loops, PacketListener listener) { this.loops = loops; this.listener = listener; }
 
-  /** Returns null if the platform allows no listening socket. */
-  public synchronized @Nullable LocalPort openPort() {
-    if (closed) {
-      return null;
-    }
-    try {
-      SocketServer server = openServer.apply(Address.parse("0.0.0.0:0"));
-      servers.add(server);
-      return new LocalPort(server.listReachableAddresses(), () -> closeServer(server));
-    } catch (InvalidRequestException e) {
-      LOG.info("Cannot open a port on the local network", e);
-      return null;
-    }
-  }
+/** Returns null if the platform allows no such socket. Must not be called on an event loop. */
+public synchronized @Nullable LocalPort openPort() {
+if (closed) { return null; }
+EventLoop loop = loops.next();
+var opening = loop.submit(() -> bindPort(loop)).awaitUninterruptibly();
+if (!opening.isSuccess()) { LOG.info("Cannot open a port on the local network", opening.cause()); }
+return opening.getNow();
+}
 
-  @Override
-  public synchronized void close() {
-    closed = true;
-    List.copyOf(servers).forEach(this::closeServer);
-  }
+@Override
+public synchronized void close() { closed = true; List.copyOf(servers).forEach(this::closeServer); }
 
-  private synchronized void closeServer(SocketServer server) {
-    if (servers.remove(server)) {
-      server.close();
-    }
-  }
+private LocalPort bindPort(EventLoop loop) throws IOException {
+InetSocketAddress wildcard = new InetSocketAddress(0);
+DatagramChannel socket = DatagramServer.bindSocket(wildcard);
+DatagramServer server = new DatagramServer(socket, loop, List.of(), listener);
+servers.add(server);
+int port = ((InetSocketAddress) socket.getLocalAddress()).getPort();
+List<Address> addresses = new ArrayList<>();
+LocalInterfaces.expandWildcard(wildcard.getAddress()).forEach(local -> addresses.add(Address.parse(local.getHostAddress() + ":" + port)));
+return new LocalPort(addresses, () -> closeServer(server));
+}
+
+private synchronized void closeServer(DatagramServer server) { if (servers.remove(server)) { server.close(); } }
 }

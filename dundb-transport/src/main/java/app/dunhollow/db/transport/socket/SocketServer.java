@@ -45,8 +45,7 @@ public final class SocketServer implements AutoCloseable {
 
   private final ChannelGroup sockets;
   private final ListeningChannel serverChannel;
-  private final DatagramReader datagrams;
-  private final DatagramWriter writer;
+  private final DatagramServer datagrams;
   private final Address address;
 
   /**
@@ -101,16 +100,7 @@ public final class SocketServer implements AutoCloseable {
     List<EventLoop> otherLoops = new ArrayList<>();
     loops.forEach(loop -> otherLoops.add((EventLoop) loop));
     otherLoops.remove(serverChannel.eventLoop());
-    writer = new DatagramWriter(binding.datagram());
-    datagrams =
-        new DatagramReader(
-            binding.datagram(),
-            serverChannel.eventLoop(),
-            otherLoops,
-            (source, packet) -> listener.onPacket(getChannel(source), packet),
-            failure ->
-                LOG.debug("Cannot read a datagram: listenAddress={}", listenAddress, failure));
-    EventLoops.submitTask(serverChannel.eventLoop(), datagrams::startReading);
+    datagrams = new DatagramServer(binding.datagram(), serverChannel.eventLoop(), otherLoops, listener);
     if (throttle != null) {
       serverChannel.pipeline().addFirst(throttle);
     }
@@ -158,14 +148,10 @@ public final class SocketServer implements AutoCloseable {
   public void close() {
     serverChannel.close().awaitUninterruptibly();
     sockets.close().awaitUninterruptibly();
-    writer.close();
-    serverChannel.eventLoop().submit(datagrams::close).awaitUninterruptibly();
-    serverChannel.awaitPortRelease(datagrams.selectableChannel());
+    datagrams.close(); serverChannel.awaitPortRelease(datagrams.getSocket());
   }
 
-  private PacketChannel getChannel(InetSocketAddress source) {
-    return new AcceptedDatagramChannel(writer, source);
-  }
+  
 
   /** With port 0, the port that TCP gets may be in use for UDP, so that takes several attempts. */
   private static Binding bindPort(
@@ -176,7 +162,7 @@ public final class SocketServer implements AutoCloseable {
       if (failure == null) {
         ListeningChannel stream = (ListeningChannel) bound.channel();
         try {
-          return new Binding(stream, bindDatagrams(stream.localAddress()));
+          return new Binding(stream, DatagramServer.bindSocket(stream.localAddress()));
         } catch (IOException e) {
           stream.close().awaitUninterruptibly();
           failure = e;
@@ -190,16 +176,7 @@ public final class SocketServer implements AutoCloseable {
     }
   }
 
-  private static DatagramChannel bindDatagrams(InetSocketAddress address) throws IOException {
-    DatagramChannel socket = DatagramChannel.open();
-    try {
-      DatagramReader.configureSocket(socket);
-      return socket.bind(address);
-    } catch (IOException e) {
-      socket.close();
-      throw e;
-    }
-  }
+  
 
   private record Binding(ListeningChannel stream, DatagramChannel datagram) {}
 

@@ -66,7 +66,8 @@ final class PacketRouter {
       new PriorityQueue<>(
           Comparator.<Transit>comparingLong(transit -> transit.dueNanos)
               .thenComparingLong(transit -> transit.sequenceNumber));
-  private long transitCount;
+  private final SiteNat siteNat = new SiteNat();
+private long transitCount;
 
   PacketRouter(long seed, BiPredicate<EmulatedMachine, EmulatedMachine> isCut) {
     this.seed = seed;
@@ -107,7 +108,8 @@ final class PacketRouter {
           .forEach(receiver -> routeLocally(sender, receiver, packet, nowNanos));
       return;
     }
-    int destination = packet.getDestination();
+    siteNat.restoreDestination(packet);
+int destination = packet.getDestination();
     AccessLink receiver = linksByHostNumber.get(destination & 0xffff);
     if (receiver == null || isCut.test(machine, receiver.machine)) {
       return;
@@ -176,7 +178,8 @@ final class PacketRouter {
     transit.addBottleneck(
         sender.getUplink(), packet, sender.machine.getPathFractionTo(receiver.machine));
     if (sender.getSite() != Site.NONE) {
-      transit.addBottleneck(sharedUplink, packet, 1);
+      siteNat.translateSource(packet, sender.publicAddress);
+transit.addBottleneck(sharedUplink, packet, 1);
     }
     transit.addDelay(sender.machine.getDelayNanosTo(receiver.machine));
     if (receiver.getSite() != Site.NONE) {
