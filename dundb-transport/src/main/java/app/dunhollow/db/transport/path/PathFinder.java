@@ -155,6 +155,11 @@ public final class PathFinder implements ChannelSearch.Owner {
     }
   }
 
+  /** Records a data packet without {@code bulk}, after which a pause may be the sender's own. */
+  public void recordSmallTransfer() {
+    lastBulkPacketMicros = Long.MIN_VALUE;
+  }
+
   /** Uses {@code addresses} from now on. If {@code tryAtOnce}, it looks for a cheaper path. */
   public void setAddresses(List<Address> addresses, boolean tryAtOnce) {
     search.setAddresses(addresses);

@@ -196,6 +196,8 @@ final class Session implements PathFinder.Listener {
         renewValidatedAddress(channel, nowMicros);
         if (pathFinder != null && decoded.packet().getBulk()) {
           pathFinder.recordBulkPacket(channel, encoded.length, nowMicros);
+        } else if (pathFinder != null && decoded.packet().getSegmentsCount() > 0) {
+          pathFinder.recordSmallTransfer();
         }
       } catch (IOException e) {
         close("Protocol violation: " + e.getMessage());

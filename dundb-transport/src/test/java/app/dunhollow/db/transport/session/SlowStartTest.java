@@ -108,8 +108,9 @@ class SlowStartTest extends SlowLinkFixture {
     client.packets.usesProxy = true;
 
     download(generateBytes(MEBIBYTE));
+    getAccepted().sendBulk(generateBytes(MEBIBYTE));
 
-    scheduler.advanceTime(ROUND_TRIP_MILLIS);
+    scheduler.advanceTime(2 * ROUND_TRIP_MILLIS);
     assertThat(server.transport.getSocketCount() >= 8).isEqualTo(parallel);
   }
 
