@@ -147,6 +147,20 @@ class FailoverTest {
     group.assertConvergence(3_500, members);
   }
 
+  @Test
+  void deviceBridgesHostsAsSoonAsItHasDialedTheOther() {
+    TestGroup group = new TestGroup(3, 900);
+    TestMachine member = group.addMember();
+    group.partition(List.of(member), List.of(group.hosts.get(0), group.founder));
+    group.waitUntilQuiet();
+    exchangeData(group);
+
+    group.partition(group.hosts.subList(0, 1), group.hosts.subList(1, 3));
+    group.founder.writeRows("row", 30, 10_000);
+
+    group.assertConvergence(8_500, List.of(group.founder, member));
+  }
+
   private static void exchangeData(TestGroup group) {
     group.founder.writeRow("earlier row");
     group.scheduler.advanceTime(10_000);

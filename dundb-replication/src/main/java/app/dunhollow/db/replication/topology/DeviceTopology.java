@@ -75,6 +75,9 @@ public final class DeviceTopology {
   private boolean relievingFounder;
   private long settledMillis;
 
+  /** When the upstream last stopped being all that this device needs. */
+  private long searchStartMillis = Long.MIN_VALUE;
+
   private long switchMillis = Long.MAX_VALUE;
 
   public DeviceTopology(
@@ -123,6 +126,7 @@ public final class DeviceTopology {
     history.recordUpstream(upstream);
     memberSelector.update(upstream, sessionsByPeer.values());
     List<Endpoint> uninformedHosts = handover.listUninformedHosts();
+    searchStartMillis = settled ? loop.getNowMillis() : searchStartMillis;
     settled = isSettled();
     List<Candidate> candidates = new ArrayList<>(settled ? List.of() : listCandidates());
     candidates.addAll(Candidate.listOf(uninformedHosts, DialPriority.NORMAL));
@@ -148,8 +152,7 @@ public final class DeviceTopology {
           && !isInSameTree(session)
           && !isWithFormerHost(session)) {
         long deadlineMillis =
-            bridgeDeadlines.computeIfAbsent(
-                session, unused -> loop.getNowMillis() + getBridgeDelayMillis());
+            bridgeDeadlines.computeIfAbsent(session, unused -> computeBridgeMillis(session));
         session
             .getExchange()
             .setRoute(
@@ -265,10 +268,15 @@ public final class DeviceTopology {
         && !upstream.getPeerRoute().getUnreachableHostsList().contains(peerHub.id().bytes());
   }
 
-  private long getBridgeDelayMillis() {
-    return upstream != null && upstream.isPeerHost()
-        ? HOST_BRIDGE_DELAY_MILLIS
-        : BRIDGE_DELAY_MILLIS;
+  private long computeBridgeMillis(Session session) {
+    long nowMillis = loop.getNowMillis();
+    if (upstream == null || !upstream.isPeerHost()) {
+      return nowMillis + BRIDGE_DELAY_MILLIS;
+    }
+    // A host that answers the first attempt was never cut off, so no heal is in progress.
+    boolean firstAttempt =
+        session.isPeerHost() && nowMillis < searchStartMillis + SLOWEST_CONNECT_MILLIS;
+    return (firstAttempt ? searchStartMillis : nowMillis) + HOST_BRIDGE_DELAY_MILLIS;
   }
 
   /** The end in the worse tree decides, because only it knows whether it is about to switch. */
