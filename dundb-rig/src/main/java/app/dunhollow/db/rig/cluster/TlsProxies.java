@@ -55,7 +55,10 @@ final class TlsProxies implements AutoCloseable {
 
   /** Returns the URI at which other machines reach {@code server}. */
   String startProxy(EmulatedMachine server) {
-    EventLoopGroup eventLoop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    // A heal starts thousands of handshakes. The other threads inherit the first one's namespace.
+    EventLoopGroup eventLoop =
+        new MultiThreadIoEventLoopGroup(
+            Runtime.getRuntime().availableProcessors(), NioIoHandler.newFactory());
     eventLoops.add(eventLoop);
     ServerBootstrap bootstrap =
         new ServerBootstrap()
