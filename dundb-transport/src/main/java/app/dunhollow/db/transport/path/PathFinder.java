@@ -111,7 +111,6 @@ public final class PathFinder implements ChannelSearch.Owner {
     if (searching) {
       standbyTimer.cancel();
       upgradeTimer.cancel();
-      inBulkTransfer = false;
       paths.startRound();
       probeCostlierChannels();
       search.start(DialPriority.NORMAL);
@@ -120,6 +119,10 @@ public final class PathFinder implements ChannelSearch.Owner {
       scheduleCleanUp();
       if (ambiguous) {
         announceChoice();
+      }
+      if (inBulkTransfer) {
+        offerParallelConnections();
+        inBulkTransfer = false; // The next bulk packet replaces those that have closed.
       }
     }
   }
