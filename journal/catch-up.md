@@ -25,7 +25,7 @@ The same scenario in virtual time already met the targets: 21 / 39 ms on `mobile
 | A SYN that the kernel repeated was the first packet after the cut. TCP then won the handshake, and sent the backlog in slow start. | A packet trace showed all three sessions of a device on TCP; the SYN itself was inferred. | An opening connection repeats the datagram, and waits 20 ms. | Not measured by itself on real processes |
 | A dial kept its socket and its small probe after a reported change of network. | Read | A new socket, whose first flight is padded | 2 RTT to 1, in virtual time |
 
-On `mobile`, 1% of first probes are lost, so p99 lies on either side of 500 ms by chance. Its target of 375 ms would need a probe every 315 ms. That is
+On `mobile`, 1% of first probes are lost, so p99 lies on either side of 500 ms by chance. Its target of 376 ms would need a probe every 315 ms. That is
 190 of the 300 attempts a minute that a cut-off device may make, which uses 120 for its relays and other peers.
 
 The figure for a change of address includes 21 simultaneous writes and their fan-out on shared cores. The benchmark now also runs them without a change, and the difference is the cost.
