@@ -146,7 +146,7 @@ public final class Replica {
     }
     state.storeFounding(founding);
     state.appendCommit(firstPayload, true);
-    state.getGate().markSynced();
+    state.getGate().markFounded();
     flush();
   }
 

@@ -161,7 +161,7 @@ public final class Joiner {
         && !state.isUpgradeRequired()
         && !state.getDetachedItems().isTruncationDue()
         && !requireNonNull(state.getApplier()).isWaitingForKey(this::isGrantExpected)) {
-      state.getGate().markSynced();
+      state.getGate().markJoined();
     }
   }
 
@@ -262,6 +262,9 @@ public final class Joiner {
     recordStreamFailure(channel);
     attempts.remove(channel.getPeer());
     Refusal refusal = channel.getRefusal();
+    if (!state.getGate().isJoining()) {
+      return;
+    }
     if (refusal != null && refusal.hasExpiry()) {
       ReplicaError error =
           ExpiryReports.describeReport(

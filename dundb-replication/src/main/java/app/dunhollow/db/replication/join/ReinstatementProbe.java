@@ -84,7 +84,7 @@ public final class ReinstatementProbe implements ChannelHandler {
   public void handleMessage(SyncMessage message) {
     Gate gate = state.getGate();
     if (message.hasReinstatement() && gate.getPhase() == GateRecord.Phase.REMOVED) {
-      gate.markSynced();
+      gate.markReinstated();
       if (gate.isRemovedByOther()) {
         appendDeparture();
       }

@@ -56,7 +56,7 @@ public final class KeySwitch {
     KeyLinks links = new KeyLinks(state.getMembership());
     if (gate.getPhase() == GateRecord.Phase.REMOVED && links.isKnown(newId)) {
       // The peers will tell whether the removal affects the new key too.
-      gate.markSynced();
+      gate.markReinstated();
       switchKey();
     } else if (gate.isSynced()) {
       ByteString link =

@@ -57,7 +57,7 @@ public final class RemovalNotice {
   static boolean applyEvidence(
       ProofRequest request, ReplicaState state, Progress progress, MachineId peer) {
     List<ByteString> entries = request.getRemovalEntriesList();
-    if (entries.isEmpty() || state.isHost()) {
+    if (entries.isEmpty() || state.isHost() || !state.getGate().isRemovable()) {
       return false;
     }
     StagedControls evidence = new StagedControls(state, peer, state.getMembership().copy());

@@ -16,16 +16,8 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * The durable write gate of a device, and the founding record of any machine.
- *
- * <pre>
- * NONE -> SYNCED: the founder stored its founding record and first commit
- * NONE, REJECTED, REMOVED -> JOINING: an invitation was redeemed
- * JOINING -> SYNCED: everything up to a donor's target frontier is stored and applied
- * JOINING -> REJECTED: a donor refused the invitation
- * SYNCED -> REMOVED: a peer proved the removal of this device
- * REMOVED -> SYNCED: a peer reported that the removal has no effect
- * </pre>
+ * The durable write gate of a device, and the founding record of any machine. The phase changes
+ * only by a {@link GateTransition}.
  */
 public final class Gate {
   private static final int FORMAT_VERSION = 2;
@@ -64,6 +56,15 @@ public final class Gate {
     return getPhase() == GateRecord.Phase.SYNCED;
   }
 
+  public boolean isJoining() {
+    return getPhase() == GateRecord.Phase.JOINING;
+  }
+
+  /** Returns whether {@link #markRemoved} is legal. */
+  public boolean isRemovable() {
+    return GateTransition.REMOVE_DEVICE.isLegalFrom(getPhase());
+  }
+
   /** Returns every redeemed invitation, newest last. */
   public List<Invitation> getInvitations() {
     return cipher.decryptInvitations(record.getEncryptedInvitationsList());
@@ -72,8 +73,7 @@ public final class Gate {
   /** Returns whether a join with {@code invitation} is in progress. */
   public boolean isJoiningWith(Invitation invitation) {
     List<Invitation> invitations = getInvitations();
-    return getPhase() == GateRecord.Phase.JOINING
-        && invitations.get(invitations.size() - 1).equals(invitation);
+    return isJoining() && invitations.get(invitations.size() - 1).equals(invitation);
   }
 
   /** Returns why the join was rejected. */
@@ -81,14 +81,21 @@ public final class Gate {
     return new ReplicaError(record.getRejectionCode(), record.getRejectionMessage());
   }
 
-  public void markSynced() {
-    saveRecord(record.toBuilder().setPhase(GateRecord.Phase.SYNCED));
+  public void markFounded() {
+    saveRecord(prepareTransition(GateTransition.FOUND_GROUP));
+  }
+
+  public void markJoined() {
+    saveRecord(prepareTransition(GateTransition.COMPLETE_JOIN));
+  }
+
+  public void markReinstated() {
+    saveRecord(prepareTransition(GateTransition.REINSTATE_DEVICE));
   }
 
   public void markRejected(ReplicaError reason) {
     saveRecord(
-        record.toBuilder()
-            .setPhase(GateRecord.Phase.REJECTED)
+        prepareTransition(GateTransition.REJECT_JOIN)
             .setRejectionCode(reason.code())
             .setRejectionMessage(reason.message()));
   }
@@ -96,8 +103,7 @@ public final class Gate {
   /** Records a removal that the control record {@code removal} completed. */
   public void markRemoved(EntryId removal, boolean removedByOther, boolean awaitingConfirmation) {
     saveRecord(
-        record.toBuilder()
-            .setPhase(GateRecord.Phase.REMOVED)
+        prepareTransition(GateTransition.REMOVE_DEVICE)
             .setRemoval(removal.toMessage())
             .setRemovedByOther(removedByOther)
             .setAwaitingConfirmation(awaitingConfirmation));
@@ -207,7 +213,9 @@ public final class Gate {
     List<Invitation> invitations = getInvitations();
     invitations.remove(invitation);
     invitations.add(invitation);
-    saveRecord(replaceInvitations(invitations).setPhase(GateRecord.Phase.JOINING));
+    saveRecord(
+        replaceInvitations(invitations)
+            .setPhase(GateTransition.BEGIN_JOIN.getNextPhase(getPhase())));
   }
 
   void eraseSecret(Invitation spent) {
@@ -223,6 +231,10 @@ public final class Gate {
 
   void saveFounding(Founding founding) {
     saveRecord(record.toBuilder().setFounding(founding.toByteString()));
+  }
+
+  private GateRecord.Builder prepareTransition(GateTransition transition) {
+    return record.toBuilder().setPhase(transition.getNextPhase(getPhase()));
   }
 
   private GateRecord.Builder replaceInvitations(List<Invitation> invitations) {
