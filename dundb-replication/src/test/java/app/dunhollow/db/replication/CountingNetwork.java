@@ -7,6 +7,7 @@ import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.core.net.LocalPort;
 import app.dunhollow.db.core.net.PeerNetwork;
 import app.dunhollow.db.core.net.PeerStream;
+import app.dunhollow.db.core.net.RelayDirectory;
 import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.core.runtime.Cancellable;
 import com.google.protobuf.ByteString;
@@ -36,6 +37,11 @@ record CountingNetwork(PeerNetwork network, BiConsumer<MachineId, ByteString> co
   @Override
   public List<Address> getLocalAddresses() {
     return network.getLocalAddresses();
+  }
+
+  @Override
+  public RelayDirectory getRelayDirectory() {
+    return network.getRelayDirectory();
   }
 
   @Override

@@ -3,6 +3,7 @@ package app.dunhollow.db.transport;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.LocalPort;
+import app.dunhollow.db.core.net.RelayDirectory;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.transport.packet.ChannelDialer;
 import app.dunhollow.db.transport.packet.PacketChannel;
@@ -80,6 +81,11 @@ final class SocketNetwork implements PacketNetwork, PacketListener {
   @Override
   public List<Address> getLocalAddresses() {
     return localAddresses;
+  }
+
+  @Override
+  public RelayDirectory getRelayDirectory() {
+    return registrations;
   }
 
   @Override

@@ -45,6 +45,8 @@ public interface PeerNetwork {
   /** Keeps this machine registered at {@code relay} until every such request is cancelled. */
   Cancellable registerAtRelay(Address relay);
 
+  RelayDirectory getRelayDirectory();
+
   /**
    * Accepts sessions on the local network, or returns null if this machine may not or cannot.
    * Opening and closing the port block briefly.

@@ -132,6 +132,9 @@ final class DeviceEngine extends SyncEngine {
   @Override
   void close() {
     super.close();
+    if (joiner != null) {
+      joiner.cancelLookups();
+    }
     sharing.stop();
     maintenance.stop();
   }

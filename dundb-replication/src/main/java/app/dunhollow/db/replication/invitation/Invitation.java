@@ -54,6 +54,10 @@ public final class Invitation {
     donors.addAll(fallbacks);
     while (InvitationCodec.encode(groupId, secret, donors, fallbacks.size()).length()
         > TARGET_TEXT_LENGTH) {
+      if (!fallbacks.isEmpty() && !membership.getHosts().isEmpty()) {
+        // A standby writer never displaces an address of a host or of the inviter.
+        return create(membership, secret, inviter, fallbacks.subList(0, fallbacks.size() - 1));
+      }
       Endpoint largest =
           Collections.max(donors, Comparator.comparingInt(donor -> donor.addresses().size()));
       List<Address> addresses = largest.addresses();
@@ -64,6 +68,11 @@ public final class Invitation {
           donors.indexOf(largest), new Endpoint(largest.id(), dropLeastUsefulAddress(addresses)));
     }
     return new Invitation(groupId, secret, donors, fallbacks.size());
+  }
+
+  /** Returns the secret under which relays list the writers that admit for {@code inviter}. */
+  public static ByteString deriveListingSecret(GroupId groupId, MachineId inviter) {
+    return Hashes.computeHash("dundb/writer-listing", groupId.bytes(), inviter.bytes());
   }
 
   static ByteString generateSecret(Random random) {
@@ -91,6 +100,16 @@ public final class Invitation {
   /** Returns the group's hosts by rank, then the inviter, then the fallback writers. */
   public List<Endpoint> getDonors() {
     return donors;
+  }
+
+  /** Returns the fallback writers if there are hosts. A join that a host serves dials none. */
+  public List<Endpoint> getStandbyWriters() {
+    int startIndex = donors.size() - fallbackCount;
+    return startIndex > 1 ? donors.subList(startIndex, donors.size()) : List.of();
+  }
+
+  public ByteString getListingSecret() {
+    return deriveListingSecret(groupId, getInviter());
   }
 
   /** Returns the key pair that signs join proofs and opens the keys sealed to this invitation. */

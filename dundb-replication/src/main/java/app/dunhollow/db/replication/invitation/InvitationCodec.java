@@ -159,7 +159,8 @@ final class InvitationCodec {
     }
     if (list.getFallbackCount() < 0
         || list.getFallbackCount() >= donors.size()
-        || donors.size() > HostList.HOSTS_PER_GROUP + 1) {
+        || donors.size() - list.getFallbackCount() > HostList.HOSTS_PER_GROUP + 1
+        || list.getFallbackCount() > IssuedInvitation.MAX_FALLBACK_COUNT) {
       throw new DataFormatException("Donor count out of range");
     }
     return donors;

@@ -1,6 +1,7 @@
 package app.dunhollow.db.replication.invitation;
 
 import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.replication.membership.InvitationView;
 import app.dunhollow.db.replication.membership.Role;
 import java.util.concurrent.TimeUnit;
 
@@ -23,5 +24,10 @@ public record InvitationOptions(Role role, long lifetimeMillis, int maxUses, boo
     if (maxUses < 0) {
       throw new InvalidRequestException("maxUses=" + maxUses + ", expected at least 0");
     }
+  }
+
+  /** Returns whether every synced writer may admit with these terms. */
+  public boolean allowsAnyWriter() {
+    return InvitationView.allowsAnyWriter(role, maxUses, linkDevice);
   }
 }

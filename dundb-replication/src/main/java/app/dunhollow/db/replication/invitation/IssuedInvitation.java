@@ -17,12 +17,13 @@ import app.dunhollow.db.replication.membership.wire.KeyShares;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A new invitation. It works once {@code controlRecord} has been appended to the log. */
 public record IssuedInvitation(
     String invitationId, Invitation invitation, ByteString controlRecord) {
-  private static final int MAX_FALLBACK_COUNT = 2;
+  static final int MAX_FALLBACK_COUNT = 2;
 
   /**
    * Creates an invitation on the device {@code self}.
@@ -43,7 +44,9 @@ public record IssuedInvitation(
             membership,
             Invitation.generateSecret(environment.random()),
             new Endpoint(self, selfAddresses),
-            fallbacks);
+            membership.getHosts().isEmpty() || !options.allowsAnyWriter()
+                ? fallbacks
+                : selectStandbyWriters(membership, self, selfAddresses));
     MachineId publicKey = invitation.getKey().getId();
     long nowMillis = environment.clock().getWallMillis();
     long expiresAtMillis = nowMillis + options.lifetimeMillis();
@@ -107,9 +110,25 @@ public record IssuedInvitation(
 
   /** Returns the most senior other writers that have an address, unless the group has hosts. */
   private static List<Endpoint> selectFallbacks(Membership membership, MachineId self) {
-    if (!membership.getHosts().isEmpty()) {
-      return List.of();
-    }
+    return membership.getHosts().isEmpty()
+        ? selectWriters(membership, self, writer -> true)
+        : List.of();
+  }
+
+  /** Returns the most senior other writers that no relay among {@code selfAddresses} lists. */
+  private static List<Endpoint> selectStandbyWriters(
+      Membership membership, MachineId self, List<Address> selfAddresses) {
+    return selectWriters(
+        membership,
+        self,
+        writer ->
+            writer.addresses().stream()
+                .filter(Address::isRelayed)
+                .noneMatch(selfAddresses::contains));
+  }
+
+  private static List<Endpoint> selectWriters(
+      Membership membership, MachineId self, Predicate<Endpoint> filter) {
     return membership.getMembers().stream()
         .flatMap(
             member ->
@@ -117,7 +136,7 @@ public record IssuedInvitation(
                     .filter(device -> !member.unconfirmedDevices().contains(device)))
         .filter(device -> !device.equals(self) && membership.isTrustedForwarder(device))
         .map(device -> requireNonNull(membership.getDevice(device)))
-        .filter(writer -> !writer.addresses().isEmpty())
+        .filter(writer -> !writer.addresses().isEmpty() && filter.test(writer))
         .limit(MAX_FALLBACK_COUNT)
         .collect(toList());
   }

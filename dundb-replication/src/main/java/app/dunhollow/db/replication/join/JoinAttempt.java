@@ -117,7 +117,7 @@ final class JoinAttempt implements ChannelHandler {
       parked = true;
       String reason = message.getJoinParked().getReason();
       parkingReason = reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH));
-      joiner.handleParked(message.getJoinParked());
+      joiner.handleParked(channel.getPeer(), message.getJoinParked());
     }
   }
 

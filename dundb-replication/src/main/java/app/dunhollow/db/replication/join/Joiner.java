@@ -64,9 +64,13 @@ public final class Joiner {
   private final LocalSharing sharing;
   private final Invitation invitation;
   private final ByteString proof;
+
+  /** The donors that the invitation names, or that one of those has named. */
   private final List<Endpoint> candidates = new ArrayList<>();
+
   private final Map<MachineId, JoinAttempt> attempts = new LinkedHashMap<>();
   private final TransferMonitor monitor;
+  private final WriterSearch search;
   private final ExpiryReports expiryReports = new ExpiryReports();
 
   /** Why the latest stream to each donor ended. */
@@ -110,6 +114,8 @@ public final class Joiner {
             ? invitation.createJoinProof(state.getSelf(), state.getMembership())
             : invitation.createJoinProof(state.getSelf());
     invitation.getDonors().forEach(this::addCandidate);
+    candidates.removeAll(invitation.getStandbyWriters());
+    search = new WriterSearch(state, loop, invitation);
   }
 
   /** Returns the size of the group as the latest donor estimated it. */
@@ -169,7 +175,7 @@ public final class Joiner {
   public String describeWait() {
     StringJoiner text =
         new StringJoiner("; ").setEmptyValue("the invitation names none with an address");
-    for (Endpoint donor : candidates) {
+    for (Endpoint donor : collectDonors().values()) {
       JoinAttempt attempt = attempts.get(donor.id());
       String reason =
           attempt != null
@@ -191,9 +197,19 @@ public final class Joiner {
       closeAttempts();
       return;
     }
+    search.startDueLookups(
+        transfer == null
+            && !attempts.isEmpty()
+            && attempts.values().stream()
+                .allMatch(attempt -> attempt.getChannel().hasDialFailed()));
+    Map<MachineId, Endpoint> donors = collectDonors();
+    List.copyOf(attempts.values()).stream()
+        .map(JoinAttempt::getChannel)
+        .filter(channel -> !donors.containsKey(channel.getPeer()))
+        .forEach(Channel::close);
     boolean waiting = !attempts.values().stream().allMatch(JoinAttempt::isUnavailable);
     boolean hedging = waiting && loop.isDue(hedgeMillis);
-    for (Endpoint candidate : candidates) {
+    for (Endpoint candidate : donors.values()) {
       boolean inUse =
           attempts.containsKey(candidate.id())
               || (transfer != null && transfer.getPeer().equals(candidate.id()));
@@ -222,7 +238,12 @@ public final class Joiner {
     }
   }
 
+  public void cancelLookups() {
+    search.postponeLookups();
+  }
+
   public void closeAttempts() {
+    cancelLookups();
     List.copyOf(attempts.values()).forEach(attempt -> attempt.getChannel().close());
   }
 
@@ -254,18 +275,21 @@ public final class Joiner {
     }
   }
 
-  void handleParked(JoinParked parked) {
-    EndpointMessages.fromMessages(parked.getAlternativesList()).forEach(this::addCandidate);
+  void handleParked(MachineId donor, JoinParked parked) {
+    EndpointMessages.fromMessages(parked.getAlternativesList())
+        .forEach(isCandidate(donor) ? this::addCandidate : search::addWriter);
   }
 
   void handleAttemptClosed(Channel channel) {
     recordStreamFailure(channel);
     attempts.remove(channel.getPeer());
     Refusal refusal = channel.getRefusal();
-    if (!state.getGate().isJoining()) {
+    if (refusal == null || !state.getGate().isJoining()) {
       return;
     }
-    if (refusal != null && refusal.hasExpiry()) {
+    if (!isCandidate(channel.getPeer())) {
+      backoff.postponeDial(channel.getPeer(), Channel.REFUSAL_RETRY_MILLIS);
+    } else if (refusal.hasExpiry()) {
       ReplicaError error =
           ExpiryReports.describeReport(
               channel.getPeer(), refusal, state.getMachine().environment().clock().getWallMillis());
@@ -274,7 +298,7 @@ public final class Joiner {
           channel.getPeer(), refusal.getExpiry().getQuorum(), candidates.size())) {
         state.getGate().markRejected(error);
       }
-    } else if (refusal != null && refusal.getJoinRejected()) {
+    } else if (refusal.getJoinRejected()) {
       state.getGate().markRejected(new ReplicaError(refusal.getCode(), refusal.getMessage()));
     }
   }
@@ -337,11 +361,23 @@ public final class Joiner {
     return monitor.isProgressing(channel, sharing.getArrivedBytes());
   }
 
+  /** Returns the candidates, then the writers that the search has found. */
+  private Map<MachineId, Endpoint> collectDonors() {
+    Map<MachineId, Endpoint> donors = new LinkedHashMap<>();
+    candidates.forEach(candidate -> donors.put(candidate.id(), candidate));
+    search.listWriters().forEach(writer -> donors.putIfAbsent(writer.id(), writer));
+    return donors;
+  }
+
+  private boolean isCandidate(MachineId donor) {
+    return candidates.stream().anyMatch(candidate -> candidate.id().equals(donor));
+  }
+
   private void addCandidate(Endpoint donor) {
     if (!donor.id().equals(state.getSelf())
         && !donor.addresses().isEmpty()
         && candidates.size() < MAX_CANDIDATES
-        && candidates.stream().noneMatch(candidate -> candidate.id().equals(donor.id()))) {
+        && !isCandidate(donor.id())) {
       candidates.add(donor);
     }
   }

@@ -25,6 +25,7 @@ public final class MemberMaintenance {
   private final MemberRedemption redemption;
   private final InvitationCloser closer;
   private final List<Cancellable> relayRegistrations = new ArrayList<>();
+  private final WriterListings listings;
   private boolean started;
 
   private long grantMillis = Long.MAX_VALUE;
@@ -35,11 +36,13 @@ public final class MemberMaintenance {
     this.loop = loop;
     this.redemption = redemption;
     this.closer = closer;
+    listings = new WriterListings(state);
   }
 
   /** Runs when the device has synced or loaded, and after each change of the membership. */
   public void update() {
     closer.updateInvitations();
+    listings.updateListings();
     if (state.getMembership().getRole(state.getSelf()) == null) {
       return;
     }
@@ -99,6 +102,7 @@ public final class MemberMaintenance {
   public void stop() {
     relayRegistrations.forEach(Cancellable::cancel);
     relayRegistrations.clear();
+    listings.cancelListings();
     started = false;
   }
 

@@ -18,4 +18,14 @@ public record InvitationView(
     int useCount,
     boolean linkDevice,
     boolean revoked,
-    boolean closed) {}
+    boolean closed) {
+
+  /** Returns whether every synced writer may admit with an invitation of these terms. */
+  public static boolean allowsAnyWriter(Role role, int maxUses, boolean linkDevice) {
+    return maxUses == 0 && !linkDevice && role != Role.ADMIN;
+  }
+
+  public boolean isOpenToAnyWriter() {
+    return !revoked && !closed && allowsAnyWriter(role, maxUses, linkDevice);
+  }
+}

@@ -2,6 +2,7 @@ package app.dunhollow.db.rig.fleetbench;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.net.RelayDirectory;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Scheduler;
 import app.dunhollow.db.transport.packet.ChannelDialer;
@@ -43,6 +44,11 @@ record DelayedNetwork(PacketNetwork network, Scheduler scheduler, int delayMilli
   @Override
   public List<Address> getLocalAddresses() {
     return network.getLocalAddresses();
+  }
+
+  @Override
+  public RelayDirectory getRelayDirectory() {
+    return network.getRelayDirectory();
   }
 
   @Override

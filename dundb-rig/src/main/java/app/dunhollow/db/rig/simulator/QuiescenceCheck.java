@@ -1,12 +1,15 @@
 package app.dunhollow.db.rig.simulator;
 
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.invitation.IssuedInvitation;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.membership.wire.ControlRecord;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -63,7 +66,7 @@ final class QuiescenceCheck {
     }
   }
 
-  /** Returns whether a donor that the invitation names is reachable and may admit the joiner. */
+  /** Returns whether a donor that the joiner can find is reachable and may admit the joiner. */
   private static boolean mustFinishJoin(DeviceReplica joiner) {
     JoinState state = joiner.getState();
     if (joiner.isMember() || state == JoinState.REMOVED || state == JoinState.REJECTED) {
@@ -81,8 +84,27 @@ final class QuiescenceCheck {
                     && mayAdmit(donor, issued)
                     && !awaitsConfirmation(joiner, donor)
                     && !lacksSnapshotAndWriter(joiner, donor)
-                    && issued.invitation().getDonors().stream()
+                    && listKnownEndpoints(issued, donor).stream()
                         .anyMatch(endpoint -> connectivity.isReachableAt(donor.machine, endpoint)));
+  }
+
+  /** Returns the named donors, and {@code donor} at their relays if it must be listed there. */
+  private static List<Endpoint> listKnownEndpoints(
+      IssuedInvitation issued, SimulatedReplica donor) {
+    List<Endpoint> endpoints = new ArrayList<>(issued.invitation().getDonors());
+    if (donor.getMembership().getInvitations().stream()
+        .anyMatch(
+            view ->
+                view.invitationId().equals(issued.invitationId()) && view.isOpenToAnyWriter())) {
+      endpoints.add(
+          new Endpoint(
+              donor.getId(),
+              endpoints.stream()
+                  .flatMap(named -> named.addresses().stream())
+                  .filter(Address::isRelayed)
+                  .toList()));
+    }
+    return endpoints;
   }
 
   private static boolean awaitsConfirmation(DeviceReplica joiner, SimulatedReplica donor) {

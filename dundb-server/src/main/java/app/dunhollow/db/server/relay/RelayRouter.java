@@ -1,6 +1,7 @@
 package app.dunhollow.db.server.relay;
 
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.RelayDirectory;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.transport.packet.Failures;
 import app.dunhollow.db.transport.packet.PacketChannel;
@@ -8,6 +9,7 @@ import app.dunhollow.db.transport.packet.PacketListener;
 import app.dunhollow.db.transport.packet.Requests;
 import app.dunhollow.db.transport.relay.RegistrationProofs;
 import app.dunhollow.db.transport.relay.RelayPackets;
+import app.dunhollow.db.transport.wire.LookupResult;
 import app.dunhollow.db.transport.wire.Register;
 import app.dunhollow.db.transport.wire.Request;
 import app.dunhollow.db.transport.wire.Response;
@@ -20,6 +22,9 @@ import java.util.Random;
 
 /** Registers machines and forwards packets. It does no I/O of its own. Thread-safe. */
 final class RelayRouter implements PacketListener {
+  /** One machine in a {@link LookupResult}, with the header of that message. */
+  private static final int BYTES_PER_RESULT = 48;
+
   private final RoutingTable routes;
   private final Tickets tickets;
   private final RelayMetrics metrics;
@@ -35,13 +40,15 @@ final class RelayRouter implements PacketListener {
     if (RelayPackets.isForwarded(packet)) {
       forwardPacket(channel, packet);
     } else if (RelayPackets.isKeepalive(packet)) {
-      sendRegistrationState(channel);
+      sendRegistrationState(channel, Response.newBuilder());
     } else if (Requests.isRequest(packet)) {
       try {
         Request request = Requests.parseRequest(packet);
         // A request without a kind only checks the version.
         if (request.hasRegister() || request.hasInitiation()) {
           registerChannel(channel, packet, request);
+        } else if (request.hasLookup()) {
+          answerLookup(channel, request.getLookup(), packet.length);
         } else if (request.getUnregister().equals(tickets.getNextTicket(channel))) {
           routes.removeChannel(channel);
           channel.close();
@@ -91,7 +98,7 @@ final class RelayRouter implements PacketListener {
             new MachineId(proof.getMachineId()), proof.getRelayAddress(), proof.getInstance());
     // A NAT may have passed a registered address on to another machine.
     if (!routes.hasRegistration(channel, route)) {
-      if (!tickets.redeemTicket(channel, proof.getTicket())) {
+      if (proof.getSignature().isEmpty() || !tickets.redeemTicket(channel, proof.getTicket())) {
         sendRetryTicket(channel);
         return;
       }
@@ -106,17 +113,30 @@ final class RelayRouter implements PacketListener {
       routes.addRegistration(channel, route);
       tickets.storeNextTicket(channel);
       channel.markAuthenticated();
+    } else if (!proof.getTicket().equals(tickets.getNextTicket(channel))) {
+      // Without the ticket, the packet may be a replay or have a forged source address.
+      sendRegistrationState(channel, Response.newBuilder());
+      return;
     }
-    sendRegistrationState(channel);
+    routes.replaceListings(channel, proof);
+    sendRegistrationState(
+        channel, Response.newBuilder().setListingRevision(proof.getListingRevision()));
   }
 
-  private void sendRegistrationState(PacketChannel channel) {
+  private void answerLookup(PacketChannel channel, long token, int requestBytes) {
+    int maxCount =
+        Math.min(
+            RelayDirectory.MAX_RESULT_COUNT,
+            RoutingTable.AMPLIFICATION_FACTOR * requestBytes / BYTES_PER_RESULT);
+    LookupResult.Builder result =
+        LookupResult.newBuilder().addAllMachines(routes.findMachines(token, maxCount));
+    channel.sendPacket(Response.newBuilder().setLookupResult(result).build().toByteArray());
+  }
+
+  private void sendRegistrationState(PacketChannel channel, Response.Builder response) {
     if (routes.refreshRegistration(channel)) {
       channel.sendPacket(
-          Response.newBuilder()
-              .setRegistered(tickets.getNextTicket(channel))
-              .build()
-              .toByteArray());
+          response.setRegistered(tickets.getNextTicket(channel)).build().toByteArray());
     } else {
       sendRetryTicket(channel);
     }

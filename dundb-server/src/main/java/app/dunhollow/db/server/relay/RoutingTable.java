@@ -7,6 +7,8 @@ import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.relay.RelayPackets;
+import app.dunhollow.db.transport.wire.LookupResult;
+import app.dunhollow.db.transport.wire.Register;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -37,7 +39,7 @@ final class RoutingTable {
   /** For registrations and dialers each, so that forged dials cannot displace registrations. */
   private static final int MAX_ENTRY_COUNT = 500_000;
 
-  private static final int AMPLIFICATION_FACTOR = 3;
+  static final int AMPLIFICATION_FACTOR = 3;
 
   /** Where a packet goes, and the route by which that destination can answer. */
   record Hop(PacketChannel destination, ByteString returnRoute) {}
@@ -69,6 +71,7 @@ final class RoutingTable {
   private final Map<ByteString, Entry> dialersByRoute = new HashMap<>();
   private final Map<ByteString, List<Entry>> registrationsByKey = new HashMap<>();
 
+  private final ListingIndex listings = new ListingIndex(MAX_ENTRY_COUNT);
   private long dialCount;
 
   RoutingTable(Clock clock, Random random) {
@@ -103,6 +106,18 @@ final class RoutingTable {
     return entry != null && entry.route.equals(route);
   }
 
+  synchronized void replaceListings(PacketChannel channel, Register register) {
+    if (refreshRegistration(channel)) {
+      listings.replaceListings(channel, register);
+    }
+  }
+
+  /** See {@link ListingIndex#findMachines}. */
+  synchronized List<LookupResult.Machine> findMachines(long token, int maxCount) {
+    removeIdleEntries();
+    return listings.findMachines(token, maxCount);
+  }
+
   /** Returns where {@code packet} goes. Only a registered {@code source} may address a dialer. */
   synchronized List<Hop> routePacket(PacketChannel source, byte[] packet) {
     removeIdleEntries();
@@ -120,6 +135,7 @@ final class RoutingTable {
     }
     Entry registration = registrations.remove(channel);
     if (registration != null) {
+      listings.removeListings(channel);
       registrationsByKey.computeIfPresent(
           getKey(registration.route),
           (key, entries) -> entries.remove(registration) && entries.isEmpty() ? null : entries);

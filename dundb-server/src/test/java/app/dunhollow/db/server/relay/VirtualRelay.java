@@ -8,6 +8,7 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.DialPriority;
 import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.core.net.RelayDirectory;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
@@ -214,6 +215,11 @@ class VirtualRelay {
     @Override
     public List<Address> getLocalAddresses() {
       return List.of(ADDRESS);
+    }
+
+    @Override
+    public RelayDirectory getRelayDirectory() {
+      return registrations;
     }
 
     @Override

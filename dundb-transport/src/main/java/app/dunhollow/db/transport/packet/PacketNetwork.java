@@ -4,6 +4,7 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.LocalPort;
 import app.dunhollow.db.core.net.PeerNetwork;
+import app.dunhollow.db.core.net.RelayDirectory;
 import app.dunhollow.db.core.runtime.Cancellable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,8 @@ public interface PacketNetwork {
 
   /** See {@link PeerNetwork#registerAtRelay}. */
   Cancellable registerAtRelay(Address relay);
+
+  RelayDirectory getRelayDirectory();
 
   /** See {@link PeerNetwork#openLocalPort}. */
   default @Nullable LocalPort openLocalPort() {

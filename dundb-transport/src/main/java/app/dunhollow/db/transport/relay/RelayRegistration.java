@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.DialPriority;
+import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.transport.packet.ChannelDialer;
 import app.dunhollow.db.transport.packet.Failures;
 import app.dunhollow.db.transport.packet.PacketChannel;
@@ -14,11 +15,13 @@ import app.dunhollow.db.transport.path.ChannelSearch;
 import app.dunhollow.db.transport.path.DeadlineTimer;
 import app.dunhollow.db.transport.path.DialPolicy;
 import app.dunhollow.db.transport.recovery.RttEstimator;
+import app.dunhollow.db.transport.wire.Listing;
 import app.dunhollow.db.transport.wire.Register;
 import app.dunhollow.db.transport.wire.Response;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +88,12 @@ final class RelayRegistration implements ChannelSearch.Owner {
   private final ChannelSearch search;
   private final DeadlineTimer timer;
 
+  /** Newest first. */
+  private final List<Listing> listings = new ArrayList<>(0);
+
+  private int listingRevision;
+  private int confirmedListingRevision;
+
   /** The channel that the relay has confirmed last. */
   private volatile @Nullable PacketChannel channel;
 
@@ -130,6 +139,14 @@ final class RelayRegistration implements ChannelSearch.Owner {
     }
   }
 
+  /** The change travels in place of the next keepalive, so it costs no packet. */
+  synchronized Cancellable addListing(ByteString secret) {
+    Listing listing = Listings.createListing(secret, relay, context.identity().getId());
+    listings.add(0, listing);
+    listingRevision++;
+    return Cancellable.forAction(() -> removeListing(listing));
+  }
+
   synchronized void close() {
     if (!searching) {
       requireNonNull(channel)
@@ -147,9 +164,7 @@ final class RelayRegistration implements ChannelSearch.Owner {
 
   @Override
   public void sendProbe(PacketChannel target) {
-    Register proof =
-        RegistrationProofs.createProof(context.identity(), relay, ticket, context.instance());
-    target.sendPacket(Requests.createRequest().setRegister(proof).build().toByteArray());
+    sendRegister(target, createProof());
   }
 
   @Override
@@ -174,6 +189,9 @@ final class RelayRegistration implements ChannelSearch.Owner {
       Response response = Response.parseFrom(packet);
       if (response.hasRegistered()) {
         setTicket(response.getRegistered());
+        if (response.hasListingRevision()) {
+          confirmedListingRevision = response.getListingRevision();
+        }
         confirmChannel(source, nowMicros);
       } else if (response.hasRetryTicket()) {
         answerTicket(source, response.getRetryTicket(), nowMicros);
@@ -201,6 +219,23 @@ final class RelayRegistration implements ChannelSearch.Owner {
       failureLogged = true;
       LOG.info("Not registered at relay {}, retrying: {}", relay, reason);
     }
+  }
+
+  private synchronized void removeListing(Listing listing) {
+    listings.remove(listing);
+    listingRevision++;
+  }
+
+  private Register.Builder createProof() {
+    return RegistrationProofs.createProof(context.identity(), relay, ticket, context.instance())
+        .toBuilder();
+  }
+
+  private void sendRegister(PacketChannel target, Register.Builder register) {
+    register
+        .addAllListings(listings.subList(0, Math.min(listings.size(), Listings.MAX_LISTING_COUNT)))
+        .setListingRevision(listingRevision);
+    target.sendPacket(Requests.createRequest().setRegister(register).build().toByteArray());
   }
 
   private void answerTicket(PacketChannel source, ByteString newTicket, long nowMicros)
@@ -282,7 +317,12 @@ final class RelayRegistration implements ChannelSearch.Owner {
   private void sendKeepalive(long nowMicros) {
     if (keepaliveMicros == Long.MAX_VALUE) {
       keepaliveMicros = nowMicros;
-      requireNonNull(channel).sendPacket(RelayPackets.createKeepalive());
+      if (listingRevision == confirmedListingRevision) {
+        requireNonNull(channel).sendPacket(RelayPackets.createKeepalive());
+      } else {
+        // With a signature, an eavesdropper could redeem the unused ticket on its own connection.
+        sendRegister(requireNonNull(channel), createProof().clearSignature());
+      }
     }
   }
 

@@ -3,17 +3,22 @@ package app.dunhollow.db.transport.relay;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.net.RelayDirectory;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.transport.packet.ChannelDialer;
 import app.dunhollow.db.transport.packet.PacketListener;
 import app.dunhollow.db.transport.path.DialPolicy;
+import com.google.protobuf.ByteString;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /** The relays at which one machine keeps itself registered. Thread-safe. */
-public final class RelayRegistrations {
+public final class RelayRegistrations implements RelayDirectory {
   private final RelayRegistration.Context context;
   private final Map<Address, RelayRegistration> registrations = new ConcurrentHashMap<>();
   private final Map<Address, Integer> requestCounts = new HashMap<>();
@@ -37,6 +42,28 @@ public final class RelayRegistrations {
       registration.restart();
     }
     return Cancellable.forAction(() -> removeRequest(relay));
+  }
+
+  @Override
+  public synchronized Cancellable addListing(Address relay, ByteString secret) {
+    if (closed) {
+      return () -> {};
+    }
+    Cancellable request = addRequest(relay);
+    Cancellable listing = requireNonNull(registrations.get(relay)).addListing(secret);
+    return () -> {
+      listing.cancel();
+      request.cancel();
+    };
+  }
+
+  @Override
+  public Cancellable findMachines(
+      Address relay, ByteString secret, Consumer<List<MachineId>> listener) {
+    RelayLookup lookup =
+        new RelayLookup(context.dialer(), context.policy(), relay, secret, listener);
+    lookup.start();
+    return lookup;
   }
 
   /** Applies a change of {@link DialPolicy#isForeground}. */

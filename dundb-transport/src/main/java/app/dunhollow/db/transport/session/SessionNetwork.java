@@ -7,6 +7,7 @@ import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.core.net.LocalPort;
 import app.dunhollow.db.core.net.PeerNetwork;
 import app.dunhollow.db.core.net.PeerStream;
+import app.dunhollow.db.core.net.RelayDirectory;
 import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Environment;
@@ -108,6 +109,11 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
   @Override
   public List<Address> getLocalAddresses() {
     return context.network().getLocalAddresses();
+  }
+
+  @Override
+  public RelayDirectory getRelayDirectory() {
+    return context.network().getRelayDirectory();
   }
 
   @Override

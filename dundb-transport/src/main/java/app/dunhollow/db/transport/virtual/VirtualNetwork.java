@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +30,7 @@ public final class VirtualNetwork {
   private final Map<MachineId, List<VirtualTransport>> machinesById = new HashMap<>();
   private final List<VirtualLink> links = new ArrayList<>();
   private final Set<Address> stoppedRelays = new HashSet<>();
+  private final Map<List<?>, List<VirtualDirectory.Listing>> listings = new HashMap<>();
   private long defaultDelayMillis = 50;
   private int initialWindowBytes;
   private long datagramLimit = Long.MAX_VALUE;
@@ -129,6 +131,15 @@ public final class VirtualNetwork {
 
   boolean isRelayRunning(Address address) {
     return !stoppedRelays.contains(address);
+  }
+
+  long getDefaultDelayMillis() {
+    return defaultDelayMillis;
+  }
+
+  /** Returns the modifiable listings under {@code secret} at {@code relay}. */
+  List<VirtualDirectory.Listing> getListings(Address relay, ByteString secret) {
+    return listings.computeIfAbsent(List.of(relay, secret), key -> new ArrayList<>());
   }
 
   VirtualScheduler getScheduler() {

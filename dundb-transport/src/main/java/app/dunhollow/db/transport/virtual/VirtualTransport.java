@@ -41,6 +41,7 @@ public final class VirtualTransport implements PacketNetwork {
   private final List<Address> addresses;
   private final List<Address> registrations = new ArrayList<>();
   private final Set<VirtualChannel> channels = new LinkedHashSet<>();
+  private final VirtualDirectory directory = new VirtualDirectory(this);
   private final Bottleneck uplink = new Bottleneck();
   private @Nullable PacketListener listener;
   private Executor eventExecutor = Runnable::run;
@@ -101,6 +102,11 @@ public final class VirtualTransport implements PacketNetwork {
   @Override
   public List<Address> getLocalAddresses() {
     return addresses;
+  }
+
+  @Override
+  public VirtualDirectory getRelayDirectory() {
+    return directory;
   }
 
   @Override

@@ -2,6 +2,7 @@ package app.dunhollow.db.transport.session;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.net.RelayDirectory;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.transport.packet.ChannelDialer;
 import app.dunhollow.db.transport.packet.PacketChannel;
@@ -59,6 +60,11 @@ final class InterceptedNetwork implements PacketNetwork {
   @Override
   public List<Address> getLocalAddresses() {
     return network.getLocalAddresses();
+  }
+
+  @Override
+  public RelayDirectory getRelayDirectory() {
+    return network.getRelayDirectory();
   }
 
   @Override
