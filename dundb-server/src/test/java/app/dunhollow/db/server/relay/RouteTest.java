@@ -77,6 +77,21 @@ class RouteTest extends NetworkFixture {
   }
 
   @Test
+  void proxyThatDropsEarlyDataCostsOneRoundTrip() throws Exception {
+    TestProxy proxy = startProxy(TestProxy::negotiateHttpConnect);
+    proxy.renamedHeader = "Dundb-Early-Data";
+    proxy.maxFlightCount = 4;
+
+    RecordingStream outgoing =
+        startMachine(options -> options.proxy(proxy.getHttpUri()))
+            .dial(target, publishAddress("ws"));
+    target.takeStream().sendText("response");
+
+    assertThat(outgoing.takeText()).isEqualTo("response");
+    assertThat(proxy.tunnels.get(0).getFlightCount()).isEqualTo(4);
+  }
+
+  @Test
   void refusesADialForAnotherKey() throws Exception {
     RecordingStream outgoing =
         startMachine().dial(startMachine(), target.transport.getListenAddress());

@@ -57,6 +57,9 @@ public final class TestProxy implements AutoCloseable {
   /** A tunnel discards what its client sends after this many flights. */
   volatile int maxFlightCount = Integer.MAX_VALUE;
 
+  /** An HTTP header that does not reach the other end under its name. */
+  volatile String renamedHeader;
+
   private volatile long downstreamLimitBytes = Long.MAX_VALUE;
 
   public TestProxy(ServerSocketFactory factory, Negotiation negotiation) throws IOException {
@@ -162,6 +165,13 @@ public final class TestProxy implements AutoCloseable {
           continue;
         }
         tunnel.recordBytes(upstream);
+        if (renamedHeader != null) {
+          int index =
+              new String(buffer, 0, length, StandardCharsets.ISO_8859_1).indexOf(renamedHeader);
+          if (index >= 0) {
+            buffer[index] = 'X';
+          }
+        }
         if (!upstream) {
           tunnel.downstreamPermit.acquire();
           tunnel.downstreamPermit.release();

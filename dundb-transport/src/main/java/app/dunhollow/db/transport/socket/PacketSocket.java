@@ -58,6 +58,7 @@ final class PacketSocket implements PacketChannel {
   // Confined to the event loop.
   private @Nullable Channel channel;
   private @Nullable String closeReason;
+  private int earlyPacketCount;
 
   /** The queued packets count against {@code sendBudget}. */
   PacketSocket(
@@ -118,8 +119,18 @@ final class PacketSocket implements PacketChannel {
         break;
       }
       encodePacket(packet, buffer);
+      earlyPacketCount++;
     }
     return ByteBufUtil.getBytes(buffer);
+  }
+
+  /** Removes the packets that {@link #openEarly} has copied. Runs on the event loop. */
+  void discardEarlyPackets() {
+    for (; earlyPacketCount > 0 && closeReason == null; earlyPacketCount--) {
+      int costBytes = queuedPackets.remove().length + PACKET_OVERHEAD_BYTES;
+      account.releaseBytes(costBytes);
+      unsentBytes.addAndGet(-costBytes);
+    }
   }
 
   /** Runs on the event loop. */

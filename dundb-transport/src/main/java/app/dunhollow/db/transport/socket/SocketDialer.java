@@ -130,6 +130,7 @@ public final class SocketDialer implements ChannelDialer {
           channel.pipeline(),
           target.uri(),
           () -> socket.openEarly(WebSocketCodec.MAX_EARLY_DATA_BYTES),
+          socket::discardEarlyPackets,
           () -> EventLoops.submitTask(loop, socket::resumeWriting));
     }
     socket.attachChannel(channel);

@@ -34,7 +34,7 @@ final class WebSocketCodec extends MessageToMessageCodec<WebSocketFrame, ByteBuf
   static final int MAX_EARLY_DATA_BYTES = 4 * 1024;
 
   /** RFC 6455, section 4.1, forbids frames before the response to the upgrade. */
-  private static final String EARLY_DATA_HEADER = "Dundb-Early-Data";
+  static final String EARLY_DATA_HEADER = "Dundb-Early-Data";
 
   private static final int MAX_FRAME_BYTES = 2 * PacketChannel.MAX_PACKET_BYTES;
 
@@ -52,10 +52,15 @@ final class WebSocketCodec extends MessageToMessageCodec<WebSocketFrame, ByteBuf
    * Appends the handlers of a client.
    *
    * @param getEarlyData returns at most {@link #MAX_EARLY_DATA_BYTES} for the upgrade request
+   * @param onEarlyDataAccepted runs before {@code onUpgraded} if the server has received those
    * @param onUpgraded runs once bytes may be written
    */
   static void addClientHandlers(
-      ChannelPipeline pipeline, URI uri, Supplier<byte[]> getEarlyData, Runnable onUpgraded) {
+      ChannelPipeline pipeline,
+      URI uri,
+      Supplier<byte[]> getEarlyData,
+      Runnable onEarlyDataAccepted,
+      Runnable onUpgraded) {
     HttpHeaders headers = new DefaultHttpHeaders();
     WebSocketClientProtocolConfig config =
         WebSocketClientProtocolConfig.newBuilder()
@@ -71,6 +76,7 @@ final class WebSocketCodec extends MessageToMessageCodec<WebSocketFrame, ByteBuf
                     EARLY_DATA_HEADER, Base64.getEncoder().encodeToString(getEarlyData.get()))),
         new HttpClientCodec(),
         new HttpObjectAggregator(MAX_HTTP_BODY_BYTES),
+        new EarlyDataConfirmation(onEarlyDataAccepted),
         new PingFilter(),
         new WebSocketClientProtocolHandler(config),
         new WebSocketCodec(onUpgraded));
@@ -87,7 +93,8 @@ final class WebSocketCodec extends MessageToMessageCodec<WebSocketFrame, ByteBuf
     pipeline
         .addAfter(precedingName, "http", new HttpServerCodec())
         .addAfter("http", "aggregator", new HttpObjectAggregator(MAX_HTTP_BODY_BYTES))
-        .addAfter("aggregator", "pings", new PingFilter())
+        .addAfter("aggregator", "early-data", new EarlyDataConfirmation(() -> {}))
+        .addAfter("early-data", "pings", new PingFilter())
         .addAfter("pings", "upgrade", new WebSocketServerProtocolHandler(config))
         .addAfter("upgrade", "bytes", new WebSocketCodec(() -> {}));
   }
