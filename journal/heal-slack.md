@@ -32,6 +32,7 @@ Each trace was followed along the path of the last write. Of the first 38 late h
 | The sum of all acknowledged bytes bounds the uplink from below, and so limits the divisor of the rates | Six transfers of 600 KB: 9.0 s instead of 19.9 s; on one shared link 33.5 s as before | `SharedUplinkTest` |
 | A measured rate lasts 32 round trips, if that exceeds 10 s. Each new train overflowed a short queue. | 60 KB at 1 Mbit/s: 1.4 s instead of 3.1 s | `RateLifetimeTest` |
 | A device bridges split hosts without a further delay if the other host answers its first attempt | 300 KB: 7.7 s instead of 11.3 s | `FailoverTest` |
+| Either end bridges two trees in the end. A device ranked a host that it did not know last, so each end waited for the other. | That heal never ended | `FailoverTest` |
 | A session that was never confirmed does not become a source | 1.8 s instead of 4.8 s | `FailoverTest` |
 | A passive session does not repeat its active sibling | Half the bytes | `FailoverTest` |
 | An active session may repeat 2 MB, divided by the number of tips, rather than wait | Not measured by itself | |

@@ -161,6 +161,22 @@ class FailoverTest {
     group.assertConvergence(8_500, List.of(group.founder, member));
   }
 
+  @Test
+  void deviceBridgesToTheTreeOfAHostThatItDoesNotKnow() {
+    TestGroup group = new TestGroup(1, 50);
+    TestMachine member = group.addMember();
+    group.founder.powerOff();
+    List<TestMachine> newHosts = group.replaceHosts(1, 1);
+    group.waitUntilQuiet();
+    member.writeRows("row", 30, 10_000);
+    group.partition(List.of(group.founder), group.hosts);
+    group.partition(List.of(group.founder), newHosts);
+
+    group.founder.start();
+
+    group.assertConvergence(5_000, List.of(group.founder, member));
+  }
+
   private static void exchangeData(TestGroup group) {
     group.founder.writeRow("earlier row");
     group.scheduler.advanceTime(10_000);

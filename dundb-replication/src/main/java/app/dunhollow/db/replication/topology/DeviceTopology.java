@@ -49,6 +49,9 @@ public final class DeviceTopology {
   /** Hosts must also reconnect to each other, and announce that. */
   private static final long HOST_BRIDGE_DELAY_MILLIS = 2_200;
 
+  /** The activation by the other end arrives within this time. */
+  private static final long PEER_BRIDGE_TIMEOUT_MILLIS = 3_000;
+
   private final ReplicaState state;
   private final EventLoop loop;
   private final SessionTable sessions;
@@ -157,9 +160,7 @@ public final class DeviceTopology {
             .getExchange()
             .setRoute(
                 sessions.createRoute(
-                    true,
-                    session.getRoute().getActive()
-                        || (opensBridge(session) && loop.isDue(deadlineMillis))));
+                    true, session.getRoute().getActive() || isBridgeDue(session, deadlineMillis)));
       } else {
         bridgeDeadlines.remove(session);
         Route route =
@@ -279,9 +280,16 @@ public final class DeviceTopology {
     return (firstAttempt ? searchStartMillis : nowMillis) + HOST_BRIDGE_DELAY_MILLIS;
   }
 
-  /** The end in the worse tree decides, because only it knows whether it is about to switch. */
-  private boolean opensBridge(Session session) {
-    return session.isPeerHost() || outranks(session.getPeerHub(), getHub());
+  /**
+   * The end in the worse tree decides, because only it knows whether it is about to switch. Two
+   * ends with different control records can each rank their own tree better, so neither waits
+   * forever.
+   */
+  private boolean isBridgeDue(Session session, long deadlineMillis) {
+    PeerInstance peerHub = session.getPeerHub();
+    return session.isPeerHost() || !state.isTrusted(peerHub.id()) || outranks(peerHub, getHub())
+        ? loop.isDue(deadlineMillis)
+        : !session.isActive() && loop.isDue(deadlineMillis + PEER_BRIDGE_TIMEOUT_MILLIS);
   }
 
   /** Returns the peers to connect to, best first. An app open normally dials only one host. */
