@@ -80,4 +80,4 @@ datagrams a second hands them to the other loops by their source.
 | Handing over only a backlog (1c1c5e1b) | 23-26; 66-70 | 4.5-4.8 | 19-22; 72, 64, 244 | 3.1-3.5 |
 
 Handing over only a backlog left the reading thread at 73-81% of a core. That commit also gave each loop of the load generator 32 new sockets in a row.
-Together they raised the median reconnect at 40% of this load from 6 to 16 ms.
+Together they raised the median reconnect at 40% of this load from 6 to 16 ms. The rule by rate (fbbbeb23) replaced both, and has not been measured.
