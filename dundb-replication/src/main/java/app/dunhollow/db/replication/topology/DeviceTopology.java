@@ -287,7 +287,7 @@ public final class DeviceTopology {
    */
   private boolean isBridgeDue(Session session, long deadlineMillis) {
     PeerInstance peerHub = session.getPeerHub();
-    return session.isPeerHost() || !state.isTrusted(peerHub.id()) || outranks(peerHub, getHub())
+    return (session.isPeerHost() || !state.isTrusted(peerHub.id()) || outranks(peerHub, getHub()))
         ? loop.isDue(deadlineMillis)
         : !session.isActive() && loop.isDue(deadlineMillis + PEER_BRIDGE_TIMEOUT_MILLIS);
   }
