@@ -42,6 +42,20 @@ Each trace was followed along the path of the last write. Of the first 38 late h
 Three rules only covered slow TCP reconnects. The 1 s delay before a switch of upstream is gone. The 5.5 s wait for an upstream
 that others reach is now one attempt of 2.5 s. The bridge delay is 1.1 s instead of 2.2 s, except below a host.
 
+## Results
+
+These are late heals per run. The simulator gained large commits and other features in between, which also made heals harder.
+
+| Build | Any seed | Seeds with 900 ms on every link |
+| --- | --- | --- |
+| Before (ba751ef0) | 31 of 24,000 | |
+| With the uplink's bound, the rebuild's backoff and the idle search (22c5d19f) | 30 of 30,000 | |
+| With stalls and the TCP race | | 40 of about 15,000 |
+| With padding and the redial of stalled peers; now with large commits | | 28 of 12,456 |
+| With the shorter wait for an upstream, longer-lived rates and fixes of the TCP paths (18995408) | 6 of 13,000 | 13 of 12,515 |
+
+The two rules for bridges came later, and were measured only by their tests.
+
 ## What failed
 
 - **Suspecting sooner** (reasoned). After a NAT rebinding the initiator hears nothing for a round trip, so any shorter
@@ -67,3 +81,7 @@ that others reach is now one attempt of 2.5 s. The bridge delay is 1.1 s instead
 No single cause dominates. The budget counts a backlog once, but each hop stores a large commit or a snapshot before it
 forwards it, and a snapshot can be much larger than the writes that the receiver lacks. On 1 Mbit/s links that alone can take the
 whole slack. Over TCP at 900 ms, a stall, a dial and four hops leave none either, and one loss or proof is then too much.
+
+- A restarted host first waits 4 s for each other host that it cannot reach. That wait protects against stale answers, and was left alone.
+- The bound of the uplink is only what the device has recently sent. A root with 14 transfers on separate 1 Mbit/s links can
+  therefore still send 16 KB/s on each (seed 1001806, 25 s against a budget of 18 s).
