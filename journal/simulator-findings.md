@@ -253,6 +253,19 @@ A reviewer who wrote none of them read each change to an existing test or check 
 | `SnapshotInstallationTest` cuts off the founder | The stalled joiner now fails over within 1 s. | As strict: the same rows must be installed during the stall. |
 | `LostRecordTest` corrupts an item outside the cache | A cached item is never read from the disk. | As strict: the same assertions. |
 
+With invitations that never require a snapshot, 4 of seeds 1-12 now fail `NO_DELETED_VALUES`.
+
+## Late safety failures
+
+| Seeds | Cause | Outcome |
+| --- | --- | --- |
+| 1110632 | A reader's rows were the last copy of a corrupt commit. It compared digests at a frontier without that commit, and reported `TABLES_DIVERGED`. | It compares none while its tables hold a detached item. |
+| 1018870, 1107158 | A stale peer had sent excluded commits. A replay with a corrupt snapshot applied them without their tombstones. | They wait for the snapshot. |
+| 1033724 | One of two clones refused a commit that the other held. A reader discarded and fetched it forever. | A clone counts as another peer. |
+| 1110600 | A host stored an unconfirmed key link without a session, and so did not pass it on. | It syncs with the other hosts. |
+| 1107389 | The deletions that an invitation requires were destroyed. No machine can tell that from a holder that is offline. | Open: sending the commits would deliver the deleted values in that other case. |
+| 1009264 | A concurrent fleet change added hosts, which `ErasureRules` does not count. Counting them only moved the failure to the end of the retention period. | Open; the check is unchanged. |
+
 ## Planted faults
 
 Seeds 1-100 with each patch of `dundb-rig/planted-faults/`, shortly before commit fda1110.

@@ -410,6 +410,29 @@ class DeletedValuesTest {
     assertThat(joiner.disk.receivedRows).noneMatch(row -> row.startsWith("secret"));
   }
 
+  @Test
+  void replayWithoutTheSnapshotShowsNoCommitThatAStaleHostHasSent() {
+    TestGroup group = new TestGroup(1, 50);
+    group.founder.writeRow("secret");
+    group.waitUntilQuiet();
+    group.hosts.get(0).powerOff();
+    group.founder.writeRow(TestDisk.DELETE_PREFIX + "secret");
+    TestMachine joiner = group.startJoin(group.founder.createInvitation());
+    group.assertWithin(30_000, joiner::isWritable);
+    group.founder.powerOff();
+    group.hosts.get(0).start();
+    group.assertWithin(30_000, () -> joiner.disk.receivedRows.contains("secret"));
+    Machine machine = joiner.replica.getMachine();
+    joiner.replica.flush();
+    joiner.powerOff();
+
+    joiner.disk.corruptRecord(RecordType.CHUNK.createKey(1, 1));
+    joiner.disk.clear();
+    new TableRebuild(machine, group.groupId, joiner.disk, joiner.disk).rebuildTables(true);
+
+    assertThat(joiner.disk.getRows()).doesNotContain("secret");
+  }
+
   /** Returns a disk of {@code member} from before its removal and a deletion. */
   private static TestDisk backUpAndInviteAgain(TestGroup group, TestMachine member) {
     TestDisk backup = member.disk.copy();

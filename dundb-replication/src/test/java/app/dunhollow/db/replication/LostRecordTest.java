@@ -170,6 +170,34 @@ class LostRecordTest {
   }
 
   @Test
+  void readerWhoseRowsAreTheLastCopyOfACommitReportsNoDivergence() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine reader = group.addMember();
+    group.founder.changeRole(reader, Role.READER);
+    group.waitUntilQuiet();
+    TestDisk backup = group.founder.disk.copy();
+    group.founder.writeRow("corrupt");
+    group.waitUntilQuiet();
+    ByteString key = findLastItemKey(reader);
+    group.founder.createInvitation();
+    group.waitUntilQuiet();
+    restartWithCorruptRecord(reader, key);
+    group.founder.restartWith(backup);
+    group.waitUntilQuiet();
+
+    group.founder.writeRows("large", 1, 400_000);
+
+    assertThat(
+            group.scheduler.runUntil(
+                () ->
+                    String.valueOf(reader.getStatus().lastError())
+                        .contains(ReplicaError.TABLES_DIVERGED),
+                40_000))
+        .isFalse();
+    assertThat(reader.disk.getRows()).contains("corrupt").containsAll(group.founder.disk.getRows());
+  }
+
+  @Test
   void substitutedSnapshotIsReplacedIfItBecomesCorruptToo() {
     TestGroup group = new TestGroup(0, 50);
     List<TestMachine> members = group.addMembers(3);

@@ -195,6 +195,7 @@ public final class IncomingHandshake implements ChannelHandler {
     if (proof.getMembership().isRemoved(channel.getPeer()) && !voidAdmissionReported) {
       voidAdmissionReported = true;
       copyUnconfirmedLink(proof.getMembership());
+      sessions.recordDeviceUse();
       channel.sendMessage(
           SyncMessage.newBuilder()
               .setProofRequest(

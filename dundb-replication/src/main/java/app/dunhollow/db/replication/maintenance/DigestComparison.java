@@ -171,8 +171,10 @@ public final class DigestComparison {
 
   private void startComparison(Pending due) {
     LogApplier applier = requireNonNull(state.getApplier());
-    SnapshotSource source =
-        applier.getLaterFormats().countSkippedCommits() > 0 ? null : applier.openSnapshot();
+    boolean matchesFrontier =
+        applier.getLaterFormats().countSkippedCommits() == 0
+            && !state.getDetachedItems().hasItemInTables();
+    SnapshotSource source = matchesFrontier ? applier.openSnapshot() : null;
     if (source == null) {
       return;
     }

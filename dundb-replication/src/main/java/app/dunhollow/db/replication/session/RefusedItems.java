@@ -68,7 +68,7 @@ public final class RefusedItems {
   }
 
   /** Runs after each commit, and so after the end of any other session. */
-  public void update() {
+  public void update(PeerInstance peerInstance) {
     Membership membership = state.getMembership();
     if (firstItems.isEmpty()
         || membership.getRole(state.getSelf()) != Role.READER
@@ -80,7 +80,7 @@ public final class RefusedItems {
         (author, item) -> {
           if (!membership.isTrustedForwarder(author)
               && !state.getMachine().hasKey(author)
-              && !isHeldByVouchingPeer(item)) {
+              && !isHeldByVouchingPeer(item, peerInstance)) {
             firstPositions.put(author, item.getPosition().getPosition());
           }
         });
@@ -89,11 +89,12 @@ public final class RefusedItems {
     }
   }
 
-  private boolean isHeldByVouchingPeer(LogItem item) {
+  /** A clone of the refusing peer counts, because it would send {@code item} again. */
+  private boolean isHeldByVouchingPeer(LogItem item, PeerInstance refusingPeer) {
     return sessions.stream()
         .anyMatch(
             session ->
-                !session.getPeer().equals(peer)
+                !session.getPeerInstance().equals(refusingPeer)
                     && state.getMembership().isTrustedForwarder(session.getPeer())
                     && session.getSender().isHeldByPeer(item));
   }

@@ -322,7 +322,7 @@ public final class Session implements ChannelHandler {
 
       sender.sendPositions();
       filter.reviewRefusals(isCaughtUp(), receiver.getPeerPosition());
-      refusedItems.update();
+      refusedItems.update(getPeerInstance());
     } else if (provedPosition > 0 && sendPolicy.hasPeerSummary()) {
       sender.sendItems(provedPosition, 0);
     }

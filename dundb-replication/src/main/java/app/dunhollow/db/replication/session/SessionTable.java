@@ -98,6 +98,11 @@ public final class SessionTable extends AbstractCollection<Session> {
     return usedByDevice;
   }
 
+  /** Call when a device has added an entry without a session. */
+  public void recordDeviceUse() {
+    usedByDevice = true;
+  }
+
   public void resetDeviceUse() {
     usedByDevice = sessions.stream().anyMatch(this::isWithDevice);
   }

@@ -51,6 +51,7 @@ public final class DetachedItems {
   /** Those that may never return to the log, and count as replicated with their placeholder. */
   private final Set<EntryId> salvagedIds = new HashSet<>();
 
+  private boolean hasItemInTables;
   private long scannedMembershipVersion = -1;
   private long truncationPosition;
   private long reattachedOwnPosition;
@@ -85,6 +86,11 @@ public final class DetachedItems {
   /** Returns whether the latest {@link #reattachItems} found commits that peers must send. */
   boolean hasGap() {
     return !gaps.isEmpty();
+  }
+
+  /** Returns whether the tables hold an item that the latest scan left outside the log. */
+  public boolean hasItemInTables() {
+    return hasItemInTables;
   }
 
   /** Returns whether {@link #truncateLog} was requested, or the log holds an invalid snapshot. */
@@ -156,6 +162,7 @@ public final class DetachedItems {
     boolean writer = hasTables() && state.getMembership().isWriter(self);
     remainingIds.clear();
     salvagedIds.clear();
+    hasItemInTables = false;
     long stepBytes = 0;
     for (long number = state.getGate().getLastDetachedNumber();
         number > 0 && (gaps.isEmpty() || state.getApplier() != null);
@@ -174,6 +181,7 @@ public final class DetachedItems {
       }
       List<EntryId> ids = EntryId.fromMessages(item.getIdsList());
       remainingIds.addAll(ids);
+      hasItemInTables |= item.getInTables();
       if (item.getSalvaged()) {
         salvagedIds.addAll(ids);
       }

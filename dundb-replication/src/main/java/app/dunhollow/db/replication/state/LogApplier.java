@@ -11,6 +11,7 @@ import app.dunhollow.db.replication.keys.KeyRing;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.objects.CommitParts;
 import app.dunhollow.db.replication.proto.DeletionState;
 import app.dunhollow.db.replication.proto.LogItem;
@@ -30,6 +31,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +72,7 @@ public final class LogApplier {
   private Predicate<MachineId> isRemoved = author -> false;
 
   private boolean hasUnknownControlRecord;
+  private Supplier<@Nullable InvitationRecord> findOwnInvitation = () -> null;
 
   /** The least commit count for which an unapplied commit waits, if any does. */
   private @Nullable BigInteger awaitedCommitCount;
@@ -172,6 +175,7 @@ public final class LogApplier {
   void applyControlRecords(Membership membership, KeyRing keyRing) {
     hasUnknownControlRecord = membership.hasUnknownRecord();
     isRemoved = membership::isRemoved;
+    findOwnInvitation = () -> membership.findInvitationOf(self);
     // The records that authorize the drops of a snapshot enter the log only together with it.
     if (snapshots.getPartlyInstalled() == null) {
       drops.readRecords(membership, keyRing);
@@ -219,12 +223,22 @@ public final class LogApplier {
   void applyCommit(Entry entry, long position, KeyRing keyRing) {
     if (position > laterFormats.getBlockingPosition()) {
       deferItem(position, UPGRADE_MARKER);
-    } else if (invalidSnapshotPosition != 0 && position > invalidSnapshotPosition) {
-      // It may depend on that snapshot, with which it is about to be detached.
+    } else if ((invalidSnapshotPosition != 0 && position > invalidSnapshotPosition)
+        || mayLackDeletion(entry)) {
+      // It may depend on that snapshot, with which it will be applied or detached.
       deferItem(position, ByteString.EMPTY);
     } else {
       mergeCommit(entry, position, keyRing);
     }
+  }
+
+  /** Returns whether an unreadable snapshot may hold the deletion of a value in {@code entry}. */
+  private boolean mayLackDeletion(Entry entry) {
+    InvitationRecord invitation = unreadablePositions.isEmpty() ? null : findOwnInvitation.get();
+    return invitation != null
+        && invitation.getRequiresSnapshot()
+        && SnapshotRequirement.excludesEntry(
+            invitation, entry.getId().chain(), entry.getId().sequence());
   }
 
   private void mergeCommit(Entry entry, long position, KeyRing keyRing) {

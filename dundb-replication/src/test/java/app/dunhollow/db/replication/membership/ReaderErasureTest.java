@@ -39,6 +39,29 @@ class ReaderErasureTest {
   }
 
   @Test
+  void readerKeepsACommitThatOnlyOneOfTwoClonesRefuses() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine removed = group.addMember();
+    TestMachine reader = group.addMember();
+    group.founder.changeRole(reader, Role.READER);
+    group.waitUntilQuiet();
+    TestMachine clone = group.startClone(group.founder);
+    group.network.isolateMachine(clone.transport);
+    clone.removeDevice(removed);
+    removed.writeRow("late");
+    group.waitUntilQuiet();
+    removed.powerOff();
+
+    group.network.healLinks(clone.transport, reader.transport);
+    group.waitUntilQuiet();
+
+    int commitCount = reader.disk.commitCount;
+    assertThat(group.scheduler.runUntil(() -> !reader.disk.getRows().contains("late"), 10_000))
+        .isFalse();
+    assertThat(reader.disk.commitCount).isEqualTo(commitCount);
+  }
+
+  @Test
   void readerErasesNoCommitThatOnlyItHasConfirmed() {
     TestGroup group = new TestGroup(0, 50);
     TestMachine removed = group.addMember();

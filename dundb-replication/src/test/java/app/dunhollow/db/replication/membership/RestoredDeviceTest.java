@@ -107,6 +107,24 @@ class RestoredDeviceTest {
   }
 
   @Test
+  void hostForwardsAnUnconfirmedLinkThatOnlyItHasReceived() {
+    createGroup(3, Role.WRITER);
+    group.founder.removeDevice(lost);
+    group.waitUntilQuiet();
+    group.founder.powerOff();
+    group.waitUntilQuiet();
+
+    TestMachine restored = group.startRestored(lost, backup);
+    group.partition(List.of(restored, restored.restoredKey), group.hosts.subList(0, 2));
+    group.waitUntilQuiet();
+
+    assertThat(group.hosts)
+        .allMatch(
+            host ->
+                new KeyLinks(host.replica.getMembership()).isUnconfirmed(restored.replica.getId()));
+  }
+
+  @Test
   void adminDismissesAnUnconfirmedLinkThatAJuniorCannotConfirm() {
     createGroup(3, Role.ADMIN);
     TestMachine junior = group.addMember(group.founder, Role.ADMIN);
