@@ -30,6 +30,9 @@ public final class LocalIntroductions {
   private static final long EXPIRY_MILLIS = LocalSharing.DURATION_MILLIS / 2;
   private static final int MAX_OFFER_COUNT = 32;
 
+/** So many timeouts in a row show isolation, and not merely busy peers. */
+private static final int MAX_REACHABILITY = 8;
+
   private record Offer(
       Channel channel, Endpoint endpoint, ByteString snapshotId, long expiryMillis) {}
 
@@ -38,8 +41,8 @@ public final class LocalIntroductions {
     int joinCount;
     long expiryMillis;
 
-    /** Whether the latest joiner that reported has reached a peer. */
-    boolean reachable;
+    /** The reports of a reached peer minus the others, within limits. */
+int reachability;
   }
 
   private final EventLoop loop;
@@ -62,7 +65,7 @@ public final class LocalIntroductions {
       return;
     }
     if (report.hasReachedPeer()) {
-      network.reachable = report.getReachedPeer();
+      network.reachability = Math.max(0, Math.min(MAX_REACHABILITY, network.reachability + (report.getReachedPeer() ? 1 : -1)));
     }
     if (report.getAddressesCount() > 0) {
       Endpoint endpoint =
@@ -103,7 +106,7 @@ public final class LocalIntroductions {
             .addAllPeers(
                 EndpointMessages.toMessages(
                     peers.subList(0, Math.min(peers.size(), LocalSources.MAX_PEER_COUNT))))
-            .setReachable(network.reachable && !peers.isEmpty()));
+            .setReachable(network.reachability > 0 && !peers.isEmpty()));
   }
 
   private LocalNetwork recordJoin(Object key) {

@@ -23,12 +23,17 @@ final class AddressQueue {
   private static final long MIN_WAIT_MICROS = 10_000;
   private static final long SAMPLE_MICROS = 500_000;
   private static final double MAX_LOSS_RATE = 0.06;
-  private static final double GROWTH_FACTOR = 1.02;
+  
+/** Multiplied by the samples since the last loss, so that an outage is soon made up for. */
+private static final double GROWTH_PER_SAMPLE = 0.02;
+
 
   /** Below 1, because the losses of one overload appear in more than one sample. */
   private static final double DECREASE_PER_LOSS = 0.6;
 
-  private static final double MIN_BYTES_PER_SECOND = 1e6 / 8;
+  
+/** Loss may have other causes, so a slower link is left to each session's congestion control. */
+private static final double MIN_BYTES_PER_SECOND = 30e6 / 8;
 
   /** The backlog of one session. */
   final class Transfer {
@@ -86,6 +91,7 @@ final class AddressQueue {
   private double creditBytes;
   private long creditMicros;
   private boolean limited;
+private int growthCount;
   private long sampleStartMicros;
   private long deliveredBytes;
   private long lostBytes;
@@ -117,13 +123,14 @@ final class AddressQueue {
       return;
     }
     if (lostBytes > MAX_LOSS_RATE * (deliveredBytes + lostBytes) && queue.size() > 1) {
-      double lossRate = (double) lostBytes / (deliveredBytes + lostBytes);
+      growthCount = 0;
+double lossRate = (double) lostBytes / (deliveredBytes + lostBytes);
       bytesPerSecond =
           Math.max(
               MIN_BYTES_PER_SECOND,
               bytesPerSecond * (1 - DECREASE_PER_LOSS * (lossRate - MAX_LOSS_RATE / 2)));
     } else if (limited) {
-      bytesPerSecond *= GROWTH_FACTOR;
+      bytesPerSecond *= 1 + GROWTH_PER_SAMPLE * ++growthCount;
     }
 
     limited = false;
