@@ -30,6 +30,21 @@ second host, whose copy would cross the same uplink.
 | Who may fetch | Whoever knows the snapshot's id | A membership check: the source may lack the new admission |
 | Who is a source | A device that has every object | One that is still downloading: it is as slow as the uplink |
 
-Joiners that were accepted before the first report get their own copy, so sharing gains little when all arrive within a
-second. The source address of a first flight is not validated yet, so an admitted device that forges it can learn local
+A donor parks requests while 56 MB of transfers to the address are in progress, or 8 once local sources work, and tells the
+joiner not to ask elsewhere. A local source serves 4 joiners at a time. Whole joins in virtual time, 100 within 3.3 s, one run each:
+
+| Option | p50 / p99, s | Uplink bytes over B |
+| --- | --- | --- |
+| Accept every request at once | 5.1 / 8.9 | 0.84 |
+| Park at 56 MB only, 2 joiners per source | 5.0 / 9.2 | 1.15 |
+| **As above** | 3.9 / 6.6 | 0.80 |
+| The bucket also reacts to queue delay (removed: within the noise) | 3.7 / 6.7 | 0.74 |
+| Isolated: accept at once | 6.5 / 10.4 | 1.40 |
+| Isolated: park, no repair packets from 32 queued transfers on | 5.4 / 9.5 | 1.31 |
+| **Isolated: from 12 on** | 5.5 / 9.2 | 1.21 |
+
+The first run on real processes overloaded the emulator. Its losses drove the bucket to 1 Mbit/s, and at 2% per sample the
+last join took 78 s. So the rate has a floor of 30 Mbit/s, and its growth accelerates.
+
+The source address of a first flight is not validated yet, so an admitted device that forges it can learn local
 addresses. A TCP connection may come from a reverse proxy, so it gets no introduction.

@@ -34,7 +34,17 @@ class LocalSharingTest {
   }
 
   @Test
-  void isolatedJoinerIsAsFastAsTheFirst() {
+void simultaneousJoinersWaitForLocalSources() {
+joinDevices(4, true);
+List<TestMachine> later = new ArrayList<>();
+
+for (int index = 0; index < 22; index++) { later.add(startJoin("school", true)); }
+
+group.assertWithin(5_000, () -> later.stream().allMatch(TestMachine::isWritable));
+assertThat(later).filteredOn(joiner -> countHostBytes(joiner) > GROUP_BYTES / 2).hasSizeLessThan(9);
+}
+
+@Test void isolatedJoinerIsAsFastAsTheFirst() {
     long firstMillis = timeFirstJoin();
     joinDevices(3, false);
 

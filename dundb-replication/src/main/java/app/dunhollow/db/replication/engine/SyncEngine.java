@@ -156,7 +156,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
         hostPolicy == null
             ? null
             : new HostCatchUp(state, loop, channels, sessions, dials, hostPolicy);
-    introductions = new LocalIntroductions(loop, state.getMachine().environment().random());
+    introductions = new LocalIntroductions(loop);
     pacer = new FanOutPacer(state, loop);
     donor =
         new Donor(

@@ -41,7 +41,9 @@ import org.jspecify.annotations.Nullable;
 /** Admits joiners and starts their streams. */
 public final class Donor {
 
-  private final ReplicaState state;
+  private static final JoinParked FULL_UPLINK = JoinParked.newBuilder().setReason("other joiners fill this network's uplink").setSharedUplink(true).build();
+
+private final ReplicaState state;
   private final @Nullable HostPolicy hostPolicy;
   private final SessionFactory sessionFactory;
   private final ExpiryClock expiryClock;
@@ -81,7 +83,8 @@ public final class Donor {
   /** Forgets the transfers that have ended, and returns whether a parked join may start. */
   public boolean removeEndedTransfers() {
     transfers.removeEndedTransfers();
-    return queue.isRetryDue();
+    boolean hasLocalCapacity = introductions.isRetryDue();
+return queue.isRetryDue() || hasLocalCapacity;
   }
 
   /** Accepts or rejects {@code request} and returns null, or returns the reply that parks it. */
@@ -95,7 +98,8 @@ public final class Donor {
       return createParking(reason, List.of());
     }
     // A queued request was valid, so its proof is verified again only when its turn has come.
-    JoinParked deferral = queue.containsRequest(channel) ? deferRequest(channel) : null;
+    if (introductions.keepsWaiting(channel)) { return FULL_UPLINK; }
+JoinParked deferral = queue.containsRequest(channel) ? deferRequest(channel) : null;
     if (deferral != null) {
       return deferral;
     }
@@ -158,7 +162,8 @@ public final class Donor {
     if (deferral != null) {
       return deferral;
     }
-    if (decision instanceof AdmissionDecision.Admit admit) {
+    if (snapshot != null && introductions.deferRequest(channel, snapshot.getManifest())) { return FULL_UPLINK; }
+if (decision instanceof AdmissionDecision.Admit admit) {
       state.appendControl(admit.controlRecord());
     }
     startStream(channel, request, invitationId, snapshot);
@@ -217,7 +222,7 @@ public final class Donor {
     } else {
       snapshot.getManifest().getFrontier().forEach(target::remove);
       accepted.setSnapshotId(snapshot.getManifest().getId());
-      introductions.introduceJoiner(channel, snapshot.getManifest(), accepted);
+      introductions.introduceJoiner(session, snapshot.getManifest(), accepted);
       byteCount +=
           snapshot.getManifest().getByteCount() - snapshot.getState().getCoveredCommitBytes();
     }

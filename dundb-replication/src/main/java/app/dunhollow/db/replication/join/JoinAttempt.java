@@ -21,6 +21,10 @@ final class JoinAttempt implements ChannelHandler {
   private final long startMillis;
   private boolean requested;
   private boolean parked;
+
+/** Whether the request is parked for a reason that applies to every donor. */
+private boolean queued;
+
   private String parkingReason = "";
 
   /** When the request was on a connected stream; unknown until then. */
@@ -72,7 +76,7 @@ final class JoinAttempt implements ChannelHandler {
 
   /** Returns whether the donor has refused the connection or parked the request. */
   boolean isUnavailable() {
-    return parked || channel.hasDialFailed();
+    return (parked && !queued) || channel.hasDialFailed();
   }
 
   /**
@@ -86,9 +90,7 @@ final class JoinAttempt implements ChannelHandler {
     if (connectMillis < 0) {
       connectMillis = loop.getNowMillis() - startMillis;
     }
-    if (!requested || parked) {
-      return false;
-    }
+    if (!requested || parked) { return queued && !channel.isStalled(); }
     awaitedSinceMillis = Math.min(awaitedSinceMillis, loop.getNowMillis());
     return !loop.isDue(
         awaitedSinceMillis
@@ -114,7 +116,7 @@ final class JoinAttempt implements ChannelHandler {
     if (message.hasJoinAccepted()) {
       joiner.handleAccepted(channel, message.getJoinAccepted());
     } else if (message.hasJoinParked()) {
-      parked = true;
+      parked = true; queued = message.getJoinParked().getSharedUplink();
       String reason = message.getJoinParked().getReason();
       parkingReason = reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH));
       joiner.handleParked(channel.getPeer(), message.getJoinParked());

@@ -99,13 +99,11 @@ public final class LocalSharing {
       stop();
       return;
     }
-    List<Address> addresses = port.addresses();
+    
     ObjectSet objects = findSnapshotObjects();
     requireNonNull(sources).update(objects);
     if (donor != null && objects != null && objects.listMissing().isEmpty()) {
-      LocalReport.Builder report = LocalReport.newBuilder().setSnapshotId(snapshotId);
-      addresses.forEach(address -> report.addAddresses(address.uri()));
-      donor.sendMessage(SyncMessage.newBuilder().setLocalReport(report));
+      sendOffer(donor, snapshotId);
       donor = null;
       extendDuration();
     }
@@ -134,6 +132,7 @@ public final class LocalSharing {
       donor = newDonor;
       snapshotId = accepted.getSnapshotId();
       sources = new LocalSources(loop, channels, fetchScheduler, newDonor, accepted, peers);
+if (peers.isEmpty()) { sendOffer(newDonor, ByteString.EMPTY); }
       extendDuration();
     }
   }
@@ -143,7 +142,13 @@ public final class LocalSharing {
     return sources == null ? 0 : sources.getArrivedBytes();
   }
 
-  private void extendDuration() {
+  private void sendOffer(Channel channel, ByteString completeSnapshotId) {
+LocalReport.Builder report = LocalReport.newBuilder().setSnapshotId(completeSnapshotId);
+requireNonNull(port).addresses().forEach(address -> report.addAddresses(address.uri()));
+channel.sendMessage(SyncMessage.newBuilder().setLocalReport(report));
+}
+
+private void extendDuration() {
     endMillis = loop.getNowMillis() + DURATION_MILLIS;
     loop.runAgainBy(endMillis);
   }

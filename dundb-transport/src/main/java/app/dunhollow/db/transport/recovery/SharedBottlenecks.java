@@ -14,7 +14,7 @@ public final class SharedBottlenecks {
 
   private static final double COMMON_UPLINK_BYTES_PER_SECOND = 5e6 / 8;
 
-  private static final int MIN_BACKLOGGED_COUNT = 32;
+  private static final int MIN_BACKLOGGED_COUNT = 12;
 
   private final Map<Object, AddressQueue> queues = new ConcurrentHashMap<>();
 
