@@ -37,6 +37,11 @@ public interface PacketChannel {
     return false;
   }
 
+  /** Returns whether the local leg is a WebSocket connection. */
+  default boolean usesWebSocket() {
+    return false;
+  }
+
   /** Returns 1 per TCP leg, plus {@link #RELAY_COST} for a relay. Sessions prefer the least. */
   default int getCost() {
     return isReliable() ? 1 : 0;

@@ -7,9 +7,12 @@ package app.dunhollow.db.transport.path;
  */
 public final class ConnectionWindow {
   /**
-   * Eight of the ten TCP segments of an initial window; pings and acknowledgements need the rest.
+   * Fills up to nine of the ten TCP segments of an initial window. Each ping or answer needs one.
    */
   private static final long INITIAL_BYTES = 11_000;
+
+  /** The upgrade may be in flight too, and a TLS record is useless until all of it has arrived. */
+  private static final long INITIAL_WEB_SOCKET_BYTES = 7_500;
 
   private static final long MIN_BYTES = 4_000;
 
@@ -22,10 +25,14 @@ public final class ConnectionWindow {
   /** Three flights of slow start, by which time other connections have opened. */
   private static final long STARTING_BYTES = 7 * INITIAL_BYTES;
 
-  private long windowBytes = INITIAL_BYTES;
+  private long windowBytes;
   private long bytesInFlight;
   private long deliveredBytes;
   private boolean delayed;
+
+  ConnectionWindow(boolean usesWebSocket) {
+    windowBytes = usesWebSocket ? INITIAL_WEB_SOCKET_BYTES : INITIAL_BYTES;
+  }
 
   public void addBytesInFlight(int byteCount) {
     bytesInFlight += byteCount;

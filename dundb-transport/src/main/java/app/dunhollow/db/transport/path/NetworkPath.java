@@ -8,7 +8,7 @@ public final class NetworkPath {
   private static final int AMPLIFICATION_FACTOR = 3;
 
   private final PacketChannel channel;
-  private final ConnectionWindow window = new ConnectionWindow();
+  private final ConnectionWindow window;
   private long allowanceBytes;
   private long largestAcknowledged = -1;
 
@@ -21,7 +21,7 @@ public final class NetworkPath {
   /** Whether other active paths carry the data too. */
   boolean parallel;
 
-  /** See {@link ChannelSearch#hasConnectedLate}. */
+  /** See {@link ParallelConnections#hasConnectedLate}. */
   boolean connectedLate;
 
   /** Whether the initiator has announced that it opens parallel connections for a transfer. */
@@ -40,6 +40,7 @@ public final class NetworkPath {
 
   NetworkPath(PacketChannel channel) {
     this.channel = channel;
+    window = new ConnectionWindow(channel.usesWebSocket());
   }
 
   public PacketChannel getChannel() {

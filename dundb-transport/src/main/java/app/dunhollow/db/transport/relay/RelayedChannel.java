@@ -28,6 +28,11 @@ interface RelayedChannel extends PacketChannel {
   }
 
   @Override
+  default boolean usesWebSocket() {
+    return getLocalLeg().usesWebSocket();
+  }
+
+  @Override
   default int getCost() {
     return RELAY_COST + getLocalLeg().getCost() + (isRemoteLegReliable() ? 1 : 0);
   }

@@ -53,10 +53,10 @@ final class PacketSocket implements PacketChannel {
   private final AtomicBoolean authenticated = new AtomicBoolean();
   private final AtomicLong unsentBytes = new AtomicLong();
   private final Set<Runnable> waitingSenders = new LinkedHashSet<>(2);
+  private volatile @Nullable Channel channel;
   private volatile boolean writingPaused;
 
   // Confined to the event loop.
-  private @Nullable Channel channel;
   private @Nullable String closeReason;
   private int earlyPacketCount;
 
@@ -188,6 +188,12 @@ final class PacketSocket implements PacketChannel {
   @Override
   public boolean hasSlowStart() {
     return true;
+  }
+
+  @Override
+  public boolean usesWebSocket() {
+    Channel open = channel;
+    return open != null && open.pipeline().get(WebSocketCodec.class) != null;
   }
 
   @Override
