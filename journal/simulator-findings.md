@@ -251,6 +251,8 @@ A reviewer who wrote none of them read each change to an existing test or check 
 | `StreamingTest`, `SearchIndexTest`, `JdbcToolsTest`, `HostResolverTest` | New behaviour. | Stricter. |
 | `ParallelConnectionTest`: 24 connections; `EventLoopChooserTest` | The tested policy changed. | As strict: both still assert exact counts. |
 | `SnapshotInstallationTest` cuts off the founder | The stalled joiner now fails over within 1 s. | As strict: the same rows must be installed during the stall. |
+| `JOIN_COMPLETES` also counts writers at the invitation's relays; `RouteTest`; `SlowStartTest` | New behaviour. | Stricter, or the same assertion on a longer transfer. |
+| `FanOutTest` waits 3 s instead of 1 s | Its links now lose packets. | It no longer covered a lossless link. **Tightened**: that case has its 1 s again. |
 | `LostRecordTest` corrupts an item outside the cache | A cached item is never read from the disk. | As strict: the same assertions. |
 
 With invitations that never require a snapshot, 4 of seeds 1-12 now fail `NO_DELETED_VALUES`.

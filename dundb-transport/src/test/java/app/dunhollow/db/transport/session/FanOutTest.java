@@ -16,6 +16,7 @@ class FanOutTest extends SessionFixture {
   private static final int UPLINK_BYTES_PER_SECOND = 625_000;
   private static final ByteString MESSAGE = Bytes.wrap(new byte[2_000]);
 
+  private final List<TestPeer> receivingPeers = new ArrayList<>();
   private final List<RecordedStream> receivers = new ArrayList<>();
 
   FanOutTest() {
@@ -31,6 +32,7 @@ class FanOutTest extends SessionFixture {
       TestPeer peer = addPeer();
       peer.transport.setPublicHost("relay");
       getLink(server, peer).setImpairments(new Impairments(0.03, 1, 0, 0));
+      receivingPeers.add(peer);
       receivers.add(peer.open(server));
     }
     scheduler.advanceTime(3_000);
@@ -42,6 +44,14 @@ class FanOutTest extends SessionFixture {
 
     waitUntilReceived(byteCount, 3_000);
     assertThat(virtualNetwork.getByteCount()).isLessThan(PEER_COUNT * byteCount * 3 / 2);
+  }
+
+  @Test
+  void messagesThatFitALosslessUplinkArriveWithinOneRoundTrip() {
+    receivingPeers.forEach(
+        peer -> getLink(server, peer).setImpairments(new Impairments(0, 1, 0, 0)));
+
+    waitUntilReceived(sendMessages(0.7, 6_000), 1_000);
   }
 
   @Test
