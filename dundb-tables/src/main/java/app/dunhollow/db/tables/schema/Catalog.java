@@ -1,6 +1,5 @@
 package app.dunhollow.db.tables.schema;
 
-import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.row.DropMarks;
@@ -12,7 +11,6 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,17 +28,7 @@ import org.jspecify.annotations.Nullable;
  * revisions.
  */
 public final class Catalog {
-  private static final Comparator<SchemaChange> CHANGE_ORDER =
-      Comparator.comparingInt(SchemaChange::revision)
-          .thenComparing(SchemaChange::version)
-          .thenComparing(change -> change.definition().toSql())
-          .thenComparingInt(SchemaChange::generation)
-          .thenComparing(SchemaChange::action)
-          .thenComparing(SchemaChange::tableId, Bytes.ORDER)
-          .thenComparing(change -> Names.quoteAll(change.storedIds()));
-
-  private final List<SchemaChange> changes;
-  private final Map<ByteString, List<SchemaChange>> changesByTable;
+  private final SchemaHistory history;
   private final SchemaOverride override;
   private final SchemaOverride localSchema;
   private final @Nullable Catalog replicated;
@@ -55,10 +43,6 @@ public final class Catalog {
   private final List<Definition.Trigger> triggers = new ArrayList<>();
   private final List<CatalogTable> droppedTables = new ArrayList<>();
   private final Set<String> droppedNames = new HashSet<>();
-  private final List<ByteString> dropIds = new ArrayList<>();
-
-  private final Map<ByteString, DropMarks> dropMarks = new HashMap<>();
-
   private final Set<ByteString> tablesWithLocalColumns = new HashSet<>();
   private volatile boolean replaced;
 
@@ -73,51 +57,19 @@ public final class Catalog {
       Collection<SchemaChange> allChanges,
       Set<ByteString> voidDropIds,
       Predicate<ByteString> hasRows) {
+    this(new SchemaHistory(groupId, allChanges, voidDropIds, null), hasRows);
+  }
+
+  private Catalog(SchemaHistory history, Predicate<ByteString> hasRows) {
+    this.history = history;
     override = SchemaOverride.NONE;
     localSchema = SchemaOverride.NONE;
     replicated = null;
-    objects = new SchemaObjects();
+    objects = history.objects.createCopy();
     tablesById = objects.getTables();
     indexesAndViews = objects.getDependents();
     renamings = List.of();
-    changes = new ArrayList<>(allChanges);
-    changes.sort(CHANGE_ORDER);
-    changesByTable = new HashMap<>();
-    Set<SchemaChange> migrations = new HashSet<>();
-    for (SchemaChange change : changes) {
-      if (change.action().isMigration()
-          && change.revision() < SchemaChange.MAX_REVISION
-          && !migrations.add(change.withoutVersion())) {
-        continue;
-      }
-      String name = Names.normalize(change.definition().name());
-      boolean dropped = change.dropped();
-      if (dropped) {
-        ByteString dropId = change.computeDropId();
-        dropIds.add(dropId);
-        dropped = !voidDropIds.contains(dropId);
-      }
-      if (dropped) {
-        droppedNames.add(name);
-      }
-      if (change.definition() instanceof Definition.Table) {
-        ByteString id = change.resolveTableId(groupId);
-        objects.applyChange(id, change);
-        if (!change.dropped()) {
-          changesByTable.computeIfAbsent(id, unused -> new ArrayList<>(1)).add(change);
-        }
-        if (dropped && tablesById.containsKey(id)) {
-          objects.putTable(objects.getTable(id).toDropped());
-          dropMarks
-              .computeIfAbsent(id, unused -> new DropMarks(new HashSet<>()))
-              .columnIds()
-              .add(DropMarks.toColumnId(change.computeDropId()));
-        }
-      } else if (dropped == change.dropped()) {
-        indexesAndViews.compute(
-            name, (unused, previous) -> change.dropped() ? null : change.definition());
-      }
-    }
+    droppedNames.addAll(history.droppedNames);
     for (SchemaObjects.FormerName former : objects.getFormerNames()) {
       if (objects.getTable(former.tableId()).isDropped()) {
         droppedNames.add(former.name());
@@ -158,8 +110,7 @@ public final class Catalog {
     this.localSchema = localSchema;
     this.override = override;
     this.replicated = replicated;
-    changes = replicated.changes;
-    changesByTable = replicated.changesByTable;
+    history = replicated.history;
     objects = replicated.objects.createCopy();
     tablesById = objects.getTables();
     indexesAndViews = objects.getDependents();
@@ -171,8 +122,15 @@ public final class Catalog {
     }
     droppedTables.addAll(replicated.droppedTables);
     droppedNames.addAll(replicated.droppedNames);
-    dropIds.addAll(replicated.dropIds);
-    dropMarks.putAll(replicated.dropMarks);
+  }
+
+  /** Like the first constructor, but does not apply again what this catalog has applied. */
+  public Catalog withChanges(
+      GroupId groupId,
+      Collection<SchemaChange> allChanges,
+      Set<ByteString> voidDropIds,
+      Predicate<ByteString> hasRows) {
+    return new Catalog(new SchemaHistory(groupId, allChanges, voidDropIds, history), hasRows);
   }
 
   private void overrideTable(GroupId groupId, Definition.Table declared) {
@@ -288,6 +246,7 @@ public final class Catalog {
 
   /** Returns the length of the longest sequence of migrations. */
   public int getRevision() {
+    List<SchemaChange> changes = history.changes;
     return changes.isEmpty() ? 0 : changes.get(changes.size() - 1).revision();
   }
 
@@ -303,21 +262,21 @@ public final class Catalog {
 
   /** Returns the changes by revision, and then by version. */
   public List<SchemaChange> getChanges() {
-    return changes;
+    return history.changes;
   }
 
   /** Returns those of {@link #getChanges} that define or migrate the table {@code tableId}. */
   public List<SchemaChange> getTableChanges(ByteString tableId) {
-    return changesByTable.getOrDefault(tableId, List.of());
+    return history.changesByTable.getOrDefault(tableId, List.of());
   }
 
   /** Returns the ids of all drops, void ones included. */
   public List<ByteString> getDropIds() {
-    return dropIds;
+    return history.dropIds;
   }
 
   public Version getHighestVersion() {
-    return changes.stream().map(SchemaChange::version).reduce(Version.ZERO, Version::max);
+    return history.changes.stream().map(SchemaChange::version).reduce(Version.ZERO, Version::max);
   }
 
   /** Returns all tables, hidden ones too, in the order of their creation. */
@@ -331,7 +290,7 @@ public final class Catalog {
 
   /** Returns the drops that are in effect, by table id. */
   public Map<ByteString, DropMarks> getDropMarks() {
-    return dropMarks;
+    return history.dropMarks;
   }
 
   public Collection<CatalogTable> getVisibleTables() {
@@ -396,7 +355,7 @@ public final class Catalog {
   public boolean hadIndexOrView(Definition definition) {
     String name = Names.normalize(definition.name());
     return !(definition instanceof Definition.Table)
-        && changes.stream()
+        && history.changes.stream()
             .map(SchemaChange::definition)
             .anyMatch(
                 earlier ->
@@ -451,7 +410,7 @@ public final class Catalog {
     for (CatalogTable table : tables) {
       String name = table.getName();
       if (table.isDropped() && !hasRows.test(table.getId())) {
-        tablesById.put(table.getId(), table.withName(getHiddenName(table.getId())));
+        tablesById.put(table.getId(), table.toHidden());
         continue;
       }
       while (visibleTables.containsKey(Names.normalize(name))) {

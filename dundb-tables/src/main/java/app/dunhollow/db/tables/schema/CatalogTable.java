@@ -42,6 +42,8 @@ public final class CatalogTable {
   /** The replicated columns that {@link #declared} has replaced, by id. */
   private final Map<String, Column> replacedColumns;
 
+  private volatile @Nullable CatalogTable hiddenTable;
+
   CatalogTable(ByteString id, Definition.Table definition, int generation) {
     this(id, definition.name(), definition, generation, false, ColumnHistory.EMPTY, null, Map.of());
   }
@@ -331,8 +333,20 @@ public final class CatalogTable {
   }
 
   public CatalogTable withName(String newName) {
-    return new CatalogTable(
-        id, newName, definition, generation, dropped, columnHistory, declared, replacedColumns);
+    return newName.equals(name)
+        ? this
+        : new CatalogTable(
+            id, newName, definition, generation, dropped, columnHistory, declared, replacedColumns);
+  }
+
+  /** Returns this dropped table under its internal name, as the same instance in each catalog. */
+  CatalogTable toHidden() {
+    CatalogTable table = hiddenTable;
+    if (table == null) {
+      table = withName(Catalog.getHiddenName(id));
+      hiddenTable = table;
+    }
+    return table;
   }
 
   /** Returns the name that this table gets if {@code usedName} belongs to another. */

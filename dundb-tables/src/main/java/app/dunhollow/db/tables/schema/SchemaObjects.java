@@ -32,6 +32,7 @@ final class SchemaObjects {
     copy.tables.putAll(tables);
     copy.dependents.putAll(dependents);
     copy.formerNames.addAll(formerNames);
+    copy.namesBeforeRename.putAll(namesBeforeRename);
     return copy;
   }
 

@@ -138,7 +138,12 @@ public final class SnapshotMerger implements SnapshotInstaller {
   private void mergeHeader(SnapshotVerifier verified) {
     HeaderBody header = verified.getHeader();
     causality.addLosses(header.getLossIdsList(), header.getLossTimestampsList());
+    boolean wasEmpty = store.getCatalog().getChanges().isEmpty();
     store.mergeSchema(verified.getSchemaChanges());
+    if (wasEmpty) {
+      // Otherwise each dropped table would appear with its rows, and be hidden again at the commit.
+      merger.applyDrops();
+    }
     if (header.hasGroupName()) {
       merger.mergeGroupName(header.getGroupName());
     }

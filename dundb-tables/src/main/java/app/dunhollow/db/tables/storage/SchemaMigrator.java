@@ -59,7 +59,11 @@ final class SchemaMigrator {
       if (newTable == null) {
         // Only an override defined it, and a table's definition precedes its rows in the log.
         connection.execute("DROP TABLE " + Names.quote(oldTable.getName()));
-      } else if (!tryAddColumns(oldTable, newTable)) {
+      } else if (newTable.isHidden() && !oldTable.isHidden()) {
+        // The table is empty, and a rename would make SQLite parse the whole schema again.
+        connection.execute("DROP TABLE " + Names.quote(oldTable.getName()));
+        createTable(newTable);
+      } else if (newTable != oldTable && !tryAddColumns(oldTable, newTable)) {
         CatalogTable renamed =
             oldTable.withName(Names.INTERNAL_PREFIX + "old_" + replacedTables.size());
         dropIndexes(oldTable);
@@ -117,7 +121,7 @@ final class SchemaMigrator {
       renameTable(oldTable, table);
       return;
     }
-    connection.execute((canCreate(table) ? table : table.withoutExpressions()).toStorageSql());
+    createTable(table);
     TableRows rows =
         new TableRows(connection, ids, checksums, table.getId(), table, DropMarks.NONE);
     if (oldTable == null) {
@@ -127,6 +131,10 @@ final class SchemaMigrator {
           new TableRows(connection, ids, checksums, table.getId(), oldTable, DropMarks.NONE));
       connection.execute("DROP TABLE " + oldTable.getName());
     }
+  }
+
+  private void createTable(CatalogTable table) {
+    connection.execute((canCreate(table) ? table : table.withoutExpressions()).toStorageSql());
   }
 
   /** An index belongs to a table name, which another history may take. */

@@ -48,10 +48,16 @@ public final class TableStore {
   /** The tables whose capture triggers exist. */
   private final Set<ByteString> triggeredTables = new HashSet<>();
 
+  /** The hidden tables that were empty, and that {@link #getRows} has not returned since. */
+  private final Set<ByteString> emptyTableIds = new HashSet<>();
+
   private boolean checksIgnored;
   private IdDictionary ids;
   private Catalog catalog;
   private Set<ByteString> voidDropIds = Set.of();
+
+  /** Replaces {@link #voidDropIds} at the next {@link #activateDrops}. */
+  private Set<ByteString> nextVoidDropIds = Set.of();
 
   /** The drops that the stored rows reflect, by table id. In a commit they are the catalog's. */
   private Map<ByteString, DropMarks> activeDrops;
@@ -81,6 +87,7 @@ public final class TableStore {
 
   /** Returns the rows of the history {@code tableId}, whether or not the catalog has it. */
   public TableRows getRows(ByteString tableId) {
+    emptyTableIds.remove(tableId);
     return rowsByTable.computeIfAbsent(
         tableId,
         id ->
@@ -206,7 +213,7 @@ public final class TableStore {
     if (changes.isEmpty()) {
       return;
     }
-    Set<SchemaChange> merged = new HashSet<>(catalog.getChanges());
+    Set<SchemaChange> merged = new LinkedHashSet<>(catalog.getChanges());
     for (SchemaChange change : changes) {
       if (merged.add(change)) {
         ByteString encoded = change.toByteString();
@@ -270,23 +277,21 @@ public final class TableStore {
   /** See {@code ReplicatedState.listEffectiveDrops}. */
   public List<ByteString> listEffectiveDrops() {
     List<ByteString> dropIds = new ArrayList<>(catalog.getDropIds());
-    dropIds.removeAll(voidDropIds);
+    dropIds.removeAll(nextVoidDropIds);
     return dropIds;
   }
 
   /**
    * Voids the drops that {@code authorizedIds} lacks, and returns whether that changed anything.
+   * The catalog follows at {@link #activateDrops}, so a drop that is authorized before then costs
+   * no migration.
    */
   public boolean restrictDrops(Set<ByteString> authorizedIds) {
     Set<ByteString> newVoidIds = new LinkedHashSet<>(catalog.getDropIds());
     newVoidIds.removeAll(authorizedIds);
-    if (newVoidIds.equals(voidDropIds)) {
-      return false;
-    }
-    voidDropIds = newVoidIds;
-    writeProperty(VOID_DROPS_PROPERTY, ByteString.copyFrom(voidDropIds));
-    replaceCatalog(catalog.getChanges());
-    return true;
+    boolean changed = !newVoidIds.equals(nextVoidDropIds);
+    nextVoidDropIds = newVoidIds;
+    return changed;
   }
 
   /**
@@ -294,6 +299,11 @@ public final class TableStore {
    * differ. The caller must then hide or show the rows of those tables.
    */
   public Map<ByteString, DropMarks> activateDrops() {
+    if (!nextVoidDropIds.equals(voidDropIds)) {
+      voidDropIds = nextVoidDropIds;
+      writeProperty(VOID_DROPS_PROPERTY, ByteString.copyFrom(voidDropIds));
+      replaceCatalog(catalog.getChanges());
+    }
     if (activeDrops.equals(catalog.getDropMarks())) {
       return Map.of();
     }
@@ -426,6 +436,7 @@ public final class TableStore {
   private void load() {
     ids = connection.decodeContent(() -> new IdDictionary(connection));
     rowsByTable.clear();
+    emptyTableIds.clear();
     catalog = connection.decodeContent(this::readCatalog);
     activeDrops = catalog.getDropMarks();
   }
@@ -438,6 +449,7 @@ public final class TableStore {
               new BinaryReader((ByteString) row.get(1)), new MachineId((ByteString) row.get(0))));
     }
     voidDropIds = readVoidDropIds();
+    nextVoidDropIds = voidDropIds;
     Catalog replicated =
         new Catalog(
             groupId,
@@ -473,11 +485,14 @@ public final class TableStore {
   private void replaceCatalog(Collection<SchemaChange> changes, SchemaOverride override) {
     Catalog oldCatalog = catalog;
     oldCatalog.markReplaced();
-    catalog = applyOverride(new Catalog(groupId, changes, voidDropIds, this::hasRows), override);
+    catalog =
+        applyOverride(
+            oldCatalog.withChanges(groupId, changes, voidDropIds, this::hasRows), override);
     rowsByTable.clear();
     if (!triggeredTables.isEmpty()) {
       dropTriggers();
     }
+    emptyTableIds.retainAll(catalog.getDropMarks().keySet());
     new SchemaMigrator(connection, ids, checksums).migrate(oldCatalog, catalog);
   }
 
@@ -496,9 +511,17 @@ public final class TableStore {
 
   private boolean hasRows(ByteString tableId) {
     CatalogTable table = catalog.findTableById(tableId);
-    return table != null
-        && connection.queryValue("SELECT 1 FROM " + Names.quote(table.getName()) + " LIMIT 1")
-            != null;
+    if (table == null) {
+      return false;
+    }
+    boolean isEmpty =
+        emptyTableIds.contains(tableId)
+            || connection.queryValue("SELECT 1 FROM " + Names.quote(table.getName()) + " LIMIT 1")
+                == null;
+    if (isEmpty && table.isHidden()) {
+      emptyTableIds.add(tableId);
+    }
+    return !isEmpty;
   }
 
   private void dropTriggers() {
