@@ -1,6 +1,9 @@
 package app.dunhollow.db.tables.merge;
 
 import java.util.AbstractMap;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +47,13 @@ final class ColumnLayout {
       public @Nullable Object get(Object column) {
         Integer index = indexes.get(column);
         return index == null ? null : values[index];
+      }
+
+      @Override
+      public Collection<@Nullable Object> values() {
+        return size() == values.length
+            ? Collections.unmodifiableList(Arrays.asList(values))
+            : super.values();
       }
 
       @Override

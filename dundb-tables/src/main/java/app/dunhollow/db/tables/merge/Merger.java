@@ -27,6 +27,7 @@ public final class Merger {
   private static final Logger LOG = LoggerFactory.getLogger(Merger.class);
 
   private static final int MAX_BATCH_ROWS = 1024;
+  private static final int MAX_BATCH_BYTES = 1024 * 1024;
 
   /** From this size on, a batch repays the recompilation of triggers and statements. */
   private static final int MIN_LARGE_BATCH_ROWS = 256;
@@ -81,15 +82,17 @@ public final class Merger {
   public void mergeUpdates(Iterable<RowUpdate> rows) {
     Map<ByteString, RowUpdate> batch = new LinkedHashMap<>();
     ByteString tableId = ByteString.EMPTY;
+    long batchBytes = 0;
     for (RowUpdate row : rows) {
-      if (!row.tableId().equals(tableId)
-          || batch.size() == MAX_BATCH_ROWS
-          || batch.containsKey(row.key())) {
+      if (!row.tableId().equals(tableId) || batch.containsKey(row.key())) {
         mergeBatch(tableId, batch);
-        batch.clear();
         tableId = row.tableId();
       }
+      batchBytes = (batch.isEmpty() ? 0 : batchBytes) + row.estimateSize();
       batch.put(row.key(), row);
+      if (batch.size() == MAX_BATCH_ROWS || batchBytes > MAX_BATCH_BYTES) {
+        mergeBatch(tableId, batch);
+      }
     }
     mergeBatch(tableId, batch);
     store.updateDroppedTables();
@@ -120,11 +123,13 @@ public final class Merger {
     }
   }
 
+  /** Merges and clears {@code rowsByKey}. */
   private void mergeBatch(ByteString tableId, Map<ByteString, RowUpdate> rowsByKey) {
     if (rowsByKey.isEmpty()) {
       return;
     }
     List<RowUpdate> updates = new ArrayList<>(rowsByKey.values());
+    rowsByKey.clear();
     List<KeyedRow> rows = new ArrayList<>(updates.size());
     updates.forEach(update -> rows.add(KeyedRow.fromEncodedKey(update.key(), update.change())));
     mergeRows(tableId, rows, updates::get);

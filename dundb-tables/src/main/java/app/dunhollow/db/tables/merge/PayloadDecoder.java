@@ -29,8 +29,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Reverses {@link PayloadEncoder}. Its verdict depends on the bytes alone. */
 public final class PayloadDecoder implements Iterator<RowUpdate> {
-  /** A commit with more values is decoded twice, because its rows would strain the heap. */
+  /**
+   * A commit with more values or bytes is decoded twice, because its rows would strain the heap.
+   */
   private static final int MAX_RETAINED_VALUES = 200_000;
+
+  private static final int MAX_RETAINED_BYTES = 4 * 1024 * 1024;
 
   /** No history has a longer commit count. */
   private static final int MAX_COMMIT_COUNT_BYTES = 16;
@@ -119,7 +123,7 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
   private static List<SchemaChange> readDependencies(BinaryReader prefix, BigInteger commitCount) {
     List<SchemaChange> dependencies = new ArrayList<>();
     for (int count = prefix.readIndex(Limits.MAX_SCHEMA_OBJECTS + 1); count > 0; count--) {
-      ByteString author = Bytes.wrap(prefix.readBytes().toByteArray());
+      ByteString author = prefix.copyBytes();
       checkData(author.size() == MachineId.LENGTH, "invalid author of a dependency");
       SchemaChange change = SchemaChange.readFrom(prefix, new MachineId(author));
       checkData(!change.dropped(), "a dependency is a drop");
@@ -146,17 +150,16 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
         () -> new PayloadDecoder(encodedRows, author, commitCount);
     PayloadDecoder decoder = createDecoder.get();
     List<RowUpdate> rows = new ArrayList<>();
+    boolean isLarge = encodedRows.size() > MAX_RETAINED_BYTES;
     while (decoder.hasNext()) {
       rows.add(decoder.next());
-      if (decoder.valueCount > MAX_RETAINED_VALUES) {
+      isLarge |= decoder.valueCount > MAX_RETAINED_VALUES;
+      if (isLarge) {
         rows.clear();
       }
     }
     return new CommitPayload(
-        groupName,
-        dependencies,
-        schemaChanges,
-        decoder.valueCount > MAX_RETAINED_VALUES ? createDecoder::get : rows);
+        groupName, dependencies, schemaChanges, isLarge ? createDecoder::get : rows);
   }
 
   @Override
@@ -167,9 +170,8 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
   @Override
   public RowUpdate next() {
     checkData(++rowCount <= Limits.MAX_COMMIT_ROWS, "too many rows");
-    ByteString tableId =
-        readReference(tableIds, () -> Bytes.wrap(reader.readBytes().toByteArray()));
-    ByteString key = reader.readBytes();
+    ByteString tableId = readReference(tableIds, reader::copyBytes);
+    ByteString key = reader.copyBytes();
     checkData(
         tableId.size() == CatalogTable.ID_LENGTH
             && key.size() <= Limits.MAX_KEY_BYTES
@@ -250,7 +252,7 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
     return readReference(
         versions,
         () -> {
-          ByteString otherAuthor = reader.readBytes();
+          ByteString otherAuthor = reader.copyBytes();
           checkData(
               otherAuthor.isEmpty() || otherAuthor.size() == MachineId.LENGTH, "invalid author");
           return reader

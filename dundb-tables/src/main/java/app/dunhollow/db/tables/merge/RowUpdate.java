@@ -1,6 +1,8 @@
 package app.dunhollow.db.tables.merge;
 
+import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.RowState;
+import app.dunhollow.db.tables.row.Values;
 import app.dunhollow.db.tables.row.Version;
 import com.google.protobuf.ByteString;
 import java.util.Set;
@@ -14,6 +16,18 @@ import java.util.function.LongSupplier;
 public record RowUpdate(
     ByteString tableId, ByteString key, RowState change, Set<Integer> overwritten)
     implements Causality {
+  /** Returns the sum of {@link Values#estimateValueSize} over the values of the change. */
+  long estimateSize() {
+    long byteCount = 0;
+    for (Object value : change.base().values().values()) {
+      byteCount += Values.estimateValueSize(value);
+    }
+    for (Cell cell : change.cells().values()) {
+      byteCount += Values.estimateValueSize(cell.value());
+    }
+    return byteCount;
+  }
+
   @Override
   public boolean isStoredValueConcurrent(Version version, LongSupplier lossId) {
     return !overwritten.contains(version.computeFingerprint());

@@ -2,6 +2,7 @@ package app.dunhollow.db.tables.row;
 
 import static app.dunhollow.db.tables.row.MalformedDataException.checkData;
 
+import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
@@ -61,6 +62,11 @@ public final class BinaryReader {
     checkData(length <= input.size() - offset, "input is truncated");
     offset += length;
     return input.substring(offset - length, offset);
+  }
+
+  /** Like {@link #readBytes}, but the result does not keep the whole input on the heap. */
+  public ByteString copyBytes() {
+    return Bytes.wrap(readBytes().toByteArray());
   }
 
   public ByteString readRemainder() {

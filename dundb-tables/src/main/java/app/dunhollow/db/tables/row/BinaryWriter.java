@@ -16,6 +16,9 @@ public final class BinaryWriter {
   static final int TEXT = 3;
   static final int BLOB = 4;
 
+  /** The platform's encoder allocates three bytes per character, so long text is sliced. */
+  private static final int TEXT_SLICE_CHARACTERS = 64 * 1024;
+
   private byte[] buffer = new byte[64];
   private int size;
 
@@ -54,7 +57,15 @@ public final class BinaryWriter {
   }
 
   public void writeText(String text) {
-    writeBytes(ByteString.copyFromUtf8(text));
+    ByteString encoded = ByteString.EMPTY;
+    int start = 0;
+    while (text.length() - start > TEXT_SLICE_CHARACTERS) {
+      int end = start + TEXT_SLICE_CHARACTERS;
+      end -= Character.isHighSurrogate(text.charAt(end - 1)) ? 1 : 0;
+      encoded = encoded.concat(ByteString.copyFromUtf8(text.substring(start, end)));
+      start = end;
+    }
+    writeBytes(encoded.concat(ByteString.copyFromUtf8(text.substring(start))));
   }
 
   public void writeValue(@Nullable Object value) {

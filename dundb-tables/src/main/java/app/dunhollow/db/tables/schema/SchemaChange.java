@@ -1,7 +1,6 @@
 package app.dunhollow.db.tables.schema;
 
 import app.dunhollow.db.core.crypto.Hashes;
-import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.error.DunDbException;
@@ -72,7 +71,7 @@ public record SchemaChange(
       return new SchemaChange(version, definition, generation, ACTIONS.get(code));
     }
     int revision = reader.readIndex(MAX_REVISION + 1);
-    ByteString tableId = Bytes.wrap(reader.readBytes().toByteArray());
+    ByteString tableId = reader.copyBytes();
     List<String> storedIds = new ArrayList<>();
     for (int count = reader.readIndex(Limits.MAX_MERGED_COLUMNS); count > 0; count--) {
       storedIds.add(reader.readText());
