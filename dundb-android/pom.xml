@@ -100,6 +100,7 @@
                   <excludes>
                     <exclude>module-info.class</exclude>
                     <exclude>META-INF/versions/**</exclude>
+                    <exclude>app/dunhollow/db/transport/virtual/**</exclude>
                   </excludes>
                 </filter>
               </filters>

@@ -43,7 +43,6 @@ public final class DefaultDevice implements Device {
 
   private final ResourceStack resources = new ResourceStack();
 
-  private final JoinWarmUp warmUp;
   private final Machine machine;
   private final CallbackExecutors executors;
 
@@ -61,11 +60,6 @@ public final class DefaultDevice implements Device {
               directory.getPath(), /* initialMillis= */ 0, Clock.SYSTEM.getWallMillis());
       GroupFiles files = new GroupFiles(directory.getPath().resolve("groups"));
       List<GroupId> groupIds = files.recoverGroups();
-      warmUp = new JoinWarmUp(directory.getPath().resolve("warm-up"));
-      resources.addResource(warmUp::close);
-      if (groupIds.isEmpty()) {
-        warmUp.startOnce();
-      }
       ThreadPools threadPools = options.threadPools;
       if (threadPools == null) {
         threadPools = new ThreadPools();
@@ -134,7 +128,6 @@ public final class DefaultDevice implements Device {
 
   @Override
   public Group joinGroup(String invitation) {
-    warmUp.cancel();
     return registry.joinGroup(Invitation.parse(invitation));
   }
 
@@ -250,7 +243,6 @@ public final class DefaultDevice implements Device {
   }
 
   private Founding createFounding(@Nullable MachineId recoveryKey) {
-    warmUp.cancel();
     Machine founder = machine.selectFoundingKey();
     return Arguments.parseArgument(
         "fleet",
