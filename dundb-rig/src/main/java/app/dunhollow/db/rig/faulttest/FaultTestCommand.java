@@ -9,6 +9,7 @@ import app.dunhollow.db.rig.cluster.EmulatedDevice;
 import app.dunhollow.db.rig.cluster.LinkOptions;
 import app.dunhollow.db.rig.cluster.Testbed;
 import app.dunhollow.db.rig.cluster.TestbedOptions;
+import app.dunhollow.db.rig.network.EmulatedMachine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -126,7 +127,19 @@ public final class FaultTestCommand implements Callable<Integer> {
       injector.healNetwork();
       LOGGER.info("Round {} healed at {} ms", round, recorder.getTimeMicros() / 1_000);
       observer.observeHeal(lastRound ? workload.getAllGroups() : workload.getActiveGroups());
+      logEmulatorLoad(testbed);
     }
+  }
+
+  /** An emulator that lacks CPU delays packets, and so heals. */
+  private static void logEmulatorLoad(Testbed testbed) {
+    List<EmulatedMachine> relays =
+        testbed.getRelays().stream().map(Testbed.Server::machine).toList();
+    LOGGER.info(
+        "Totals: emulatorLateMillis={}, packetsToRelays={}, packetsFromRelays={}",
+        testbed.getNetwork().getLateTime().toMillis(),
+        relays.stream().mapToLong(EmulatedMachine::getReceivedPacketCount).sum(),
+        relays.stream().mapToLong(EmulatedMachine::getSentPacketCount).sum());
   }
 
   private List<EmulatedDevice> startMachines(Testbed testbed) {

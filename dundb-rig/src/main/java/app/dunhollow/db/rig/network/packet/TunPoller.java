@@ -79,7 +79,7 @@ final class TunPoller implements AutoCloseable {
     return address;
   }
 
-  /** Returns the total time for which an event was overdue, counting delays above 2 ms. */
+  /** Returns the total time for which an event or a read was more than 2 ms overdue. */
   long getLateNanos() {
     return lateNanos.get();
   }
@@ -100,6 +100,8 @@ final class TunPoller implements AutoCloseable {
     ByteBuffer pollEntry = ByteBuffer.allocate(Long.BYTES).order(ByteOrder.nativeOrder());
     pollEntry.putInt(epollDescriptor).putShort(POLLIN);
     int[] events = new int[MAX_EVENT_COUNT * EVENT_INT_COUNT];
+    long backlogStartNanos = Long.MAX_VALUE;
+    long previousNanos = 0;
     while (!closed) {
       long dueNanos = router.getNextEventNanos();
       long waitNanos = Math.min(MAX_WAIT_NANOS, dueNanos - getNowNanos());
@@ -108,29 +110,36 @@ final class TunPoller implements AutoCloseable {
         Libc.ppoll(pollEntry.array(), 1, new long[] {0, waitNanos}, null);
       }
       int eventCount = Libc.epollWait(epollDescriptor, events, MAX_EVENT_COUNT, 0);
+      boolean drained = eventCount < MAX_EVENT_COUNT;
       for (int index = 0; index < eventCount; index++) {
-        readPackets(events[index * EVENT_INT_COUNT + EVENT_DATA_INDEX]);
+        drained &= readPackets(events[index * EVENT_INT_COUNT + EVENT_DATA_INDEX]);
       }
       long nowNanos = getNowNanos();
       if (nowNanos - dueNanos > LATE_NANOS) {
         lateNanos.addAndGet(nowNanos - dueNanos);
+      } else if (nowNanos - LATE_NANOS > backlogStartNanos) {
+        lateNanos.addAndGet(nowNanos - previousNanos);
       }
+      backlogStartNanos = drained ? Long.MAX_VALUE : Math.min(backlogStartNanos, nowNanos);
+      previousNanos = nowNanos;
       router.advanceTime(nowNanos);
     }
   }
 
-  private void readPackets(int descriptor) {
+  /** Returns whether the interface has no further packet. */
+  private boolean readPackets(int descriptor) {
     EmulatedMachine machine = requireNonNull(machinesByDescriptor.get(descriptor));
     for (int index = 0; index < MAX_READS_PER_EVENT; index++) {
       int length = (int) Libc.read(descriptor, readBuffer, readBuffer.length);
       if (length <= 0) {
-        return;
+        return true;
       }
       IpPacket packet = new IpPacket(Arrays.copyOf(readBuffer, length));
       if (packet.isVersion4()) {
         router.routePacket(machine, packet, getNowNanos());
       }
     }
+    return false;
   }
 
   private long getNowNanos() {
