@@ -1,5 +1,7 @@
 # The first join in a new JVM
 
+`JoinWarmUp` was [later removed](phone-budget.md).
+
 ## Problem
 
 Nearly every real join is the first one of its process. Without preparation, such a join loaded about
