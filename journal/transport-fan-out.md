@@ -46,6 +46,18 @@ rate, adds 5% per half second without a queue, and ends after 5 s of those. Sess
 | The budget | 3.3, 4.1 | 6.1, 5.7 | |
 | Both | | 3.6, 4.4 | 3.2, **10.2** |
 
+## Forty devices
+
+With the budget, two fault tests of 20 devices passed. With both changes, one of 40 devices on 32 cores did not: three of five heals were late
+in groups without hosts, by up to 12 s. At the deadline, most late members still had 11-20 connected peers. The machine was at most 55% busy.
+
+The model was then given overlapping partitions and five restarts, at 18 commits a second. Three heals took 5.6-7.9 s, but the one group sent
+13,000-22,000 packets a second for most of the next 10 s. In one heal those carried 26 MB of entries and 5.6 MB of tips, for at most 4.4 MB that were missing.
+
+Each relayed packet crosses the emulator twice, and the test has two such groups under load. That exceeds the emulator's estimated 50,000 packets a second,
+and the run's system time did level off at three cores. So the likely cause is the duplicates, and a saturated emulator probably lengthens their effect.
+Neither share has been measured. The fault test now logs the emulator's late time and the relays' packets in each round.
+
 ## What remains
 
 - In the heal of 10.2 s, members sent each other 8 MB of entries, and the root 2.3 MB, although about 3 MB were missing in all. That is a matter of
