@@ -44,6 +44,8 @@ The remaining second resembles the interval between probes, but has not been tra
 
 ## TCP and `wss`
 
+[transport-tcp-heals.md](transport-tcp-heals.md) has the causes and later figures.
+
 Without UDP, the floor is 5.4 s plus the wait for a probe, and each doubling of a backlog above 14 KB adds a round trip of slow start, on both hops. Isolated members took 12.6-14.8 s.
 A reconnect whose first connection took a second or more now opens parallel connections, as a join does. Attempts from the outage had counted toward their number, so
 none would have opened. Three isolated members then took 7.1 s, but 40 still took 14.3-14.7 s: no gain, and the cause has not been traced.

@@ -54,13 +54,89 @@ the attribution below comes from packet traces.
 | Limit the first connection until the others exist | Not tried. Behind a proxy that ends TCP early, as on byte-level links, it would add round trips. |
 | Repair symbols across connections | Not measured. In one trace on `worst`, two rounds of repetition took 3.6 of 16.7 s, which bounds the gain. |
 
+## Second pass: small groups, short queues and proxies
+
+The first pass had tuned one size. Other cells showed faults: 55 KB on `narrow` cost 3.9 B, a 4.8 MB transfer on a
+byte-level link took 3.3 s instead of 2.2, and a filter after the handshake made small joins slower than 0.1.0.
+
+Unless stated, the figures below are from a harness with only the transport, on the rig's links and the kernel's TCP, with
+C1 only on an overloaded machine. They are seconds, median / worst of 8-60 transfers, and the median of sent bytes over B.
+B is 1.38 MB unless stated.
+
+### Roofline
+
+TCP needs one round trip to connect and one for the first 14 KB. The device learns only after the first that UDP is silent,
+so parallel connections deliver from the third: 24 of them carry 270, 540 and 1,080 KB. On `worst` that is five round trips,
+or 9.0 s, without loss. At 3%, half of the connections have left slow start after two flights, and the last flight needs
+one or two retransmissions: seven to eight round trips, or 12.6-14.4 s. The median is 13.4-14.7 s in four runs.
+
+### What each rule gains
+
+Lines marked ‡ compare two versions that differ in that rule alone. The others compare successive versions.
+
+| Rule | Case | Without | With |
+| --- | --- | --- | --- |
+| One connection per 50 ms of round trip, 8 to 24, instead of 12 ‡ | `worst` | 16.9 / 19.6 | 14.1 / 18.0 |
+| | `broadband` | 1.01 / 1.16 | 1.06 / 1.13 |
+| The first connection has a window too, if the initiator announces others ‡ | 170 KB, `narrow` | 7.0 / 8.6, 2.78 | 3.9 / 4.7, 1.20 |
+| Pace at 0.85 of the first window's rate, if its end was lost ‡ | 170 KB, `narrow` | 8.0 / 10.3, 2.87 | 3.9 / 4.7, 1.20 |
+| | `narrow` | 20.4 / 20.9, 1.40 | 16.7 / 18.5, 1.13 |
+| Packets take the connections in turn, instead of filling one ‡ | `narrow`, paced | 19.9 / 25.3, 1.37 | 16.7 / 18.6, 1.14 |
+| Repeat after 2.25 round trips, when TCP's own retransmission is late, instead of 1.25 ‡ | `worst` | 14.1 / 16.6, 1.43 | 14.1 / **18.0**, 1.16 |
+| A window doubles only below 1.25 of the least round trip, instead of 1.5 ‡ | `broadband` | 1.18 / 1.25, 1.30 | 1.06 / 1.13, 1.06 |
+| Through a proxy, wait for a pause in the transfer | 4.8 MB, byte-level, 50 ms (4 transfers) | 3.27 / 3.42, 1.12 | 2.20 / 2.20, 1.03 |
+| The sender's own pause does not count | Joins of 100,000 rows, received over B | 1.3 | 1.02 |
+| A path with one TCP leg has TCP's rule for late acknowledgements; with the first connection's window and the later repetition | `satellite`, from a relayed member with UDP | 8.1 / 17.8, 1.60 (at most 2.51) | 6.9 / 7.5, 1.17 (at most 1.20) |
+| Offer TCP an eighth of a round trip after the handshake, instead of 50 ms ‡ | 55 KB, `broadband`, filtered after 2 packets | 0.64 / 0.78 | 0.46 / 0.59 |
+| Open the connections when UDP pauses after 2 or 3 packets ‡ | The same | 0.46 / 0.49 | 0.37 / 0.41 |
+| | The same on `worst` | 9.1 / 13.2 | 7.8 / 10.8 |
+
+The relayed member had treated each TCP retransmission as an overdue answer. Every such path round dropped the parallel
+connections, and with them all packets in flight.
+
+### Faults that the traces showed
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| Offers and data on one of many connections were ignored | An idle receiver keeps four ranges of packet numbers, and took an overtaken packet for a duplicate. | That limit applies only to UDP. |
+| A transfer stopped for good in a healthy session | All reports of a range were lost on a dead UDP path, and no timeout frees a TCP window. | A ping over TCP repeats all ranges. |
+| A message took 18 s after a short cut | Its repetitions tried one dead connection after another. | Small transfers use the connection that was heard last. |
+| A two-way transfer at 1 Mbit/s took 88 s instead of 42 | Delayed acknowledgements looked like a truncated train. | No pacing during a reverse transfer, and none below 0.5 Mbit/s. |
+
+### Dropped
+
+| Option | Result |
+| --- | --- |
+| BBR on the server | 15.0 / 18.4 on `worst` and 21.1 / 28.6 on `narrow`. So the shipped unit tunes no TCP setting. |
+| An initial window of 44 on the server | 14.7 / 18.3 and 17.1 / 27.8. The session's windows cannot see that setting; raising both was not tried. |
+| A window that copies CUBIC's reaction to loss | 14.3 against 14.7 on `worst`. |
+| Repeat during the transfer, not only at its end | 24.8 s and 1.76 B on `narrow`, against 19.9 and 1.37. |
+| A budget of 10% for early repetitions | 13.5 / 16.5 against 13.8 / 18.4, for 0.07 B. Only the last 16 KB are repeated early now. |
+| The lower envelope of the round trips as the base of repetitions | Worse than the smoothed one on `narrow`: 24.8 against 21.8 s. |
+| Let the pacing rate grow, or measure it again | It overshot by 50-75%; 34 first measurements were all within 15% of the link's rate. |
+| Five segments per packet, which fill four TCP segments | 150 transfers on one 5 Mbit/s uplink took 108 s instead of 55 (virtual time), probably because the gap between a session's packets passed its silence timeout. |
+| An initial window of 10 KB instead of 11 | 15.9 against 14.7 on `worst`. |
+| Accept a fallback's answer to an outdated round (commit 1967c256) | Within the noise. Applied to every session, it moved congested ones to TCP: 72 s instead of 57. |
+
+### Real joins
+
+Thirty joins of 20,000 rows from hosts (150 on `mobile`), on four to eight idle cores.
+
+| UDP | Commit | `mobile` | `satellite` | `worst` | `narrow` |
+| --- | --- | --- | --- | --- | --- |
+| Blocked | 4c80bf36 | 1.93 / 2.48 (p99), 1.12 | 6.6 / 7.4, 1.09 | 13.5 / 18.8, 1.15 | |
+| Filtered after 2 packets | 18995408 | | 7.6 / **12.7**, 1.29 | 16.4 / 22.1, 1.36 | 19.4 / 22.5, 1.19 |
+
+The second worst on `satellite` was 8.5 s. The second line precedes the last rule of the table above.
+On byte-level links, 20,000 rows took 0.86 s at 50 ms and 4.29 s at 900 ms, and 100,000 rows 3.79 s; 0.1.0 took 1.05, 4.46 and
+4.10 s (medians of 5). In the harness, 300 transfers on `school` that started as fast as their namespaces could be created all finished, in 23 / 42 s with 1.11 B.
+
 ## Open
 
-- **Relayed members.** With UDP blocked at both ends on `satellite`, 12 joins took 13.7 / 17.5 s (median / worst) and sent
-  1.43 B, against 18.9 / 32.9 s and 1.06 B at 98b3b9e, both on the overloaded machine. The member's own leg is still one
-  connection.
-- **A relayed joiner without UDP, from a member with it,** took 13-47 s on `satellite` and was sent 2.2-4.7 B, with 1 or 12
-  connections. The one traced join (2.2 B) received 2.5 MB of distinct segments, so probably the log instead of a
-  snapshot, after only 2 s of settling. The larger ratios are unexplained.
-- `mobile`, `satellite` from hosts, smaller groups, UDP blocked after the handshake and byte-level links were not measured
-  for these options.
+- **Behind a filter that passes the handshake, a small join is slower than with 0.1.0.** The median of 500 rows is 0.80 against
+  0.63 s on `broadband` and 4.2 against 3.3 s on `narrow` (12 joins, overloaded machine). The joiner must first see that UDP has stopped.
+  The donor's 48 KB of datagrams also fill a short queue, and the joiner then asks a second host. A tie
+  would need every join's answer on both protocols.
+- **A relayed member without UDP** has one connection to its relay: 10.2 / 24 s and 1.11 B on `satellite`.
+- If a busy receiver acknowledges the whole first window at once, a short queue goes unnoticed and the transfer is not paced.
+- Repair symbols across connections might save the last one or two round trips on `worst`. They were not built.
