@@ -93,6 +93,36 @@ class ObjectTransferTest {
   }
 
   @Test
+  void seriesOfCommitsAboveThePushLimitTakesNoRoundTripEach() {
+    TestGroup group = new TestGroup(0, 500);
+    TestMachine writer = group.addMember();
+    group.founder.disk.buildsNoSnapshots = true;
+    writer.disk.buildsNoSnapshots = true;
+
+    writer.writeRows("large", 4, 1_050_000);
+    writer.writeRow("later");
+
+    group.assertWithin(5_500, () -> group.founder.disk.getRows().contains("later"));
+    assertThat(group.founder.getReceivedBytes(writer)).isLessThan(4 * 1_050_000 * 102L / 100);
+  }
+
+  @Test
+  void backlogOfSplitCommitsSharesStoreCommits() {
+    TestGroup group = new TestGroup(0, 50);
+    group.founder.disk.buildsNoSnapshots = true;
+    TestMachine writer = group.addMember();
+    group.founder.replica.getExecutor().acquire();
+    writer.writeRows("large", 20, 100_000);
+    group.scheduler.advanceTime(2_000);
+    long initialCommitCount = group.founder.disk.commitCount;
+
+    group.founder.replica.getExecutor().release();
+
+    group.assertConvergence(100, List.of(writer, group.founder));
+    assertThat(group.founder.disk.commitCount - initialCommitCount).isLessThan(5);
+  }
+
+  @Test
   void partsThatArriveBeforeTheirOfferTakesEffectAreStored() {
     TestGroup group = new TestGroup(0, 50);
     TestMachine writer = group.addMember();

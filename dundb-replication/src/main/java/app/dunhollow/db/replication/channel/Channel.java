@@ -366,7 +366,8 @@ public final class Channel implements StreamListener {
     }
   }
 
-  private void queueEvent(Runnable event) {
+  /** Runs {@code event} after the queued messages, in the same time slice if that has not ended. */
+  public void queueEvent(Runnable event) {
     events.addEvent(
         () -> {
           if (table == null || closed) {

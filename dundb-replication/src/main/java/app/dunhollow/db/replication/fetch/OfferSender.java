@@ -41,10 +41,13 @@ public final class OfferSender {
       waitingBytes = 0;
       return true;
     }
+    // An offer that pushes nothing counts as one object, which bounds the open transfers.
+    long partBytes =
+        item.getPartBytes() <= MAX_PUSHED_BYTES
+            ? item.getPartBytes()
+            : StoredObjects.MAX_OBJECT_BYTES;
     long byteCount =
-        item.getSnapshotSlot() != 0
-            ? MAX_PUSHED_BYTES
-            : item.getEntry().size() + Math.min(item.getPartBytes(), MAX_PUSHED_BYTES);
+        item.getSnapshotSlot() != 0 ? MAX_PUSHED_BYTES : item.getEntry().size() + partBytes;
     boolean fits = waitingBytes + byteCount <= MAX_WAITING_BYTES;
     waitingBytes += fits ? byteCount : 0;
     return fits;

@@ -2,23 +2,37 @@ package app.dunhollow.db.replication.fetch;
 
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.replication.channel.Channel;
+import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.objects.CommitParts;
 import app.dunhollow.db.replication.objects.ObjectSet;
+import app.dunhollow.db.replication.objects.StoredObjects;
+import app.dunhollow.db.replication.proto.CommitOffer;
 import app.dunhollow.db.replication.proto.ObjectPurpose;
+import app.dunhollow.db.replication.proto.ObjectRequest;
 import app.dunhollow.db.replication.proto.ObjectSetId;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.state.StagedControls;
-import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Iterator;
-import java.util.Queue;
+import java.util.LinkedList;
+import java.util.List;
+import java.util.ListIterator;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Holds back the messages that follow an offered log item, until its objects are stored. */
 public final class OrderedMessages {
-  /** The sender's window, and the control records of a snapshot, which it does not count. */
+  private static final int MAX_PREFETCHED_OBJECTS = 64;
+
+  /**
+   * The sender's window, and what it does not count: prefetches and a snapshot's control records.
+   */
   private static final long MAX_HELD_BYTES =
-      OfferSender.MAX_WAITING_BYTES + StagedControls.MAX_STAGED_BYTES;
+      OfferSender.MAX_WAITING_BYTES
+          + (long) MAX_PREFETCHED_OBJECTS * StoredObjects.MAX_OBJECT_BYTES
+          + StagedControls.MAX_STAGED_BYTES;
 
   /** Bounds the number of messages too. */
   private static final int MIN_MESSAGE_BYTES = 2 * 1024;
@@ -26,12 +40,17 @@ public final class OrderedMessages {
   private final Channel channel;
   private final FetchScheduler scheduler;
 
-  private final Queue<SyncMessage> messages = new ArrayDeque<>(1);
+  @SuppressWarnings("JdkObsolete") // Messages are removed and replaced at any index.
+  private final List<SyncMessage> messages = new LinkedList<>();
+
   private Consumer<SyncMessage> handler = message -> {};
   private long heldBytes;
   private Cancellable retention = () -> {};
   private boolean waiting;
   private boolean delivering;
+
+  /** The objects of the latest offer that have not arrived on this channel. */
+  private int undeliveredCount;
 
   public OrderedMessages(Channel channel, FetchScheduler scheduler) {
     this.channel = channel;
@@ -61,6 +80,7 @@ public final class OrderedMessages {
   public void awaitObjects(
       ObjectSet objects, int pushedCount, Runnable onProgress, Runnable onComplete) {
     waiting = true;
+    undeliveredCount = objects.getObjectCount();
     retention = objects.retain();
     FetchScheduler.Listener listener =
         new FetchScheduler.Listener() {
@@ -81,6 +101,54 @@ public final class OrderedMessages {
         };
     scheduler.addSource(
         objects, channel, ObjectPurpose.LOG_ITEM, pushedCount, /* urgent= */ true, listener);
+  }
+
+  /**
+   * Requests parts of the held commits, so that their transfer overlaps the merge of the completed
+   * one. Does nothing unless this channel has delivered all of that one, because a second source
+   * would send duplicates.
+   *
+   * @param findNeededCommit returns the commit of an offer, or null if it must not be prefetched
+   */
+  public void prefetchParts(Function<CommitOffer, @Nullable Entry> findNeededCommit) {
+    if (undeliveredCount > 0) {
+      return;
+    }
+    int allowedCount = MAX_PREFETCHED_OBJECTS;
+    for (ListIterator<SyncMessage> iterator = messages.listIterator();
+        allowedCount > 0 && iterator.hasNext(); ) {
+      SyncMessage message = iterator.next();
+      CommitOffer offer = message.getCommitOffer();
+      Entry commit = message.hasCommitOffer() ? findNeededCommit.apply(offer) : null;
+      int pushedCount = Math.max(0, offer.getPushedCount());
+      int newCount = commit == null ? 0 : Math.min(allowedCount, commit.getParts().size());
+      if (commit != null && newCount > pushedCount) {
+        extendPush(commit, pushedCount, newCount);
+        SyncMessage pushingMessage =
+            message.toBuilder().setCommitOffer(offer.toBuilder().setPushedCount(newCount)).build();
+        heldBytes += countBytes(pushingMessage) - countBytes(message);
+        iterator.set(pushingMessage);
+      }
+      allowedCount -= Math.max(pushedCount, newCount);
+    }
+  }
+
+  /**
+   * Requests the last {@code newCount} parts, except the last {@code pushedCount}. The request says
+   * nothing about this machine's log, so it need not wait for a store commit.
+   */
+  private void extendPush(Entry commit, int pushedCount, int newCount) {
+    int partCount = commit.getParts().size();
+    BitSet indexes = new BitSet();
+    indexes.set(partCount - newCount, partCount - pushedCount);
+    ObjectRequest.Builder request =
+        ObjectRequest.newBuilder()
+            .setSet(CommitParts.createSetId(commit.getId()))
+            .setPurpose(ObjectPurpose.LOG_ITEM)
+            .setAdded(Bitmaps.encode(indexes));
+    channel
+        .getStream()
+        .sendMessage(SyncMessage.newBuilder().setObjectRequest(request).build().toByteString());
   }
 
   public void declineOffer(ObjectSetId id) {
@@ -122,6 +190,7 @@ public final class OrderedMessages {
           message != null && !channel.isClosed();
           message = pollDeliverable()) {
         heldBytes -= countBytes(message);
+        undeliveredCount -= message.getObjectReply().getContent().isEmpty() ? 0 : 1;
         handler.accept(message);
       }
     } finally {

@@ -104,6 +104,10 @@ public final class CommitParts {
     }
   }
 
+  public boolean isPartial(EntryId commit) {
+    return partialCommits.containsKey(commit);
+  }
+
   public List<StoredObjects> listPartialDownloads() {
     return partialCommits.values().stream().map(this::getParts).collect(Collectors.toList());
   }

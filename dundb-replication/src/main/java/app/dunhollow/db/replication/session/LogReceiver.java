@@ -18,6 +18,7 @@ import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Validates and appends the entries of one session, and verifies the sender's assumptions. */
 public final class LogReceiver {
@@ -39,6 +40,7 @@ public final class LogReceiver {
 
   private boolean awaitingRestart;
   private boolean caughtUp;
+  private boolean hasCompletedDownload;
   private long peerPosition;
 
   public LogReceiver(
@@ -138,12 +140,38 @@ public final class LogReceiver {
       return;
     }
     StoredObjects parts = state.getParts().beginDownload(commit);
-    // If its merge fails, the parts of the commit need not be downloaded again.
     messages.awaitObjects(
-        parts,
-        offer.getPushedCount(),
-        () -> {},
-        () -> messages.resumeAfterCommit(() -> appendIfIntact(commit, parts)));
+        parts, offer.getPushedCount(), () -> {}, () -> queueAppend(commit, parts));
+  }
+
+  /**
+   * A failed merge ends the session. The parts of a session's first split commit become durable
+   * before its merge, so a repeated failure repeats no download. Later ones share store commits.
+   */
+  private void queueAppend(Entry commit, StoredObjects parts) {
+    messages.prefetchParts(this::findNeededCommit);
+    if (hasCompletedDownload) {
+      channel.queueEvent(
+          () ->
+              channel.runGuarded(
+                  () -> {
+                    appendIfIntact(commit, parts);
+                    messages.resume();
+                  }));
+    } else {
+      messages.resumeAfterCommit(() -> appendIfIntact(commit, parts));
+    }
+    hasCompletedDownload = true;
+  }
+
+  /** Returns the unauthenticated commit of {@code offer}, unless a part of it may be stored. */
+  private @Nullable Entry findNeededCommit(CommitOffer offer) {
+    Entry commit = Entry.parse(state.getGroupId(), offer.getEntry());
+    return filter.hasRefused()
+            || state.getAncestry().containsEntry(commit.getId())
+            || state.getParts().isPartial(commit.getId())
+        ? null
+        : commit;
   }
 
   /** The next session fetches a part that was damaged on this disk. */
