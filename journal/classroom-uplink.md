@@ -48,3 +48,15 @@ last join took 78 s. So the rate has a floor of 30 Mbit/s, and its growth accele
 
 The source address of a first flight is not validated yet, so an admitted device that forges it can learn local
 addresses. A TCP connection may come from a reverse proxy, so it gets no introduction.
+
+## On real processes
+
+`school-local`, 20,000 rows, one run each on 32 cores. The rig had given each device its own public address; they now share one.
+
+| Arrivals | p50 / p99, s | Donor's bytes per join | The emulator was late by |
+| --- | --- | --- | --- |
+| 300 in 10 s, before parking | 17.4 / 70.1 | 1.95 MB | 18 s |
+| 300 in 10 s, beside three heal benchmarks by mistake | 8.2 / 26.6 | 1.68 MB | 18 s |
+| 100 in 7 s | 3.1 / 5.0 | 0.60 MB | 0.6 s |
+
+A joiner costs 1.7 s of CPU with the fan-out of the others' writes, so 32 cores cannot run 30 joins a second.

@@ -1,0 +1,123 @@
+# Journal
+
+Each file records one design decision: the options that were tried, their numbers, and what failed.
+
+## Joins and objects
+
+- [Where a classroom's CPU goes](classroom-cpu.md)
+- [A classroom's uplink](classroom-uplink.md)
+- [The first join in a new JVM](cold-start.md)
+- [Fetching objects](object-transfer.md)
+- [The one-flight join, and hedging without a delay estimate](one-flight-join.md)
+- [A join on a phone's budget](phone-budget.md)
+- [Conflicts in a snapshot merge](snapshot-conflicts.md)
+- [Snapshot encoding: typed columns and a shared vocabulary](snapshot-encoding.md)
+- [Snapshot installation: chunk by chunk, with stored progress](snapshot-installation.md)
+- [Comparing digests, deleting old snapshots, and resuming](snapshot-lifecycle.md)
+- [Finding a writer that the invitation does not name](writer-lookup.md)
+
+## Transport
+
+- [Multiplexing, redialing and failure detection](link-multiplexer.md)
+- [Choice of the transport](transport-choice.md)
+- [Live commits on a root's uplink](transport-fan-out.md)
+- [Heals and reconnects on the UDP transport](transport-heals.md)
+- [What an idle or cut-off device sends](transport-idle-cost.md)
+- [The Noise library, and the cost of a handshake](transport-noise-library.md)
+- [Rate control on UDP](transport-rate-control.md)
+- [The relay protocol](transport-relay.md)
+- [Repair symbols](transport-repair.md)
+- [WebSocket, LAN discovery and fuzzing](transport-restricted-networks.md)
+- [Resuming a transfer after an outage](transport-resumption.md)
+- [What the review of transport version 2 found](transport-review.md)
+- [Sessions, paths and relays](transport-sessions.md)
+- [Joins without UDP](transport-tcp-fallback.md)
+
+## Sync and topology
+
+- [Who sends the backlog of a partition](backlog-sources.md)
+- [Entry ids, ancestry and frontiers](entry-ids-and-frontiers.md)
+- [Slack in the heal budget](heal-slack.md)
+- [When a returning host may answer](host-catch-up.md)
+- [The last seconds of a heal](late-heals.md)
+- [Finding the other members without a full mesh](member-search.md)
+- [Bytes and time of a reconnect](reconnect-cost.md)
+- [The packages of replication](replication-packages.md)
+- [What the status may claim](status-claims.md)
+- [One-round-trip sync](sync-protocol.md)
+- [Topology: a forest of upstreams with passive sessions](topology.md)
+
+## Damage and repair
+
+- [A corrupt record that no peer holds](corrupt-records.md)
+- [A false claim of a later format](later-formats.md)
+- [Merges past the limits](oversized-merges.md)
+- [Detecting and repairing damaged tables](table-repair.md)
+
+## Membership and security
+
+- [Keeping deleted values from later members](deleted-values.md)
+- [Deleting a group](group-deletion.md)
+- [Closing invitations that have ended](invitation-closure.md)
+- [Expiry with one wrong clock](invitation-expiry.md)
+- [Commits that arrive after their author's removal](late-entries.md)
+- [Membership as a function of the record set](membership-resolution.md)
+- [A new key for a restored device](restored-device-keys.md)
+- [The clock of a retention period](retention-clock.md)
+- [Invitations and recovery keys on a device's disk](stored-secrets.md)
+- [Use limits](use-limits.md)
+- [Records that override seniority](witnessed-records.md)
+
+## Hosts
+
+- [What a host spends its CPU on](fleet-capacity.md)
+- [Throughput at twice a host's capacity](fleet-overload.md)
+- [Repair and rebalancing without a master](fleet-repair.md)
+- [A host's CPU time over UDP](host-cpu.md)
+- [Host storage engine: RocksDB, not SQLite shards](host-storage-engine.md)
+
+## Testing and measurement
+
+- [Baseline](baseline.md)
+- [The time of `.ci/run`](build-time.md)
+- [Figures of 0.1.0 on the byte-level link](byte-level-figures.md)
+- [Design review](design-review.md)
+- [Design of the fault test](fault-test-design.md)
+- [Findings of the fault test](fault-test-findings.md)
+- [Independent check of the promises](independent-check.md)
+- [Link emulator](link-emulator.md)
+- [Runs on more than one machine](many-machines.md)
+- [Mutation testing](mutation-testing.md)
+- [Packet-level links](packet-links.md)
+- [Which test protects which safety fix](safety-fix-tests.md)
+- [What the simulator found](simulator-findings.md)
+- [The simulator on the UDP transport](simulator-udp.md)
+- [Fuzzing the sync protocol](sync-fuzzing.md)
+
+## Interfaces
+
+- [The Android artifact](android-artifact.md)
+- [Transactions and callbacks in the client](client-transactions.md)
+- [The command line: one code path, and its start time](command-line.md)
+- [The HTTP API in bounded memory](http-api.md)
+- [JDBC tools](jdbc-tools.md)
+
+## SQL and tables
+
+- [Assigned integer keys](assigned-keys.md)
+- [Bound dates and decimals, and generated keys](bound-values.md)
+- [From the first packet after a cut to visible rows](catch-up.md)
+- [Change capture](change-capture.md)
+- [Counters](counters.md)
+- [Generated columns](generated-columns.md)
+- [Local tables](local-tables.md)
+- [Migrations](migrations.md)
+- [Row state storage](row-state-storage.md)
+- [One schema per app version](schema-override.md)
+- [Full-text search](search-indexes.md)
+- [SQL beside plain SQLite](sql-benchmark.md)
+- [SQL of one member that crashes or freezes another's device](sql-guard.md)
+- [The memory of concurrent statements](statement-memory.md)
+- [Triggers](triggers.md)
+- [UNIQUE and shared CHECK constraints](unique-keys.md)
+- [Versions and dropped tables](versions-and-drops.md)
