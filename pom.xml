@@ -39,7 +39,7 @@
     <!-- Tests end before the optimizing compiler pays off. See journal/build-time.md. -->
     <test.jvm.options>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=128m -XX:+UseSerialGC</test.jvm.options>
     <!-- One test JVM per two cores. -->
-    <forkCount>0.5C</forkCount>
+    <forkCount>0.75C</forkCount>
   </properties>
 
   <dependencyManagement>

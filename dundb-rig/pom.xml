@@ -10,6 +10,11 @@
   <artifactId>dundb-rig</artifactId>
   <description>Simulator, fault injection, history checker and benchmarks.</description>
 
+  <properties>
+    <!-- The simulator's seeds run long enough for the optimizing compiler. -->
+    <test.jvm.options>-XX:+UseParallelGC</test.jvm.options>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>app.dunhollow</groupId>

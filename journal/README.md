@@ -35,6 +35,7 @@ Each file records one design decision: the options that were tried, their number
 
 ## Sync and topology
 
+- [From the first packet after a cut to visible rows](catch-up.md)
 - [Who sends the backlog of a partition](backlog-sources.md)
 - [Entry ids, ancestry and frontiers](entry-ids-and-frontiers.md)
 - [Slack in the heal budget](heal-slack.md)
@@ -106,7 +107,6 @@ Each file records one design decision: the options that were tried, their number
 
 - [Assigned integer keys](assigned-keys.md)
 - [Bound dates and decimals, and generated keys](bound-values.md)
-- [From the first packet after a cut to visible rows](catch-up.md)
 - [Change capture](change-capture.md)
 - [Counters](counters.md)
 - [Generated columns](generated-columns.md)

@@ -30,3 +30,6 @@ The run on 2 cores had no timeout. Its two failures were faults of that commit, 
 
 The largest remaining cost is `SimulationTest` (230 s in the last run), which runs every seed that has ever failed. The
 modules form a chain, so only three of them can build at once.
+
+With large commits in the simulator, `SimulationTest` had not ended after 240 s on 8 idle cores. With the optimizing compiler and the
+parallel collector it takes 100 s, so the rig's tests use those. All modules now run three test JVMs per four cores.
