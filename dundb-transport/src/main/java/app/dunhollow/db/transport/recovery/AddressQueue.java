@@ -23,17 +23,15 @@ final class AddressQueue {
   private static final long MIN_WAIT_MICROS = 10_000;
   private static final long SAMPLE_MICROS = 500_000;
   private static final double MAX_LOSS_RATE = 0.06;
-  
-/** Multiplied by the samples since the last loss, so that an outage is soon made up for. */
-private static final double GROWTH_PER_SAMPLE = 0.02;
 
+  /** Multiplied by the samples since the last loss, so that an outage is soon made up for. */
+  private static final double GROWTH_PER_SAMPLE = 0.02;
 
   /** Below 1, because the losses of one overload appear in more than one sample. */
   private static final double DECREASE_PER_LOSS = 0.6;
 
-  
-/** Loss may have other causes, so a slower link is left to each session's congestion control. */
-private static final double MIN_BYTES_PER_SECOND = 30e6 / 8;
+  /** Loss may have other causes, so a slower link is left to each session's congestion control. */
+  private static final double MIN_BYTES_PER_SECOND = 30e6 / 8;
 
   /** The backlog of one session. */
   final class Transfer {
@@ -89,9 +87,9 @@ private static final double MIN_BYTES_PER_SECOND = 30e6 / 8;
   private int transferCount;
   private double bytesPerSecond = START_BYTES_PER_SECOND;
   private double creditBytes;
-  private long creditMicros;
+  private long creditMicros = Long.MIN_VALUE / 2;
   private boolean limited;
-private int growthCount;
+  private int growthCount;
   private long sampleStartMicros;
   private long deliveredBytes;
   private long lostBytes;
@@ -124,7 +122,7 @@ private int growthCount;
     }
     if (lostBytes > MAX_LOSS_RATE * (deliveredBytes + lostBytes) && queue.size() > 1) {
       growthCount = 0;
-double lossRate = (double) lostBytes / (deliveredBytes + lostBytes);
+      double lossRate = (double) lostBytes / (deliveredBytes + lostBytes);
       bytesPerSecond =
           Math.max(
               MIN_BYTES_PER_SECOND,
@@ -143,6 +141,7 @@ double lossRate = (double) lostBytes / (deliveredBytes + lostBytes);
         Math.min(
             creditBytes + Math.max(0, nowMicros - creditMicros) * bytesPerSecond / 1e6,
             (queue.size() + 2.0) * STEP_BYTES);
-    creditMicros = nowMicros;
+    // Another thread may have passed a later time, because each reads the clock once per burst.
+    creditMicros = Math.max(creditMicros, nowMicros);
   }
 }
