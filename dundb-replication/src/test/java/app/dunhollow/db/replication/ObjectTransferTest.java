@@ -214,6 +214,24 @@ class ObjectTransferTest {
     group.assertWithin(5_000, () -> writer.getStatus().replicated());
   }
 
+  @Test
+  void snapshotDeletesThePartsOfInterruptedDownloadThatItCovers() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine writer = group.addMember();
+    limitRate(group, writer, group.founder, 20);
+    writer.writeRows("large", 1, 3_000_000);
+    ByteString key = createLastPartKey(writer);
+    ByteString unsentKey =
+        RecordType.COMMIT_PART.createKey(CorruptRecords.findLastItem(writer).getHash(), 40);
+    group.assertWithin(2_000, () -> group.founder.disk.get(key) != null);
+
+    CorruptRecords.restartWithCorruptRecord(writer, unsentKey);
+
+    group.assertConvergence(30_000, List.of(writer, group.founder));
+    group.waitUntilQuiet();
+    assertThat(group.founder.disk.get(key) == null).as("part is deleted").isTrue();
+  }
+
   private static long timeJoin(int delayMillis, int failureMillis) {
     TestGroup group = new TestGroup(3, delayMillis);
     group.founder.writeRows("row", 28, 50_000);

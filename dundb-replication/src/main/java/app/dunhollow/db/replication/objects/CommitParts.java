@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -106,6 +107,15 @@ public final class CommitParts {
 
   public boolean isPartial(EntryId commit) {
     return partialCommits.containsKey(commit);
+  }
+
+  /** Deletes the interrupted downloads of the commits for which {@code isObsolete} holds. */
+  public void deleteDownloads(Predicate<EntryId> isObsolete) {
+    for (Entry partial : List.copyOf(partialCommits.values())) {
+      if (!getParts(partial).isRetained() && isObsolete.test(partial.getId())) {
+        deleteParts(partial);
+      }
+    }
   }
 
   public List<StoredObjects> listPartialDownloads() {

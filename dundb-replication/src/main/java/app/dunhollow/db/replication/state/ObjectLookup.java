@@ -67,6 +67,16 @@ public final class ObjectLookup {
     return downloads;
   }
 
+  /** No peer offers a commit again once a snapshot covers it, and it may hold deleted values. */
+  static void deleteCoveredDownloads(ReplicaState state) {
+    state
+        .getParts()
+        .deleteDownloads(
+            id ->
+                state.getAncestry().mayContainEntry(id)
+                    && findParts(state, state.getAncestry().findPosition(id)) == null);
+  }
+
   /** Returns the size that the partial downloads will have. It does not read the store. */
   public static long countPartialBytes(ReplicaState state) {
     return listPartialDownloads(state).stream()

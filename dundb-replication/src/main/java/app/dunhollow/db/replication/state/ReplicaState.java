@@ -450,6 +450,7 @@ public final class ReplicaState {
         tip -> rollbacks.inspectReceivedEntry(tip.chain().author(), getMembership()));
     if (!unknownTips.isEmpty()) {
       log.appendSnapshot(snapshot.markInLog(), snapshot.getManifest().getId(), unknownTips);
+      ObjectLookup.deleteCoveredDownloads(this);
       if (applier != null) {
         applier.applySnapshot(snapshot, log.getEnd(), key, getKeyRing());
         // Other machines hold the commits that the snapshot has replaced.
