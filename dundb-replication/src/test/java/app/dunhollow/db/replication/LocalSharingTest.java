@@ -2,7 +2,15 @@ package app.dunhollow.db.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.membership.ModifiedPeer;
+import app.dunhollow.db.replication.proto.JoinRequest;
+import app.dunhollow.db.replication.proto.ObjectPurpose;
+import app.dunhollow.db.replication.proto.ObjectRequest;
+import app.dunhollow.db.replication.proto.ObjectSetId;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,17 +42,22 @@ class LocalSharingTest {
   }
 
   @Test
-void simultaneousJoinersWaitForLocalSources() {
-joinDevices(4, true);
-List<TestMachine> later = new ArrayList<>();
+  void simultaneousJoinersWaitForLocalSources() {
+    joinDevices(4, true);
+    List<TestMachine> later = new ArrayList<>();
 
-for (int index = 0; index < 22; index++) { later.add(startJoin("school", true)); }
+    for (int index = 0; index < 22; index++) {
+      later.add(startJoin("school", true));
+    }
 
-group.assertWithin(5_000, () -> later.stream().allMatch(TestMachine::isWritable));
-assertThat(later).filteredOn(joiner -> countHostBytes(joiner) > GROUP_BYTES / 2).hasSizeLessThan(9);
-}
+    group.assertWithin(5_000, () -> later.stream().allMatch(TestMachine::isWritable));
+    assertThat(later)
+        .filteredOn(joiner -> countHostBytes(joiner) > GROUP_BYTES / 2)
+        .hasSizeLessThan(9);
+  }
 
-@Test void isolatedJoinerIsAsFastAsTheFirst() {
+  @Test
+  void isolatedJoinerIsAsFastAsTheFirst() {
     long firstMillis = timeFirstJoin();
     joinDevices(3, false);
 
@@ -84,6 +97,77 @@ assertThat(later).filteredOn(joiner -> countHostBytes(joiner) > GROUP_BYTES / 2)
 
     assertJoinsWithin(5_000, joiner);
     assertThat(peers).allMatch(peer -> group.getLink(joiner, peer).getByteCount() == 0);
+  }
+
+  @Test
+  void onlyTheSnapshotIdAuthorizesRequest() {
+    joinDevices(3, true);
+    ByteString snapshotId = requestSnapshotId();
+
+    assertThat(receivesObject(joiners.get(2), snapshotId)).isTrue();
+    assertThat(receivesObject(joiners.get(2), ByteString.copyFrom(new byte[snapshotId.size()])))
+        .isFalse();
+    assertThat(receivesObject(joiners.get(2), ByteString.EMPTY)).isFalse();
+    assertThat(receivesObject(joiners.get(1), snapshotId)).isFalse();
+  }
+
+  @Test
+  void sharingEndsAfterOneMinute() {
+    joinDevices(3, true);
+    TestMachine sharing = joiners.get(2);
+
+    group.scheduler.advanceTime(59_000);
+    assertThat(joiners)
+        .filteredOn(joiner -> joiner.transport.hasLocalPort())
+        .containsExactly(sharing);
+    group.scheduler.advanceTime(1_000);
+
+    assertThat(sharing.transport.hasLocalPort()).isFalse();
+    assertThat(receivesObject(sharing, requestSnapshotId())).isFalse();
+  }
+
+  @Test
+  void closingTheGroupClosesThePort() {
+    joinDevices(3, true);
+
+    joiners.get(2).replica.close();
+
+    assertThat(joiners.get(2).transport.hasLocalPort()).isFalse();
+  }
+
+  private ByteString requestSnapshotId() {
+    Identity identity = Identity.generate(group.random);
+    JoinRequest.Builder request =
+        JoinRequest.newBuilder().setProof(invitation.createJoinProof(identity.getId()));
+    return sendOpening(
+            identity, group.hosts.get(0), SyncMessage.newBuilder().setJoinRequest(request))
+        .stream()
+        .filter(SyncMessage::hasJoinAccepted)
+        .findFirst()
+        .orElseThrow()
+        .getJoinAccepted()
+        .getSnapshotId();
+  }
+
+  private boolean receivesObject(TestMachine target, ByteString snapshotId) {
+    ObjectRequest.Builder request =
+        ObjectRequest.newBuilder()
+            .setSet(ObjectSetId.newBuilder().setSnapshotId(snapshotId))
+            .setPurpose(ObjectPurpose.LOG_ITEM)
+            .setAdded(ByteString.copyFrom(new byte[] {1}));
+    return sendOpening(
+            Identity.generate(group.random),
+            target,
+            SyncMessage.newBuilder().setObjectRequest(request))
+        .stream()
+        .anyMatch(message -> !message.getObjectReply().getContent().isEmpty());
+  }
+
+  private List<SyncMessage> sendOpening(
+      Identity identity, TestMachine target, SyncMessage.Builder opening) {
+    ModifiedPeer peer = new ModifiedPeer(group, identity, target, opening.build());
+    group.scheduler.advanceTime(10 * DELAY_MILLIS);
+    return peer.receivedMessages;
   }
 
   private long timeFirstJoin() {

@@ -123,6 +123,10 @@ public final class VirtualTransport implements PacketNetwork {
         List.of(LOCAL_ADDRESS), Cancellable.forAction(() -> registrations.remove(LOCAL_ADDRESS)));
   }
 
+  public boolean hasLocalPort() {
+    return registrations.contains(LOCAL_ADDRESS);
+  }
+
   public MachineId getId() {
     return id;
   }
