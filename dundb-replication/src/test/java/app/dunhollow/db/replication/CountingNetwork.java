@@ -40,6 +40,11 @@ record CountingNetwork(PeerNetwork network, BiConsumer<MachineId, ByteString> co
   }
 
   @Override
+  public long estimateUplinkBytesPerSecond() {
+    return network.estimateUplinkBytesPerSecond();
+  }
+
+  @Override
   public RelayDirectory getRelayDirectory() {
     return network.getRelayDirectory();
   }

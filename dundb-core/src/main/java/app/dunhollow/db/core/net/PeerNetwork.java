@@ -47,6 +47,9 @@ public interface PeerNetwork {
 
   RelayDirectory getRelayDirectory();
 
+  /** Returns the measured rate of the uplink, or that of a common one if that is higher. */
+  long estimateUplinkBytesPerSecond();
+
   /**
    * Accepts sessions on the local network, or returns null if this machine may not or cannot.
    * Opening and closing the port block briefly.

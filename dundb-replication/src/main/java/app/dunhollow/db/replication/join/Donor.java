@@ -41,9 +41,13 @@ import org.jspecify.annotations.Nullable;
 /** Admits joiners and starts their streams. */
 public final class Donor {
 
-  private static final JoinParked FULL_UPLINK = JoinParked.newBuilder().setReason("other joiners fill this network's uplink").setSharedUplink(true).build();
+  private static final JoinParked FULL_UPLINK =
+      JoinParked.newBuilder()
+          .setReason("other joiners fill this network's uplink")
+          .setSharedUplink(true)
+          .build();
 
-private final ReplicaState state;
+  private final ReplicaState state;
   private final @Nullable HostPolicy hostPolicy;
   private final SessionFactory sessionFactory;
   private final ExpiryClock expiryClock;
@@ -76,7 +80,8 @@ private final ReplicaState state;
     this.limitedAdmissions = limitedAdmissions;
     this.catchUp = catchUp;
     this.pacer = pacer;
-    transfers = new JoinTransfers(loop);
+    transfers =
+        new JoinTransfers(loop, () -> state.getMachine().network().estimateUplinkBytesPerSecond());
     queue = new JoinQueue(state, loop, sessions, transfers);
   }
 
@@ -84,7 +89,7 @@ private final ReplicaState state;
   public boolean removeEndedTransfers() {
     transfers.removeEndedTransfers();
     boolean hasLocalCapacity = introductions.isRetryDue();
-return queue.isRetryDue() || hasLocalCapacity;
+    return queue.isRetryDue() || hasLocalCapacity;
   }
 
   /** Accepts or rejects {@code request} and returns null, or returns the reply that parks it. */
@@ -98,8 +103,11 @@ return queue.isRetryDue() || hasLocalCapacity;
       return createParking(reason, List.of());
     }
     // A queued request was valid, so its proof is verified again only when its turn has come.
-    if (introductions.keepsWaiting(channel)) { return FULL_UPLINK; }
-JoinParked deferral = queue.containsRequest(channel) ? deferRequest(channel) : null;
+    if (introductions.keepsWaiting(channel)) {
+      return FULL_UPLINK;
+    }
+    boolean queued = queue.containsRequest(channel);
+    JoinParked deferral = queued ? deferRequest(channel) : null;
     if (deferral != null) {
       return deferral;
     }
@@ -116,24 +124,7 @@ JoinParked deferral = queue.containsRequest(channel) ? deferRequest(channel) : n
             wallMillis);
     AdmissionDecision decision = limitedAdmissions.decideRequest(channel, admission);
     if (decision instanceof AdmissionDecision.Reject reject) {
-      Refusal.Builder refusal =
-          Refusal.newBuilder()
-              .setCode(reject.code())
-              .setMessage(reject.message())
-              .setJoinRejected(true);
-      if (reject.dependsOnClock()) {
-        // An old invitation may name too few of the present hosts for a majority.
-        channel.sendMessage(
-            SyncMessage.newBuilder()
-                .setJoinParked(createParking(reject.message(), state.getMembership().getHosts())));
-        int quorum =
-            ExpiryReports.computeQuorum(
-                state.getMembership(), state.getSelf(), admission.isDonorInviter());
-        refusal
-            .setRetryAfterMillis(Channel.REFUSAL_RETRY_MILLIS)
-            .setExpiry(ExpiryReport.newBuilder().setWallMillis(wallMillis).setQuorum(quorum));
-      }
-      channel.refuse(refusal);
+      rejectJoin(channel, admission, reject, wallMillis);
       return null;
     }
     ByteString invitationId =
@@ -158,16 +149,43 @@ JoinParked deferral = queue.containsRequest(channel) ? deferRequest(channel) : n
           "it needs a snapshot without deleted values, which a writer must build", List.of());
     }
     snapshotDemand.removeParkedJoin(channel);
-    deferral = deferRequest(channel);
+    deferral = queued ? null : deferRequest(channel);
     if (deferral != null) {
       return deferral;
     }
-    if (snapshot != null && introductions.deferRequest(channel, snapshot.getManifest())) { return FULL_UPLINK; }
-if (decision instanceof AdmissionDecision.Admit admit) {
+    if (snapshot != null && introductions.deferRequest(channel, snapshot.getManifest())) {
+      return FULL_UPLINK;
+    }
+    if (decision instanceof AdmissionDecision.Admit admit) {
       state.appendControl(admit.controlRecord());
     }
     startStream(channel, request, invitationId, snapshot);
     return null;
+  }
+
+  private void rejectJoin(
+      Channel channel,
+      AdmissionRequest admission,
+      AdmissionDecision.Reject reject,
+      long wallMillis) {
+    Refusal.Builder refusal =
+        Refusal.newBuilder()
+            .setCode(reject.code())
+            .setMessage(reject.message())
+            .setJoinRejected(true);
+    if (reject.dependsOnClock()) {
+      // An old invitation may name too few of the present hosts for a majority.
+      channel.sendMessage(
+          SyncMessage.newBuilder()
+              .setJoinParked(createParking(reject.message(), state.getMembership().getHosts())));
+      int quorum =
+          ExpiryReports.computeQuorum(
+              state.getMembership(), state.getSelf(), admission.isDonorInviter());
+      refusal
+          .setRetryAfterMillis(Channel.REFUSAL_RETRY_MILLIS)
+          .setExpiry(ExpiryReport.newBuilder().setWallMillis(wallMillis).setQuorum(quorum));
+    }
+    channel.refuse(refusal);
   }
 
   /** Returns why this machine serves no joiner at present, or null. */
@@ -230,7 +248,7 @@ if (decision instanceof AdmissionDecision.Admit admit) {
         SyncMessage.newBuilder()
             .setJoinAccepted(
                 accepted.addAllTarget(EntryId.toMessages(target)).setEstimatedBytes(byteCount)));
-    transfers.addTransfer(session, snapshot);
+    transfers.addTransfer(session, snapshot, byteCount);
     if (snapshot != null) {
 
       session

@@ -1,17 +1,13 @@
 package app.dunhollow.db.replication.join;
 
-import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.session.Session;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The joins that a donor has accepted, until each joiner has stored its target. */
@@ -19,42 +15,66 @@ final class JoinTransfers {
   /** More than one, so that a joiner on a slow downlink does not leave the uplink idle. */
   private static final int MAX_SENDING_COUNT = 3;
 
-  /** Twice the longest round trip. An older transfer is presumed to wait in a socket's buffer. */
-  private static final long SLOW_TRANSFER_MILLIS = 3_600;
+  /** A transfer that takes this much more than two round trips is presumed to wait in a buffer. */
+  private static final long SLOW_TRANSFER_MILLIS = 1_500;
 
-  private static final int MAX_COMPLETED_JOINS = 32;
+  private static final long MAX_BACKLOG_MILLIS = 600;
+
+  /** Packet headers and repair symbols. */
+  private static final double OVERHEAD_FACTOR = 1.25;
 
   private record Transfer(Session session, @Nullable Cancellable snapshotRetention) {}
 
-  private record CompletedJoin(MachineId joiner, long durationMillis) {}
-
   private final EventLoop loop;
+  private final LongSupplier uplinkBytesPerSecond;
   private final List<Transfer> transfers = new ArrayList<>();
-  private final Deque<CompletedJoin> completedJoins = new ArrayDeque<>(0);
 
   /** Keeps the snapshot of the latest interrupted transfer, so that its joiner can resume. */
   private Cancellable interruptedRetention = () -> {};
 
-  JoinTransfers(EventLoop loop) {
+  /** When the uplink, at its estimated rate, will have carried all transfers. */
+  private long backlogEndMillis = Long.MIN_VALUE;
+
+  private long latestDurationMillis;
+
+  JoinTransfers(EventLoop loop, LongSupplier uplinkBytesPerSecond) {
+    this.uplinkBytesPerSecond = uplinkBytesPerSecond;
     this.loop = loop;
   }
 
-  void addTransfer(Session session, @Nullable StoredSnapshot snapshot) {
+  void addTransfer(Session session, @Nullable StoredSnapshot snapshot, long byteCount) {
+    long startMillis =
+        transfers.isEmpty() ? loop.getNowMillis() : Math.max(backlogEndMillis, loop.getNowMillis());
+    latestDurationMillis =
+        (long) (byteCount * OVERHEAD_FACTOR * 1_000) / uplinkBytesPerSecond.getAsLong();
+    backlogEndMillis = startMillis + latestDurationMillis;
+
     transfers.add(new Transfer(session, snapshot == null ? null : snapshot.getObjects().retain()));
   }
 
-  /** Returns whether so many transfers wait for the uplink that another would only delay them. */
+  /**
+   * Returns whether so many transfers wait for the uplink that another would only delay them.
+   * Unsent data alone does not show that, because over UDP it waits for the joiner's first
+   * acknowledgement.
+   */
   boolean isUplinkBusy() {
-    return transfers.stream().map(Transfer::session).filter(this::isSending).count()
+    boolean backlogged = backlogEndMillis > loop.getNowMillis() + MAX_BACKLOG_MILLIS;
+    return transfers.stream()
+            .map(Transfer::session)
+            .filter(session -> !session.getChannel().isSuspected())
+            .filter(session -> isSlow(session) || (backlogged && hasUnsentData(session)))
+            .count()
         >= MAX_SENDING_COUNT;
   }
 
-  /** Returns the latest joiners that have synced, in ascending order of their join time. */
-  List<MachineId> listRecentJoiners() {
-    return completedJoins.stream()
-        .sorted(Comparator.comparingLong(CompletedJoin::durationMillis))
-        .map(CompletedJoin::joiner)
-        .collect(Collectors.toList());
+  /** Returns whether another transfer now would leave a third of the uplink to the fan-out. */
+  boolean isUplinkIdle() {
+    return loop.getNowMillis() >= backlogEndMillis + latestDurationMillis / 2;
+  }
+
+  /** Returns how long the latest transfer occupies the uplink, at its estimated rate. */
+  long getLatestDurationMillis() {
+    return latestDurationMillis;
   }
 
   void removeEndedTransfers() {
@@ -66,7 +86,6 @@ final class JoinTransfers {
         if (retention != null) {
           retention.cancel();
         }
-        recordCompletedJoin(transfer.session());
       } else if (transfer.session().getChannel().isClosed()) {
         iterator.remove();
         if (retention != null) {
@@ -77,20 +96,12 @@ final class JoinTransfers {
     }
   }
 
-  private boolean isSending(Session session) {
-    if (session.getChannel().isSuspected()) {
-      return false;
-    }
-    return !session.getSender().hasSentAll()
-        || session.getChannel().getStream().hasUnsentData()
-        || loop.getNowMillis() - session.getStartMillis() > SLOW_TRANSFER_MILLIS;
+  private boolean isSlow(Session session) {
+    return loop.getNowMillis() - session.getStartMillis()
+        > 2 * session.getChannel().getStream().getRoundTripMillis() + SLOW_TRANSFER_MILLIS;
   }
 
-  private void recordCompletedJoin(Session session) {
-    completedJoins.add(
-        new CompletedJoin(session.getPeer(), loop.getNowMillis() - session.getStartMillis()));
-    if (completedJoins.size() > MAX_COMPLETED_JOINS) {
-      completedJoins.remove();
-    }
+  private static boolean hasUnsentData(Session session) {
+    return !session.getSender().hasSentAll() || session.getChannel().getStream().hasUnsentData();
   }
 }

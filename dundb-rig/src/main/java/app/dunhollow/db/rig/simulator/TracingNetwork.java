@@ -57,6 +57,11 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
   }
 
   @Override
+  public long estimateUplinkBytesPerSecond() {
+    return network.estimateUplinkBytesPerSecond();
+  }
+
+  @Override
   public RelayDirectory getRelayDirectory() {
     return network.getRelayDirectory();
   }

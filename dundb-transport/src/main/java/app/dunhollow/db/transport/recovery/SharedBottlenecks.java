@@ -78,7 +78,7 @@ public final class SharedBottlenecks {
   }
 
   /** Returns the rate that all transfers share until they have measured their paths. */
-  double getUplinkBytesPerSecond() {
+  public double getUplinkBytesPerSecond() {
     return Math.max(
         COMMON_UPLINK_BYTES_PER_SECOND,
         Math.max(measuredBytesPerSecond, uplinkMeter.getPeakBytesPerSecond()));

@@ -112,6 +112,11 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
   }
 
   @Override
+  public long estimateUplinkBytesPerSecond() {
+    return (long) context.bottlenecks().getUplinkBytesPerSecond();
+  }
+
+  @Override
   public RelayDirectory getRelayDirectory() {
     return context.network().getRelayDirectory();
   }
