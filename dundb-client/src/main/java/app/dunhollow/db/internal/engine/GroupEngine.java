@@ -92,7 +92,7 @@ public final class GroupEngine {
         repair.openDatabase(
             changes -> {
               scheduleWalErasure();
-              listener.onChange().accept(GroupReader.toChangeEvent(changes));
+              listener.onChange().accept(() -> GroupReader.toChangeEvent(changes));
             });
     DropPurger purger = new DropPurger(this, database, machine);
     ReplicaListener replicaListener =
@@ -108,7 +108,7 @@ public final class GroupEngine {
           @Override
           public void onMembershipChanged() {
             getMembership().invalidateCache();
-            listener.onChange().accept(new ChangeEvent(Set.of(), false, true, false));
+            listener.onChange().accept(() -> new ChangeEvent(Set.of(), false, true, false));
           }
         };
     replica =

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Passes the committed changes of one group to change listeners and live queries. */
 public final class ChangePublisher {
@@ -61,9 +62,12 @@ public final class ChangePublisher {
     };
   }
 
-  /** Never runs the app's code. */
-  public void publishChange(ChangeEvent event) {
-    queues.forEach(queue -> queue.publishEvent(event));
+  /** Calls {@code createEvent} only if there is a listener. Never runs the app's code. */
+  public void publishChange(Supplier<ChangeEvent> createEvent) {
+    if (!queues.isEmpty()) {
+      ChangeEvent event = createEvent.get();
+      queues.forEach(queue -> queue.publishEvent(event));
+    }
   }
 
   public void close() {

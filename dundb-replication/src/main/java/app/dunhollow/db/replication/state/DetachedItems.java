@@ -229,6 +229,9 @@ public final class DetachedItems {
 
   /** Returns how many commits of this device wait outside the log, where no peer confirms them. */
   public long countOwnCommits() {
+    if (remainingIds.isEmpty()) {
+      return 0;
+    }
     return streamOwnIds()
         .filter(id -> !salvagedIds.contains(id) && !state.getAncestry().containsEntry(id))
         .count();
@@ -241,7 +244,9 @@ public final class DetachedItems {
   public boolean hasMovedOwnCommitPast(long position) {
     return position < reattachedOwnPosition
         || countOwnCommits() > 0
-        || (streamOwnIds().findAny().isPresent() && position < state.getLastOwnPosition(false));
+        || (!remainingIds.isEmpty()
+            && streamOwnIds().findAny().isPresent()
+            && position < state.getLastOwnPosition(false));
   }
 
   private Stream<EntryId> streamOwnIds() {
