@@ -429,7 +429,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
             ? store.readGroupName()
             : committedGroupName;
     keyValues.writeChanges(store.getChecksums().addRecord(changes, groupName));
-    if (merger.hasLargeMerge()) {
+    if (merger.hasLargeWrite()) {
       checkpointer.commitWithoutCheckpoint();
 
     } else {
@@ -439,7 +439,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     rowCommitCount.addAndGet(uncommitted ? 1 : 0);
     uncommitted = false;
     eraser.handleCommit();
-    if (merger.hasLargeMerge()) {
+    if (merger.hasLargeWrite()) {
       checkpointer.scheduleIfDue();
     }
     TableChanges tableChanges = merger.takeChanges(committedCatalog);

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class GroupDatabaseTest extends TwoDeviceFixture {
   @Test
@@ -223,6 +224,23 @@ class GroupDatabaseTest extends TwoDeviceFixture {
     Environment environment = new Environment(clock, new Random(1), new VirtualScheduler());
     try (SqlConnection unused = new SqlConnection(copy, false, environment)) {
       assertThat(copy).content(StandardCharsets.ISO_8859_1).contains("recovered");
+    }
+  }
+
+  @Test
+  void largeLocalCommitIsCheckpointedInTheBackground(@TempDir Path otherDirectory)
+      throws IOException {
+    VirtualScheduler scheduler = new VirtualScheduler();
+    first.execute("CREATE TABLE notes (id INTEGER PRIMARY KEY, body BLOB)");
+    try (TestDevice device =
+        first.createClone(otherDirectory, new Environment(clock, new Random(1), scheduler))) {
+      device.execute(
+          "INSERT INTO notes WITH RECURSIVE ids (id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids LIMIT 1000) SELECT id, zeroblob(5000) FROM ids");
+      assertThat(Files.size(device.file)).isLessThan(1_000_000);
+
+      scheduler.advanceTime(1_000);
+
+      assertThat(Files.size(device.file)).isGreaterThan(5_000_000);
     }
   }
 

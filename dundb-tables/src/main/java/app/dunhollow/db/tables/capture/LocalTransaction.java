@@ -286,7 +286,7 @@ public final class LocalTransaction {
     ended = true;
     pendingChanges.releaseMemory();
     savepoint.release();
-    merger.addLocalChanges(changedRows);
+    merger.addLocalChanges(changedRows, pendingChanges.isLarge());
   }
 
   /** Discards the changes. No effect after {@link #release}. */
@@ -391,6 +391,9 @@ public final class LocalTransaction {
         }
       }
       pendingChanges.addStagedEvents();
+      if (pendingChanges.isLarge()) {
+        connection.prepareForLargeTransaction();
+      }
       return result;
     } finally {
       connection.getLastInsert().setKey(lastInsertKey);

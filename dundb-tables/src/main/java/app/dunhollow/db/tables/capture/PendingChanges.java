@@ -12,6 +12,7 @@ import app.dunhollow.db.tables.storage.TableRows;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,6 +28,15 @@ final class PendingChanges {
 
   private static final int VALUE_OVERHEAD_BYTES = 48;
   private static final int ROW_OVERHEAD_BYTES = 400;
+  private static final int MIN_LARGE_ROW_COUNT = 1_000;
+
+  /** Visits each page of metadata once. New rows keep their order. */
+  private static final Comparator<PendingRow> METADATA_ORDER =
+      Comparator.comparingLong(
+          row -> {
+            Long rowNumber = row.getInitialRowNumber();
+            return rowNumber == null ? Long.MAX_VALUE : rowNumber;
+          });
 
   /** The events of each statement. */
   private List<List<RowEvent>> statements = new ArrayList<>();
@@ -41,6 +51,11 @@ final class PendingChanges {
 
   boolean isEmpty() {
     return statements.isEmpty();
+  }
+
+  /** Returns whether the transaction needs a larger page cache and a background checkpoint. */
+  boolean isLarge() {
+    return rowCount >= MIN_LARGE_ROW_COUNT;
   }
 
   /**
@@ -148,7 +163,9 @@ final class PendingChanges {
                         key ->
                             updates.accept(new RowUpdate(tableId, key, RowState.EMPTY, Set.of())));
               } else {
-                tables.put(store.getRows(tableId), new ArrayList<>(rows.values()));
+                List<PendingRow> sortedRows = new ArrayList<>(rows.values());
+                sortedRows.sort(METADATA_ORDER);
+                tables.put(store.getRows(tableId), sortedRows);
               }
             });
     Version highest = Version.ZERO;

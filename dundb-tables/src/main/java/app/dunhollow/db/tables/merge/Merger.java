@@ -39,7 +39,7 @@ public final class Merger {
   private final LostWrites lostWrites;
   private final DropApplier drops;
   private ChangedRows changedRows = new ChangedRows();
-  private boolean hasLargeMerge;
+  private boolean hasLargeWrite;
   private boolean hasMergedGroupName;
 
   public Merger(TableStore store, Predicate<MachineId> isOwnAuthor, Clock clock) {
@@ -106,9 +106,9 @@ public final class Merger {
     drops.applyDrops().forEach(changedRows::addTable);
   }
 
-  /** Returns whether a large batch was merged since {@link #takeChanges}. */
-  public boolean hasLargeMerge() {
-    return hasLargeMerge;
+  /** Returns whether a large merge or local transaction has run since {@link #takeChanges}. */
+  public boolean hasLargeWrite() {
+    return hasLargeWrite;
   }
 
   /** Returns whether a group name was merged since {@link #takeChanges}. */
@@ -118,7 +118,7 @@ public final class Merger {
 
   private void prepareForBatch(List<KeyedRow> rows) {
     if (rows.size() >= MIN_LARGE_BATCH_ROWS) {
-      hasLargeMerge = true;
+      hasLargeWrite = true;
       store.prepareForLargeMerge();
     }
   }
@@ -198,7 +198,8 @@ public final class Merger {
     conflicts.dismissConflict(id);
   }
 
-  public void addLocalChanges(ChangedRows rows) {
+  public void addLocalChanges(ChangedRows rows, boolean large) {
+    hasLargeWrite |= large;
     changedRows.addAll(rows);
   }
 
@@ -207,7 +208,7 @@ public final class Merger {
     TableChanges changes =
         changedRows.toChanges(store.getCatalog(), oldCatalog, conflicts.takeChanged());
     changedRows = new ChangedRows();
-    hasLargeMerge = false;
+    hasLargeWrite = false;
     hasMergedGroupName = false;
 
     return changes;

@@ -8,7 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies the WAL into the database on a background thread after a large merge. SQLite would do so
+ * Copies the WAL into the database on a background thread after a large write. SQLite would do so
  * within COMMIT, which about doubles that commit's time although it is already durable. Other
  * commits keep SQLite's own checkpoints, because a WAL that is reused syncs faster than one that
  * grows.
@@ -19,7 +19,7 @@ public final class Checkpointer {
   /** SQLite's default. */
   private static final long CHECKPOINT_PAGES = 1_000;
 
-  /** Bounds the WAL if merges outrun the background thread. */
+  /** Bounds the WAL if writes outrun the background thread. */
   private static final long MAX_WAL_PAGES = 32_000;
 
   private final SqlConnection writer;
