@@ -62,6 +62,31 @@ class ReaderErasureTest {
   }
 
   @Test
+  void readerKeepsAcceptedRowsThatItsNextUpstreamLacks() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine removed = group.addMember();
+    TestMachine writer = group.addMember();
+    TestMachine reader = group.addMember(group.founder, Role.READER);
+    group.network.isolateMachine(group.founder.transport);
+    group.founder.removeDevice(removed);
+    removed.writeRow("late");
+    group.waitUntilQuiet();
+    writer.writeRow("accepted");
+    group.waitUntilQuiet();
+    assertThat(reader.disk.getRows()).contains("late", "accepted");
+    writer.powerOff();
+    removed.powerOff();
+
+    group.network.healAllLinks();
+
+    assertThat(group.scheduler.runUntil(() -> !reader.disk.getRows().contains("accepted"), 60_000))
+        .isFalse();
+    assertThat(reader.disk.getRows())
+        .containsExactly("accepted", "catalog")
+        .isEqualTo(group.founder.disk.getRows());
+  }
+
+  @Test
   void readerErasesNoCommitThatOnlyItHasConfirmed() {
     TestGroup group = new TestGroup(0, 50);
     TestMachine removed = group.addMember();
