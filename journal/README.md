@@ -32,6 +32,7 @@ Each file records one design decision: the options that were tried, their number
 - [What the review of transport version 2 found](transport-review.md)
 - [Sessions, paths and relays](transport-sessions.md)
 - [Joins without UDP](transport-tcp-fallback.md)
+- [Heals without UDP](transport-tcp-heals.md)
 
 ## Sync and topology
 

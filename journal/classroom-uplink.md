@@ -46,6 +46,10 @@ joiner not to ask elsewhere. A local source serves 4 joiners at a time. Whole jo
 The first run on real processes overloaded the emulator. Its losses drove the bucket to 1 Mbit/s, and at 2% per sample the
 last join took 78 s. So the rate has a floor of 30 Mbit/s, and its growth accelerates.
 
+The bucket first took its time from each caller. A network thread reads the clock once per burst, so interleaved bursts moved that
+time backward, and one interval was credited many times (`AddressQueueTest`). Virtual time has one thread, and cannot show this.
+Runs on real processes before commit 71026dc6 may therefore have exceeded the bucket's rate.
+
 The source address of a first flight is not validated yet, so an admitted device that forges it can learn local
 addresses. A TCP connection may come from a reverse proxy, so it gets no introduction.
 

@@ -68,4 +68,4 @@ that their producers assign. `isDue` both queries and starts the timer, so that 
 - Two wrappers forward a `GroupStore`, with different overrides, and two test fixtures each have a
   one-assertion `assertWithin`.
 - Metrics use the JDK's HTTP server for one route, while `node` uses Netty for streaming and backpressure.
-- The virtual network ships in `core`, because `JoinWarmUp` runs a join on it.
+- The virtual network shipped with the library, because `JoinWarmUp`, which was [later removed](phone-budget.md), ran a join on it.

@@ -26,6 +26,8 @@ Now the sender goes on for up to 4 MiB, and the *receiver* holds those messages 
   commit, and deliver it within 13 s and 1.2 times its bytes; one alone needs 16 s.
 - **Holding back all messages in order.** The pushed parts of a second commit waited behind that commit's own offer, for ever. The
   directed tests passed; 19 of about 5,400 simulator seeds with `LARGE_COMMITS` did not converge.
+- **Keeping an interrupted commit until it is offered again.** If a snapshot covers it first, it never is, and its parts stayed on
+  disk. Such a snapshot now deletes them. A download that is running at that moment stays until the next snapshot enters the log.
 
 ## A donor that fails
 

@@ -19,13 +19,13 @@ differed by up to 25% from their median, and the whole second round was slower.
 | Before this work | 2.51, 3.12, 2.68 | |
 | Reference: no `JoinWarmUp`, and `-XDstringConcat=inline` | 2.53, 2.96, 2.51 | |
 | Reference with `JoinWarmUp` | 2.42, 3.23, 2.39 | Removed: no gain |
-| **Reference without that compiler option** | **2.64, 2.83, 2.35** | Today's code: the option's gain was within the noise |
+| **Reference without that compiler option** | **2.64, 2.83, 2.35** | Chosen: the option's gain was within the noise |
 | Reference without the transport's `WarmUp` | 2.44, 2.93, 2.44 | Unchanged: within the noise, and not measured on several cores |
 | Reference with uncompressed jars | 2.61, 2.80, 2.35 | Not taken: within the noise |
 | Reference without the signature of Bouncy Castle's jar | 2.40, 2.71, 2.30 | Not taken: apps could not upgrade an embedded copy |
 | Reference with a class data sharing archive | 2.19, 2.36, 1.95 | Only a launcher can do it, as `bin/dundb` does in a checkout |
 
-From the start of the process, 0.1.0 took 2.25, 2.83 and 2.44 s, and today's code takes 2.66, 2.86 and 2.36 s. So nothing
+From the start of the process, 0.1.0 took 2.25, 2.83 and 2.44 s, and the chosen variant takes 2.66, 2.86 and 2.36 s. So nothing
 was gained. The guess was that the warm-up, native libraries and initializers would add up to half. But the profile is flat:
 
 | Share of samples, before this work | |

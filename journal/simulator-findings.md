@@ -33,7 +33,7 @@ cursor each time. A device now keeps a sample that is connected.
 
 ## Review of the checks that were changed after a failure
 
-The reviewer had written neither the simulator nor these changes, and compared each with the design.
+A model that had written neither the simulator nor these changes compared each with the design.
 
 | Check | Verdict | Now |
 | --- | --- | --- |
@@ -54,7 +54,7 @@ The reviewer had written neither the simulator nor these changes, and compared e
 With the allowances removed, 4 of seeds 1-3,000 had a heal of 10.2-12.6 s. The simulator had also run hosts without
 their host list polls, so the path on which a host defers its sessions had never run. It failed in seed 405.
 
-Four of the new, narrower checks then failed on behavior that the design requires. A second reviewer checked the
+Four of the new, narrower checks then failed on behavior that the design requires. A second model checked the
 first three corrections.
 
 | Seeds | The check demanded | Correction |
@@ -232,7 +232,7 @@ reader's invitation. The others were 18 in the expiry scenario, 10 late heals, 4
 
 ## Review of changed checks
 
-A reviewer who wrote none of them read each change to an existing test or check after commit ba751ef0. The verdicts are model-labelled.
+A model that wrote none of them read each change to an existing test or check after commit ba751ef0. The verdicts are model-labelled.
 
 | Change | Reason | Verdict |
 | --- | --- | --- |
