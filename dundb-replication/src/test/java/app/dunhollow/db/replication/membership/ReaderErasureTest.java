@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import app.dunhollow.db.replication.TestGroup;
 import app.dunhollow.db.replication.TestMachine;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
+import app.dunhollow.db.replication.proto.GateRecord;
+import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.replication.store.RecordType;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -66,7 +69,9 @@ class ReaderErasureTest {
     TestGroup group = new TestGroup(0, 50);
     TestMachine removed = group.addMember();
     TestMachine writer = group.addMember();
+    TestMachine nextUpstream = group.addMember();
     TestMachine reader = group.addMember(group.founder, Role.READER);
+    nextUpstream.powerOff();
     group.network.isolateMachine(group.founder.transport);
     group.founder.removeDevice(removed);
     removed.writeRow("late");
@@ -78,12 +83,20 @@ class ReaderErasureTest {
     removed.powerOff();
 
     group.network.healAllLinks();
+    group.assertWithin(
+        30_000,
+        () ->
+            new RecordStore(reader.disk)
+                .getMessage(RecordType.GATE.createKey(), GateRecord.parser())
+                .getRebuilding());
+    group.founder.powerOff();
+    nextUpstream.start();
 
     assertThat(group.scheduler.runUntil(() -> !reader.disk.getRows().contains("accepted"), 60_000))
         .isFalse();
     assertThat(reader.disk.getRows())
         .containsExactly("accepted", "catalog")
-        .isEqualTo(group.founder.disk.getRows());
+        .isEqualTo(nextUpstream.disk.getRows());
   }
 
   @Test
