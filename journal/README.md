@@ -15,6 +15,7 @@ Each file records one design decision: the options that were tried, their number
 - [Snapshot installation: chunk by chunk, with stored progress](snapshot-installation.md)
 - [Comparing digests, deleting old snapshots, and resuming](snapshot-lifecycle.md)
 - [Finding a writer that the invitation does not name](writer-lookup.md)
+- [A classroom joins a founder on a slow uplink](founder-redirects.md)
 
 ## Transport
 
