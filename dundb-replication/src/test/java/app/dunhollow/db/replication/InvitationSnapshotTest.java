@@ -2,6 +2,7 @@ package app.dunhollow.db.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.replication.membership.Role;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,5 +59,25 @@ class InvitationSnapshotTest {
     writers.get(0).disk.buildsNoSnapshots = false;
 
     group.assertWithin(40_000, joiner::isWritable);
+  }
+
+  @Test
+  void hostAsksAgainSoonAfterAWriterAnswersWithItsOldSnapshot() {
+    TestGroup group = new TestGroup(1, 50);
+    group.founder.writeRow(TestDisk.DELETE_PREFIX + "first secret");
+    TestMachine admin = group.addMember(group.founder, Role.ADMIN);
+    group.founder.powerOff();
+    group.waitUntilQuiet();
+    // A device that joined with a snapshot verifies its own build, and discards an invalid one.
+    admin.disk.buildsInvalidSnapshots = true;
+    admin.writeRow(TestDisk.DELETE_PREFIX + "second secret");
+    admin.createInvitation();
+    group.scheduler.advanceTime(500);
+    assertThat(admin.disk.builtSnapshotCount).isPositive();
+    assertThat(admin.getStatus().replicated()).isFalse();
+
+    admin.disk.buildsInvalidSnapshots = false;
+
+    group.assertWithin(2_000, () -> admin.getStatus().replicated());
   }
 }

@@ -2,8 +2,6 @@ package app.dunhollow.db.replication.maintenance;
 
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.membership.Role;
-import app.dunhollow.db.replication.proto.SnapshotBuildRequest;
-import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.session.Session;
 import app.dunhollow.db.replication.session.SessionTable;
 import app.dunhollow.db.replication.session.SnapshotDemand;
@@ -53,6 +51,9 @@ final class HostSnapshots {
     if (pendingWriter != null && !canBuild(pendingWriter)) {
       pendingWriter = null;
       timer.cancelAttempt();
+    } else if (pendingWriter != null) {
+      timer.setRequestFailed(
+          !pendingWriter.isAwaitingBuild() && snapshotDemand.hasUnservedInvitation());
     }
     SnapshotDemand demand = snapshotDemand;
     boolean urgent = demand.hasWaitingPeer() || demand.hasUnservedInvitation();
@@ -90,11 +91,7 @@ final class HostSnapshots {
       askedWriters.remove(writer);
       askedWriters.add(writer);
       timer.recordAttempt();
-      writer
-          .getChannel()
-          .sendMessage(
-              SyncMessage.newBuilder()
-                  .setBuildRequest(SnapshotBuildRequest.newBuilder().setSnapshotWeight(weight)));
+      writer.requestBuild(weight);
     }
   }
 

@@ -28,6 +28,9 @@ final class RebuildTimer {
   private long lastStartMillis;
   private int failureCount;
 
+  /** On a host: whether the answer to the last request has left an invitation unserved. */
+  private boolean requestFailed;
+
   /** The current snapshot's weight at the last start; while unchanged, that attempt is pending. */
   private long startWeight = -1;
 
@@ -77,17 +80,22 @@ final class RebuildTimer {
     lastStartMillis = loop.getNowMillis();
     failureCount = startWeight == state.getSnapshots().getCurrentWeight() ? failureCount + 1 : 0;
     startWeight = state.getSnapshots().getCurrentWeight();
+    requestFailed = false;
     // An attempt can fail without any event.
     loop.runAgainBy(lastStartMillis + getUrgentRetryMillis());
+  }
+
+  void setRequestFailed(boolean failed) {
+    requestFailed = failed;
   }
 
   void cancelAttempt() {
     startWeight = -1;
   }
 
-  /** A host awaits a writer's answer. A device's build has ended, so it backs off exponentially. */
+  /** A host awaits a writer's answer. After a failed build, the backoff is exponential. */
   private long getUrgentRetryMillis() {
-    return state.isHost()
+    return state.isHost() && !requestFailed
         ? MIN_BUSY_INTERVAL_MILLIS
         : (long)
             Math.min(MIN_BUSY_INTERVAL_MILLIS, INITIAL_BACKOFF_MILLIS * Math.pow(2, failureCount));

@@ -76,6 +76,7 @@ public final class Session implements ChannelHandler {
   private boolean peerIsHost;
   private long peerSnapshotWeight;
   private @Nullable SnapshotBuildRequest buildRequest;
+  private boolean awaitingBuild;
 
   private final TransferProgress transferProgress = new TransferProgress();
 
@@ -242,6 +243,19 @@ public final class Session implements ChannelHandler {
     return buildRequest;
   }
 
+  /** Asks the peer, a writer, for a snapshot that replaces one of {@code weight}. */
+  public void requestBuild(long weight) {
+    awaitingBuild = true;
+    channel.sendMessage(
+        SyncMessage.newBuilder()
+            .setBuildRequest(SnapshotBuildRequest.newBuilder().setSnapshotWeight(weight)));
+  }
+
+  /** Returns whether the peer has offered no snapshot since {@link #requestBuild}. */
+  public boolean isAwaitingBuild() {
+    return awaitingBuild;
+  }
+
   /** Records that the peer has proved its membership against all records of the present log. */
   public void markMembershipProved(Membership proof) {
     sender.getDeletedValues().recordProof(proof);
@@ -350,6 +364,7 @@ public final class Session implements ChannelHandler {
     switch (message.getKindCase()) {
       case BATCH -> handleBatch(message.getBatch());
       case SNAPSHOT_OFFER -> {
+        awaitingBuild &= !message.getSnapshotOffer().getOptional();
         if (message.getSnapshotOffer().getOptional() || !receiver.isAwaitingRestart()) {
           snapshotReceiver.handleOffer(message.getSnapshotOffer());
         }
