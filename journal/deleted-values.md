@@ -53,7 +53,7 @@ Keeping a declined offer pending would have saved the duplicate chunks, but adds
 After an invalid snapshot a joiner asked for the log, and a member that had lost its log got it from any host or reader. Their
 tables then showed the deleted values. A linked device had no requirement at all. The rule now sits in the log sender of every
 machine, for every device of the member: no such commit leaves before the peer holds a snapshot that meets the requirement.
-The peer names the snapshots that it found invalid, and a host then asks for another. Builds that gain no weight are 10 s
+The peer names the snapshots that it found invalid, and a host then asks for another. Such builds gain no weight and are 10 s
 apart, which bounds the cost of a false report. In seed 706567, a reader without a snapshot kept waiting after its peer had got one
 elsewhere; a device now tells the peers that it waits for about each new snapshot.
 

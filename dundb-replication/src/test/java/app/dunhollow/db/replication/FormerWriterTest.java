@@ -129,4 +129,39 @@ class FormerWriterTest {
 
     group.assertWithin(TIMEOUT_MILLIS, () -> demoted.getStatus().replicated());
   }
+
+  @Test
+  void readerDoesNotSendItsOldCommitThatASnapshotContains() {
+    TestGroup group = new TestGroup(1, 50);
+    TestMachine demoted = group.addMember();
+    TestMachine stale = group.addMember();
+    demoted.writeRow("old");
+    group.waitUntilQuiet();
+    group.network.isolateMachine(stale.transport);
+    demoted.writeRows("large", 2, 20_000);
+    group.waitUntilQuiet();
+    demoted.restartWith(new TestDisk());
+    demoted.replica.join(group.founder.createInvitation());
+    group.waitUntilQuiet();
+    assertThat(demoted.disk.installedSnapshotCount).isOne();
+    group.founder.changeRole(demoted, Role.READER);
+    group.waitUntilQuiet();
+    demoted.disk.receivedRows.clear();
+    // The snapshot omits the ancestors of its tips, so the stale peer sends the old commit.
+    group.network.healAllLinks();
+    group.separateFromFounderAndHosts(List.of(demoted, stale));
+    group.assertWithin(TIMEOUT_MILLIS, () -> demoted.disk.receivedRows.contains("old"));
+    stale.powerOff();
+    group.healAfterQuietPeriod();
+    group.founder.powerOff();
+
+    group.hosts.get(0).restartWith(new TestDisk());
+    group.waitUntilQuiet();
+    group.founder.start();
+    group.waitUntilQuiet();
+
+    demoted.createInvitation(new InvitationOptions(Role.READER, 600_000, 0, true));
+    group.waitUntilQuiet();
+    assertThat(demoted.getStatus().replicated()).isTrue();
+  }
 }

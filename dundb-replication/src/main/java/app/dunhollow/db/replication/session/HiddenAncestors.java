@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.core.crypto.SymmetricKey;
 import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.replication.log.Ancestry;
+import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Coverage;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.proto.AncestorQuery;
+import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
@@ -65,7 +67,7 @@ public final class HiddenAncestors {
       EntryId first = findFirstOfOneBranch(candidates);
       if (first != null
           && !coverage.containsEntry(tip)
-          && !state.getMachine().hasKey(tip.chain().author())) {
+          && !(state.getMachine().hasKey(tip.chain().author()) && canDeliver(tip.chain()))) {
         descendants.put(tip, first);
       }
     }
@@ -77,6 +79,29 @@ public final class HiddenAncestors {
       }
       lastComparison = comparison;
     }
+  }
+
+  /**
+   * Returns whether {@code item} is a commit that a peer would refuse from this device, and that an
+   * earlier snapshot of this log contains. The log must be durable.
+   */
+  boolean isRedundantAndUndeliverable(LogItem item) {
+    Ancestry ancestry = state.getAncestry();
+    if (item.getSnapshotSlot() != 0) {
+      return false;
+    }
+    ChainId chain = ancestry.getLastId(item.getBranch()).chain();
+    if (canDeliver(chain)) {
+      return false;
+    }
+    EntryId id = new EntryId(chain, item.getSequence(), item.getHash());
+    List<EntryId> tips = ancestry.listPossibleDescendants(id);
+    tips.removeIf(tip -> ancestry.findPosition(tip) > item.getPosition().getPosition());
+    if (tips.isEmpty()) {
+      return false;
+    }
+    inferFromTables();
+    return tips.stream().anyMatch(tip -> isProvedAncestor(id, tip));
   }
 
   /** On a host: asks each connected host and writer once about the unproved tips. */
@@ -122,6 +147,14 @@ public final class HiddenAncestors {
       state.getLog().linkHiddenAncestor(ancestor, descendant);
       queries = createQueries();
     }
+  }
+
+  /** A reader cannot vouch for a former writer's commits, which include its own. */
+  private boolean canDeliver(ChainId chain) {
+    return chain.control()
+        || state.isHost()
+        || state.getMembership().isTrustedForwarder(state.getSelf())
+        || state.getMembership().isTrustedForwarder(chain.author());
   }
 
   private List<AncestorQuery> createQueries() {

@@ -382,7 +382,8 @@ public final class LogSender {
       if (position == endPosition) {
         break;
       }
-      boolean heldByPeer = peerCoverage.containsItem(item);
+      boolean heldByPeer =
+          peerCoverage.containsItem(item) || hiddenAncestors.isRedundantAndUndeliverable(item);
       if (!heldByPeer && !offers.tryReserve(item)) {
         sendUnlessEmpty(batch, awaitedPosition);
         return false;
