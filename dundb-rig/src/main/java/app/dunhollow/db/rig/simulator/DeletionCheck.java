@@ -82,10 +82,11 @@ final class DeletionCheck {
       return;
     }
     world.trace.logEvent("the retention period ends");
-    for (SimulatedMachine machine : machines) {
+    // A host that was added concurrently with the deletion also reports its time to the devices.
+    for (SimulatedMachine machine : world.getMachines()) {
       machine.setClockOffsetMillis(FaultInjector.YEAR_MILLIS + RETENTION_MILLIS);
-      machine.crash();
     }
+    machines.forEach(SimulatedMachine::crash);
     healAndWait();
     List<SimulatedReplica> replicas = listReplicas(machines);
     Set<MachineId> confirmers = findConfirmers(replicas);

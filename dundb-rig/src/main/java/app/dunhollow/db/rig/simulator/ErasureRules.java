@@ -2,16 +2,20 @@ package app.dunhollow.db.rig.simulator;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.fleet.GroupHosting;
+import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.membership.MemberView;
 import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.membership.wire.ControlRecord;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
 /**
  * Which machines must erase a deleted group's log, by the rules of {@code docs/membership.md}. It
- * is derived from the member list before the deletion, and uses none of the product's deletion
- * code.
+ * is derived from the member list before the deletion and the stored host lists, and uses none of
+ * the product's deletion code.
  */
 final class ErasureRules {
   private final MachineId deleter;
@@ -19,7 +23,6 @@ final class ErasureRules {
   private final Set<MachineId> seniorAdmins = new HashSet<>();
   private final Set<MachineId> thirdParties = new HashSet<>();
   private final List<MachineId> hosts;
-  private final boolean hasFormerHosts;
 
   /** Call before {@code admin} deletes its converged group. */
   ErasureRules(DeviceReplica admin) {
@@ -38,16 +41,12 @@ final class ErasureRules {
     allMachines.addAll(hosts);
     allMachines.add(group.getFounding().getFounder());
     allMachines.addAll(group.revocations.listAdmittedDevices());
-    hasFormerHosts =
-        !admin
-            .findControlAuthors(record -> record.hasHostList() || record.hasFleetChange())
-            .isEmpty();
   }
 
   /** Returns whether {@code replica} must erase before the retention period ends. */
   boolean mustEraseEarly(SimulatedReplica replica, Set<MachineId> confirmers) {
-    return !hasFormerHosts
-        && confirmers.containsAll(allMachines)
+    return confirmers.containsAll(allMachines)
+        && confirmers.containsAll(listNamedHosts(replica))
         && (replica instanceof HostReplica || seniorAdmins.isEmpty());
   }
 
@@ -62,5 +61,24 @@ final class ErasureRules {
         && (!thirdParties.contains(replica.getId())
             || witnesses.isEmpty()
             || witnesses.stream().filter(confirmers::contains).count() > hosts.size() / 2);
+  }
+
+  /** Includes former hosts, and those of a change that was concurrent with the deletion. */
+  private static List<MachineId> listNamedHosts(SimulatedReplica replica) {
+    List<HostList> lists = new ArrayList<>();
+    GroupHosting hosting = replica.group.getFounding().getHosting();
+    if (hosting != null) {
+      lists.add(hosting.getHostList());
+    }
+    for (ControlRecord record : replica.readControlRecords()) {
+      if (record.hasHostList()) {
+        lists.add(HostList.fromTrustedDocument(record.getHostList().getHostList()));
+      } else if (record.hasFleetChange()) {
+        lists.add(HostList.fromTrustedDocument(record.getFleetChange().getHostList()));
+      }
+    }
+    return lists.stream()
+        .flatMap(list -> list.selectHostIds(replica.group.getId()).stream())
+        .toList();
   }
 }
