@@ -85,3 +85,7 @@ whole slack. Over TCP at 900 ms, a stall, a dial and four hops leave none either
 - A restarted host first waits 4 s for each other host that it cannot reach. That wait protects against stale answers, and was left alone.
 - The bound of the uplink is only what the device has recently sent. A root with 14 transfers on separate 1 Mbit/s links can
   therefore still send 16 KB/s on each (seed 1001806, 25 s against a budget of 18 s).
+- Two machines that dialed each other send the backlog on both sessions while both are active. In seed 1206852 on commit cfd59d04,
+  those copies shared one 1 Mbit/s link (18 s against 14 s). Only a passive session waits for its sibling.
+- In seed 1215603 on that commit (18 s against 12 s), a device's only path was a host with an empty disk, which answered it after
+  10.4 s, once it had caught up. The device had opened with a frontier hash, so its tips took another 3.1 s, behind 45 KB of its own writes.
