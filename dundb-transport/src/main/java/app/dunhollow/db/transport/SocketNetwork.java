@@ -22,7 +22,6 @@ import app.dunhollow.db.transport.socket.SocketLimit;
 import app.dunhollow.db.transport.socket.SocketServer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -52,14 +51,21 @@ final class SocketNetwork implements PacketNetwork, PacketListener {
             : new AcceptThrottle(
                 () -> handshakes.getRequestCount() + workQueueDepth.getAsInt(),
                 Runtime.getRuntime().availableProcessors());
-    server = options.listenAddress == null ? null : new SocketServer(options.listenAddress,
+    server =
+        options.listenAddress == null
+            ? null
+            : new SocketServer(
+                options.listenAddress,
                 threads.getEventLoops(),
                 new SocketLimit(options.maxIncomingCount, handshakes::isHalfFull),
                 throttle,
                 BufferBudget.forSendBuffers(),
                 this);
-    
-    localPorts = options.localSharing && options.proxy == null ? new LocalPorts(threads.getEventLoops(), this) : null;
+
+    localPorts =
+        options.localSharing && options.proxy == null
+            ? new LocalPorts(threads.getEventLoops(), this)
+            : null;
     localAddresses = listLocalAddresses();
   }
 

@@ -1,6 +1,5 @@
 package app.dunhollow.db.transport.path;
 
-
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.DialPriority;
 import app.dunhollow.db.transport.packet.ChannelDialer;

@@ -1,13 +1,13 @@
 package app.dunhollow.db.transport.socket;
 
-import java.nio.channels.DatagramChannel;
-import io.netty.channel.EventLoop;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.LocalPort;
 import app.dunhollow.db.transport.packet.PacketListener;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.channels.DatagramChannel;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -15,39 +15,55 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /** The temporary UDP ports of a machine that has no listen address. Thread-safe. */
 public final class LocalPorts implements AutoCloseable {
-private static final Logger LOG = LoggerFactory.getLogger(LocalPorts.class);
+  private static final Logger LOG = LoggerFactory.getLogger(LocalPorts.class);
 
-private final EventLoopGroup loops;
-private final PacketListener listener;
-private final Set<DatagramServer> servers = new HashSet<>();
-private boolean closed;
+  private final EventLoopGroup loops;
+  private final PacketListener listener;
+  private final Set<DatagramServer> servers = new HashSet<>();
+  private boolean closed;
 
-public LocalPorts(EventLoopGroup loops, PacketListener listener) { this.loops = loops; this.listener = listener; }
+  public LocalPorts(EventLoopGroup loops, PacketListener listener) {
+    this.loops = loops;
+    this.listener = listener;
+  }
 
-/** Returns null if the platform allows no such socket. Must not be called on an event loop. */
-public synchronized @Nullable LocalPort openPort() {
-if (closed) { return null; }
-EventLoop loop = loops.next();
-var opening = loop.submit(() -> bindPort(loop)).awaitUninterruptibly();
-if (!opening.isSuccess()) { LOG.info("Cannot open a port on the local network", opening.cause()); }
-return opening.getNow();
-}
+  /** Returns null if the platform allows no such socket. Must not be called on an event loop. */
+  public synchronized @Nullable LocalPort openPort() {
+    if (closed) {
+      return null;
+    }
+    EventLoop loop = loops.next();
+    var opening = loop.submit(() -> bindPort(loop)).awaitUninterruptibly();
+    if (!opening.isSuccess()) {
+      LOG.info("Cannot open a port on the local network", opening.cause());
+    }
+    return opening.getNow();
+  }
 
-@Override
-public synchronized void close() { closed = true; List.copyOf(servers).forEach(this::closeServer); }
+  @Override
+  public synchronized void close() {
+    closed = true;
+    List.copyOf(servers).forEach(this::closeServer);
+  }
 
-private LocalPort bindPort(EventLoop loop) throws IOException {
-InetSocketAddress wildcard = new InetSocketAddress(0);
-DatagramChannel socket = DatagramServer.bindSocket(wildcard);
-DatagramServer server = new DatagramServer(socket, loop, List.of(), listener);
-servers.add(server);
-int port = ((InetSocketAddress) socket.getLocalAddress()).getPort();
-List<Address> addresses = new ArrayList<>();
-LocalInterfaces.expandWildcard(wildcard.getAddress()).forEach(local -> addresses.add(Address.parse(local.getHostAddress() + ":" + port)));
-return new LocalPort(addresses, () -> closeServer(server));
-}
+  private LocalPort bindPort(EventLoop loop) throws IOException {
+    InetSocketAddress wildcard = new InetSocketAddress(0);
+    DatagramChannel socket = DatagramServer.bindSocket(wildcard);
+    DatagramServer server = new DatagramServer(socket, loop, List.of(), listener);
+    servers.add(server);
+    int port = ((InetSocketAddress) socket.getLocalAddress()).getPort();
+    List<Address> addresses = new ArrayList<>();
+    LocalInterfaces.expandWildcard(wildcard.getAddress())
+        .forEach(local -> addresses.add(Address.parse(local.getHostAddress() + ":" + port)));
+    return new LocalPort(addresses, () -> closeServer(server));
+  }
 
-private synchronized void closeServer(DatagramServer server) { if (servers.remove(server)) { server.close(); } }
+  private synchronized void closeServer(DatagramServer server) {
+    if (servers.remove(server)) {
+      server.close();
+    }
+  }
 }

@@ -3,7 +3,6 @@ package app.dunhollow.db.transport.socket;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.transport.packet.Failures;
-import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.packet.PacketListener;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -31,12 +30,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A listening port that accepts packets over UDP, TCP and WebSocket. */
 public final class SocketServer implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(SocketServer.class);
   private static final long UNAUTHENTICATED_BUDGET_BYTES = 64L << 20;
 
   private static final int BACKLOG = 8_192;
@@ -100,7 +96,8 @@ public final class SocketServer implements AutoCloseable {
     List<EventLoop> otherLoops = new ArrayList<>();
     loops.forEach(loop -> otherLoops.add((EventLoop) loop));
     otherLoops.remove(serverChannel.eventLoop());
-    datagrams = new DatagramServer(binding.datagram(), serverChannel.eventLoop(), otherLoops, listener);
+    datagrams =
+        new DatagramServer(binding.datagram(), serverChannel.eventLoop(), otherLoops, listener);
     if (throttle != null) {
       serverChannel.pipeline().addFirst(throttle);
     }
@@ -148,10 +145,9 @@ public final class SocketServer implements AutoCloseable {
   public void close() {
     serverChannel.close().awaitUninterruptibly();
     sockets.close().awaitUninterruptibly();
-    datagrams.close(); serverChannel.awaitPortRelease(datagrams.getSocket());
+    datagrams.close();
+    serverChannel.awaitPortRelease(datagrams.getSocket());
   }
-
-  
 
   /** With port 0, the port that TCP gets may be in use for UDP, so that takes several attempts. */
   private static Binding bindPort(
@@ -175,8 +171,6 @@ public final class SocketServer implements AutoCloseable {
       }
     }
   }
-
-  
 
   private record Binding(ListeningChannel stream, DatagramChannel datagram) {}
 
