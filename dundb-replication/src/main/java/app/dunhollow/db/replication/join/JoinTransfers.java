@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The joins that a donor has accepted, until each joiner has stored its target. */
@@ -59,17 +60,19 @@ final class JoinTransfers {
    */
   boolean isUplinkBusy() {
     boolean backlogged = backlogEndMillis > loop.getNowMillis() + MAX_BACKLOG_MILLIS;
-    return transfers.stream()
-            .map(Transfer::session)
-            .filter(session -> !session.getChannel().isSuspected())
-            .filter(session -> isSlow(session) || (backlogged && hasUnsentData(session)))
-            .count()
+    return countTransfers(session -> isSlow(session) || (backlogged && hasUnsentData(session)))
         >= MAX_SENDING_COUNT;
   }
 
-  /** Returns whether another transfer now would leave a third of the uplink to the fan-out. */
+  /**
+   * Returns whether no transfer is sending, and another now would leave a third of the uplink to
+   * the fan-out.
+   */
   boolean isUplinkIdle() {
-    return loop.getNowMillis() >= backlogEndMillis + latestDurationMillis / 2;
+    return loop.getNowMillis() >= backlogEndMillis + latestDurationMillis / 2
+        && countTransfers(
+                session -> isSlow(session) || session.getChannel().getStream().hasUnsentData())
+            == 0;
   }
 
   /** Returns how long the latest transfer occupies the uplink, at its estimated rate. */
@@ -94,6 +97,14 @@ final class JoinTransfers {
         }
       }
     }
+  }
+
+  private long countTransfers(Predicate<Session> filter) {
+    return transfers.stream()
+        .map(Transfer::session)
+        .filter(session -> !session.getChannel().isSuspected())
+        .filter(filter)
+        .count();
   }
 
   private boolean isSlow(Session session) {
