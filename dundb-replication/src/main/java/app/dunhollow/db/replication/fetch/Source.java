@@ -32,6 +32,7 @@ final class Source {
   private boolean stalled;
   private long arrivedBytes;
   private long progressMillis;
+  private long roundTripMillis;
 
   /** Since when objects have been requested without a break, and how much has arrived since. */
   private long busyMillis;
@@ -68,8 +69,11 @@ final class Source {
     return nowMillis - progressMillis > MAX_PAUSE_MILLIS;
   }
 
+  /**
+   * Returns the value at the latest {@link #updateProgress}, so that sorting by it is consistent.
+   */
   long getRoundTripMillis() {
-    return peer.getStream().getRoundTripMillis();
+    return roundTripMillis;
   }
 
   void recordDelivery(int byteCount) {
@@ -80,6 +84,7 @@ final class Source {
   /** Forgets the requests outside of {@code missing}, and detects a stall. */
   void updateProgress(BitSet missing, EventLoop loop) {
     requested.and(missing);
+    roundTripMillis = peer.getStream().getRoundTripMillis();
     long previousBytes = arrivedBytes;
     arrivedBytes = peer.getStream().getArrivedBytes();
     if (arrivedBytes > previousBytes) {

@@ -22,8 +22,8 @@ final class JoinAttempt implements ChannelHandler {
   private boolean requested;
   private boolean parked;
 
-/** Whether the request is parked for a reason that applies to every donor. */
-private boolean queued;
+  /** Whether the request is parked for a reason that applies to every donor. */
+  private boolean queued;
 
   private String parkingReason = "";
 
@@ -90,7 +90,9 @@ private boolean queued;
     if (connectMillis < 0) {
       connectMillis = loop.getNowMillis() - startMillis;
     }
-    if (!requested || parked) { return queued && !channel.isStalled(); }
+    if (!requested || parked) {
+      return queued && !channel.isStalled();
+    }
     awaitedSinceMillis = Math.min(awaitedSinceMillis, loop.getNowMillis());
     return !loop.isDue(
         awaitedSinceMillis
@@ -116,7 +118,8 @@ private boolean queued;
     if (message.hasJoinAccepted()) {
       joiner.handleAccepted(channel, message.getJoinAccepted());
     } else if (message.hasJoinParked()) {
-      parked = true; queued = message.getJoinParked().getSharedUplink();
+      parked = true;
+      queued = message.getJoinParked().getSharedUplink();
       String reason = message.getJoinParked().getReason();
       parkingReason = reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH));
       joiner.handleParked(channel.getPeer(), message.getJoinParked());

@@ -2,7 +2,6 @@ package app.dunhollow.db.replication.join;
 
 import static java.util.Objects.requireNonNull;
 
-import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.core.net.LocalPort;
 import app.dunhollow.db.replication.channel.Channel;
@@ -99,7 +98,7 @@ public final class LocalSharing {
       stop();
       return;
     }
-    
+
     ObjectSet objects = findSnapshotObjects();
     requireNonNull(sources).update(objects);
     if (donor != null && objects != null && objects.listMissing().isEmpty()) {
@@ -132,7 +131,9 @@ public final class LocalSharing {
       donor = newDonor;
       snapshotId = accepted.getSnapshotId();
       sources = new LocalSources(loop, channels, fetchScheduler, newDonor, accepted, peers);
-if (peers.isEmpty()) { sendOffer(newDonor, ByteString.EMPTY); }
+      if (peers.isEmpty()) {
+        sendOffer(newDonor, ByteString.EMPTY);
+      }
       extendDuration();
     }
   }
@@ -143,12 +144,12 @@ if (peers.isEmpty()) { sendOffer(newDonor, ByteString.EMPTY); }
   }
 
   private void sendOffer(Channel channel, ByteString completeSnapshotId) {
-LocalReport.Builder report = LocalReport.newBuilder().setSnapshotId(completeSnapshotId);
-requireNonNull(port).addresses().forEach(address -> report.addAddresses(address.uri()));
-channel.sendMessage(SyncMessage.newBuilder().setLocalReport(report));
-}
+    LocalReport.Builder report = LocalReport.newBuilder().setSnapshotId(completeSnapshotId);
+    requireNonNull(port).addresses().forEach(address -> report.addAddresses(address.uri()));
+    channel.sendMessage(SyncMessage.newBuilder().setLocalReport(report));
+  }
 
-private void extendDuration() {
+  private void extendDuration() {
     endMillis = loop.getNowMillis() + DURATION_MILLIS;
     loop.runAgainBy(endMillis);
   }

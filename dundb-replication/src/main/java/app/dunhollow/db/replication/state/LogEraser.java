@@ -1,6 +1,5 @@
 package app.dunhollow.db.replication.state;
 
-
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.storage.MemoryGroupStore;
 import app.dunhollow.db.replication.log.Entry;

@@ -79,26 +79,38 @@ final class IpPacket {
     replaceAddress(DESTINATION_OFFSET, address);
   }
 
-  boolean hasPorts() { return isUdp() || hasHeaderOf(PROTOCOL_TCP); }
+  boolean hasPorts() {
+    return isUdp() || hasHeaderOf(PROTOCOL_TCP);
+  }
 
-void setSourcePort(int port) { replaceWord(getHeaderLength(), (port << 16) | getDestinationPort()); }
+  void setSourcePort(int port) {
+    replaceWord(getHeaderLength(), (port << 16) | getDestinationPort());
+  }
 
-void setDestinationPort(int port) { replaceWord(getHeaderLength(), (getSourcePort() << 16) | port); }
+  void setDestinationPort(int port) {
+    replaceWord(getHeaderLength(), (getSourcePort() << 16) | port);
+  }
 
-private void replaceAddress(int offset, int address) {
-int oldAddress = bytes.getInt(offset);
-if (oldAddress != address) { updateChecksum(CHECKSUM_OFFSET, oldAddress, address); replaceWord(offset, address); }
-}
+  private void replaceAddress(int offset, int address) {
+    int oldAddress = bytes.getInt(offset);
+    if (oldAddress != address) {
+      updateChecksum(CHECKSUM_OFFSET, oldAddress, address);
+      replaceWord(offset, address);
+    }
+  }
 
-/** Replaces four bytes that the checksum of TCP or UDP covers. */
-private void replaceWord(int offset, int value) {
-int oldValue = bytes.getInt(offset);
-bytes.putInt(offset, value);
-if (hasHeaderOf(PROTOCOL_TCP)) { updateChecksum(getHeaderLength() + TCP_CHECKSUM_OFFSET, oldValue, value); }
-else if (isUdp() && bytes.getChar(getHeaderLength() + UDP_CHECKSUM_OFFSET) != 0) { updateChecksum(getHeaderLength() + UDP_CHECKSUM_OFFSET, oldValue, value); }
-}
+  /** Replaces four bytes that the checksum of TCP or UDP covers. */
+  private void replaceWord(int offset, int value) {
+    int oldValue = bytes.getInt(offset);
+    bytes.putInt(offset, value);
+    if (hasHeaderOf(PROTOCOL_TCP)) {
+      updateChecksum(getHeaderLength() + TCP_CHECKSUM_OFFSET, oldValue, value);
+    } else if (isUdp() && bytes.getChar(getHeaderLength() + UDP_CHECKSUM_OFFSET) != 0) {
+      updateChecksum(getHeaderLength() + UDP_CHECKSUM_OFFSET, oldValue, value);
+    }
+  }
 
-/** Equation 3 of RFC 1624. Zero is written as 0xffff, because to UDP it means no checksum. */
+  /** Equation 3 of RFC 1624. Zero is written as 0xffff, because to UDP it means no checksum. */
   private void updateChecksum(int offset, int oldValue, int newValue) {
     int sum = ~bytes.getChar(offset) & 0xffff;
     sum += (~oldValue >>> 16) + (~oldValue & 0xffff) + (newValue >>> 16) + (newValue & 0xffff);

@@ -67,7 +67,7 @@ final class PacketRouter {
           Comparator.<Transit>comparingLong(transit -> transit.dueNanos)
               .thenComparingLong(transit -> transit.sequenceNumber));
   private final SiteNat siteNat = new SiteNat();
-private long transitCount;
+  private long transitCount;
 
   PacketRouter(long seed, BiPredicate<EmulatedMachine, EmulatedMachine> isCut) {
     this.seed = seed;
@@ -109,7 +109,7 @@ private long transitCount;
       return;
     }
     siteNat.restoreDestination(packet);
-int destination = packet.getDestination();
+    int destination = packet.getDestination();
     AccessLink receiver = linksByHostNumber.get(destination & 0xffff);
     if (receiver == null || isCut.test(machine, receiver.machine)) {
       return;
@@ -179,7 +179,7 @@ int destination = packet.getDestination();
         sender.getUplink(), packet, sender.machine.getPathFractionTo(receiver.machine));
     if (sender.getSite() != Site.NONE) {
       siteNat.translateSource(packet, sender.publicAddress);
-transit.addBottleneck(sharedUplink, packet, 1);
+      transit.addBottleneck(sharedUplink, packet, 1);
     }
     transit.addDelay(sender.machine.getDelayNanosTo(receiver.machine));
     if (receiver.getSite() != Site.NONE) {

@@ -32,7 +32,10 @@ final class SiteNat {
   }
 
   void restoreDestination(IpPacket packet) {
-    Socket socket = packet.getDestination() == ADDRESS && packet.hasPorts() ? sockets.get(packet.getDestinationPort()) : null;
+    Socket socket =
+        packet.getDestination() == ADDRESS && packet.hasPorts()
+            ? sockets.get(packet.getDestinationPort())
+            : null;
     if (socket != null) {
       packet.setDestination(socket.address());
       packet.setDestinationPort(socket.port());

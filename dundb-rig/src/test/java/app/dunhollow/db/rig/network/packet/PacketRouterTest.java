@@ -129,25 +129,36 @@ class PacketRouterTest {
   }
 
   @Test
-void schoolDevicesShareOnePublicAddress() {
-List<Node> devices = List.of(addDevice("first", "school --loss-percent 0"), addDevice("second", "school --loss-percent 0"));
-for (Node device : devices) { sendPacket(device, host.address(), SMALL_BYTES); deliverAll(); }
-assertThat(host.arrivals()).extracting(Arrival::getSource).containsExactly(SiteNat.ADDRESS, SiteNat.ADDRESS);
-byte[] request = host.arrivals().get(1).bytes().array();
-assertThat(request).isEqualTo(addChecksums(request.clone()));
+  void schoolDevicesShareOnePublicAddress() {
+    List<Node> devices =
+        List.of(
+            addDevice("first", "school --loss-percent 0"),
+            addDevice("second", "school --loss-percent 0"));
+    for (Node device : devices) {
+      sendPacket(device, host.address(), SMALL_BYTES);
+      deliverAll();
+    }
+    assertThat(host.arrivals())
+        .extracting(Arrival::getSource)
+        .containsExactly(SiteNat.ADDRESS, SiteNat.ADDRESS);
+    byte[] request = host.arrivals().get(1).bytes().array();
+    assertThat(request).isEqualTo(addChecksums(request.clone()));
 
-IpPacket reply = new IpPacket(request.clone());
-reply.setSource(host.address());
-reply.setDestination(SiteNat.ADDRESS);
-reply.setDestinationPort(reply.getSourcePort());
-router.routePacket(host.machine(), reply, nowNanos);
-deliverAll();
+    IpPacket reply = new IpPacket(request.clone());
+    reply.setSource(host.address());
+    reply.setDestination(SiteNat.ADDRESS);
+    reply.setDestinationPort(reply.getSourcePort());
+    router.routePacket(host.machine(), reply, nowNanos);
+    deliverAll();
 
-assertThat(devices.get(0).arrivals()).isEmpty();
-assertThat(devices.get(1).arrivals()).extracting(arrival -> (int) arrival.bytes().getChar(22)).containsExactly(0x1000);
-}
+    assertThat(devices.get(0).arrivals()).isEmpty();
+    assertThat(devices.get(1).arrivals())
+        .extracting(arrival -> (int) arrival.bytes().getChar(22))
+        .containsExactly(0x1000);
+  }
 
-@Test void devicesReachEachOtherOnlyOnAConnectedSiteOrAsListeners() {
+  @Test
+  void devicesReachEachOtherOnlyOnAConnectedSiteOrAsListeners() {
     Node isolated = addDevice("isolated", "school --loss-percent 0");
     Node connected = addDevice("connected", "school-local");
     Node sender = addDevice("sender", "school-local --loss-percent 0");
