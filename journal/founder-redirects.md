@@ -27,20 +27,20 @@ p99 in seconds. Each row adds to the one above, unless it says otherwise.
 | The same, but serve no redirected joiner, with three targets | 7.6 | | | |
 | Pace to 67%, for round trips over 1.5 s; an overload lasts while the demand does | | | 13.8 | 7.0 |
 | The same with 50%, 1.4 s and eight targets | | | 10.8 | |
-| **Other writers redirect only after 1 s; targets within 250 ms of the nearest, not 150** | **5.2** | | **10.2** | **7.0** |
-| The same, and no paced transfer while another has unsent data | | | 7.4 | |
+| Other writers redirect only after 1 s; targets within 250 ms of the nearest, not 150 | 5.2 | | 10.2 | 7.0 |
+| **No paced transfer while another has unsent data** | | | **7.4** | |
 | Instead, as a diagnosis only: the founder dials no member | | | 6.7 | |
 
 † At 9de77db0, before repair symbols were limited. ‡ For round trips over 1.4 s.
 
-With 300 joiners, the bold row has a median of 3.8 s over UDP and 4.1 s over TCP, and a p90 of 6.0 s over both.
+With 300 joiners, the bold row has a median of 3.8 s and a p90 of 5.7 s.
 
 ## Findings
 
 - **Over UDP, unsent data is no sign of a full uplink.** A transfer waits a round trip for the joiner's first acknowledgement. A founder with
   100 Mbit/s redirected 48 of 100 joiners, for a p99 of 7.5 s. With the backlog condition it redirects none, for 3.7 s.
 - **The founder's member search is the remaining bottleneck over UDP.** It dials joiners that another writer has admitted, and those sessions
-  take 12.8 of the 36 MB that it sends. The slowest joins are then the ones that it serves itself.
+  take 11.9 of the 26 MB that it sends.
 - A wrong guess was that `ReliefPeriod` ended before the donor's first route had arrived. Waiting for that route changed no figure.
 - Over TCP, the slowest joins are distant joiners that arrived while the founder served another, and took four round trips.
 - Runs with 100 joiners misled: the fan-out grows with the square of the group, and a late joiner needs 330 KB.
