@@ -49,6 +49,7 @@ public final class Channel implements StreamListener {
   private boolean confirmed;
   private long receivedBytes;
   private @Nullable Long peerClockOffsetMillis;
+  private boolean peerTimePending;
 
   /** The wall time minus the monotonic time when this side last reported its clock. */
   private volatile long reportedClockOffsetMillis = Long.MIN_VALUE / 2;
@@ -232,12 +233,9 @@ public final class Channel implements StreamListener {
           }
           if (message.hasWallMillis()) {
             peerClockOffsetMillis = message.getWallMillis() - getNowMillis();
-            // A joiner does not yet know its donor as a member or host.
-            if (getState().isTrusted(getPeer())
-                || getState().getGate().getPhase() == GateRecord.Phase.JOINING) {
-              getState().getMachine().confirmedClock().recordPeerTime(message.getWallMillis());
-            }
+            peerTimePending = true;
           }
+          recordPeerTime();
           getExchanges().handleMessage(message);
           if (message.hasRefusal()) {
             recordRefusal(message.getRefusal());
@@ -351,6 +349,17 @@ public final class Channel implements StreamListener {
           LOG.debug("Stream closed: peer={}, reason={}", getPeer(), reason);
           close();
         });
+  }
+
+  /** A peer reports its time once, which can be before it has proved its membership. */
+  private void recordPeerTime() {
+    // A joiner does not yet know its donor as a member or host.
+    if (peerTimePending
+        && (getState().isTrusted(getPeer())
+            || getState().getGate().getPhase() == GateRecord.Phase.JOINING)) {
+      peerTimePending = false;
+      getState().getMachine().confirmedClock().recordPeerTime(requireNonNull(findPeerWallMillis()));
+    }
   }
 
   private SyncMessage addWallTime(SyncMessage message, Clock clock) {

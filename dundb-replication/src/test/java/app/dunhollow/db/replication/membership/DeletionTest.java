@@ -252,6 +252,26 @@ class DeletionTest {
     assertThat(machines).allMatch(DeletionTest::isErased);
   }
 
+  @Test
+  void peerThatHadToProveItsMembershipConfirmsTheStartOfTheRetentionPeriod() {
+    TestMachine reader = group.addMember(group.founder, Role.READER);
+    reader.powerOff();
+    TestMachine laterAdmin = group.addMember(group.founder, Role.ADMIN);
+    machines.forEach(TestMachine::powerOff);
+    machines.clear();
+    machines.addAll(List.of(reader, laterAdmin));
+    reader.start();
+    group.waitUntilQuiet();
+    laterAdmin.applyEdit(MembershipEditor::createDeletion);
+    group.waitUntilQuiet();
+    assertThat(reader.getStatus().lastError()).isEqualTo(ReplicaError.GROUP_DELETED);
+    assertThat(isErased(reader)).isFalse();
+
+    passRetentionPeriod();
+
+    assertThat(isErased(reader)).isTrue();
+  }
+
   private void deleteWhileRemoverIsOffline() {
     group.network.isolateMachine(group.founder.transport);
     group.founder.removeDevice(admin);
