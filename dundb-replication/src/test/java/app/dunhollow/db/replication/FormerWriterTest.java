@@ -164,4 +164,28 @@ class FormerWriterTest {
     group.waitUntilQuiet();
     assertThat(demoted.getStatus().replicated()).isTrue();
   }
+
+  @Test
+  void hostConfirmsRefusedCommitsThatPrecedeTheTipOfItsSnapshot() {
+    TestGroup group = new TestGroup(1, 50);
+    TestMachine host = group.hosts.get(0);
+    TestMachine demoted = group.addMember();
+    demoted.writeRows("row", 3, 7_000);
+    group.waitUntilQuiet();
+    group.founder.changeRole(demoted, Role.READER);
+    TestMachine writer = group.addMember();
+    assertThat(writer.disk.installedSnapshotCount).isOne();
+    group.founder.powerOff();
+    // Both upload to the empty host, and the snapshot arrives before the commits that it contains.
+    group.getLink(demoted, host).setDelayMillis(60);
+    List.of(demoted, writer).forEach(TestMachine::powerOff);
+
+    host.restartWith(new TestDisk());
+    List.of(demoted, writer).forEach(TestMachine::start);
+    group.waitUntilQuiet();
+
+    demoted.createInvitation(new InvitationOptions(Role.READER, 600_000, 0, true));
+    group.waitUntilQuiet();
+    assertThat(demoted.getStatus().replicated()).isTrue();
+  }
 }

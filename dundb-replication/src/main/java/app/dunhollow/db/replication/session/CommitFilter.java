@@ -19,8 +19,10 @@ import app.dunhollow.db.replication.state.EntryValidator;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommitFilter {
   private static final long QUOTA_RETRY_MILLIS = 5_000;
+  private static final int MAX_REFUSED_TIP_COUNT = 64;
 
   private final ReplicaState state;
   private final EventLoop loop;
@@ -43,6 +46,12 @@ public final class CommitFilter {
 
   /** A later commit of a refused author means that another peer has vouched for it. */
   private final Map<MachineId, Long> positionsAtRefusal = new HashMap<>();
+
+  /** The hashes of each author's refused data, without the ancestors of its later commits. */
+  private final Map<MachineId, Set<ByteString>> refusedTips = new HashMap<>();
+
+  /** Whether data was refused or skipped that {@link #refusedTips} does not account for. */
+  private boolean hasUntrackedRefusal;
 
   private boolean quotaExceeded;
   private long refusedBytes;
@@ -125,12 +134,43 @@ public final class CommitFilter {
       reportOwed |= firstRefusedHashes.putIfAbsent(author, hash) == null;
       loop.markTopologyChangedIf(
           positionsAtRefusal.putIfAbsent(author, getLastCommitPosition(author)) == null);
+      Set<ByteString> tips = refusedTips.computeIfAbsent(author, unused -> new HashSet<>());
+      hasUntrackedRefusal |= tips.size() == MAX_REFUSED_TIP_COUNT;
+      if (!hasUntrackedRefusal) {
+        tips.add(hash);
+      }
       return false;
     }
     if (quota.findExcess(channel.getPeer(), byteCount) != null) {
       refuseForQuota(byteCount);
     }
     return !quotaExceeded;
+  }
+
+  /** Returns whether to skip a commit whose dependencies may be inside refused data. */
+  boolean skipsDependentCommit() {
+    hasUntrackedRefusal |= hasRefused();
+    return hasRefused();
+  }
+
+  /**
+   * Records an authenticated {@code entry} that was not appended. Withdraws the refusal of its
+   * author's commits once all are ancestors of held ones, and so are inside a stored snapshot.
+   */
+  void recordSkippedEntry(Entry entry) {
+    Set<ByteString> tips = refusedTips.get(entry.getAuthor());
+    if (tips == null || hasUntrackedRefusal || entry.isControl()) {
+      return;
+    }
+    // A commit of a refused author is either held or in tips.
+    entry.getParents().forEach(parent -> tips.remove(parent.hash()));
+    if (tips.isEmpty()) {
+      refusedTips.remove(entry.getAuthor());
+      firstRefusedHashes.remove(entry.getAuthor());
+      positionsAtRefusal.remove(entry.getAuthor());
+      reportOwed &= quotaExceeded || !firstRefusedHashes.isEmpty();
+      loop.markTopologyChanged();
+    }
   }
 
   /** Refuses all further commits, because one of {@code byteCount} bytes was not stored. */

@@ -135,6 +135,7 @@ public final class LogReceiver {
     List<Entry> entries = validator.authenticateEntries(List.of(offer.getEntry()));
     Entry commit = entries.get(0);
     if (state.getAncestry().containsEntry(commit.getId()) || !acceptsEntry(commit)) {
+      filter.recordSkippedEntry(commit);
       messages.declineOffer(CommitParts.createSetId(commit.getId()));
       sender.markHeldByPeer(commit.getId());
       return;
@@ -193,6 +194,8 @@ public final class LogReceiver {
         if (!state.isHost()) {
           progress.recordReceivedItem(peer);
         }
+      } else {
+        filter.recordSkippedEntry(entry);
       }
       sender.markHeldByPeer(entry.getId());
     }
@@ -218,7 +221,7 @@ public final class LogReceiver {
             entry.getPayload().size() + entry.getPartBytes(),
             state.getMembership())
         || filter.skipsCommit()
-        || (filter.hasRefused() && !(holdsParents && holdsFirstCommit()))) {
+        || (!(holdsParents && holdsFirstCommit()) && filter.skipsDependentCommit())) {
       // The parents may be inside a refused snapshot.
       return false;
     }
