@@ -29,6 +29,21 @@ Now the sender goes on for up to 4 MiB, and the *receiver* holds those messages 
 - **Keeping an interrupted commit until it is offered again.** If a snapshot covers it first, it never is, and its parts stayed on
   disk. Such a snapshot now deletes them. A download that is running at that moment stays until the next snapshot enters the log.
 
+## A backlog of split commits
+
+The [SQL benchmark](sql-benchmark.md#after-the-row-checksums) applied 70,000 remote inserts per second instead of 115,000. Hashes, copies and
+reading the parts back were suspected, but are small in the profile. A trace of the messages showed that each commit of 1.25 MB was
+requested, transferred, stored, merged and stored again before the next was requested.
+
+| Option | Result |
+| --- | --- |
+| A higher limit for pushes | Brings back the duplicates above. Not built. |
+| Start the downloads of all held offers | Stores parts before the author's role and the quota are checked. Not built. |
+| **Prefetch 64 parts into the held messages, from a peer that delivered all of the previous commit** | At a round trip of 1 s, seven commits of 1.1 MB take 4.9 s instead of 10.1. |
+| **Store the parts before the merge only for a session's first split commit** | A backlog of 20 commits takes fewer than 5 store commits instead of 21. A failed merge ends the session, so its next attempt comes first. |
+
+Together they restored 100,000 to 108,000 inserts per second.
+
 ## A donor that fails
 
 The joiner used to wait 4 s. Telling a dead donor from a pausing one takes a round trip, and so does reaching another, so both now

@@ -201,6 +201,51 @@ for 10,000 updates, alternating in one JVM on shared cores, where 10% is noise.
 
 9de77db has the last three. The gain is not established: before them, ba751ef took 21 and 23% longer than 98b3b9e for 10,000 updates in two runs.
 
-**Remote inserts have another cause, which was not isolated.** ba751ef still applied 97,000 and 99,000 per second, against 100,000 and 81,000
+**Remote inserts had another cause.** ba751ef still applied 97,000 and 99,000 per second, against 100,000 and 81,000
 for 98b3b9e, and the merge alone takes the same CPU time as before, 97 ms against 101 for 10,000 rows. That points to the transfer or
 the flushes of large commits.
+
+## Recovering the speed of 0.1.0
+
+It was both: see [a backlog of split commits](object-transfer.md#a-backlog-of-split-commits). The remote updates recovered
+in the same step.
+
+Alternating variants in one JVM showed nothing at a load of 25: the ranges were up to 60% wide. Sampled profiles did, because
+each change removes specific frames. These are CPU samples of 2 ms, from one JVM per variant.
+
+| Change | Frames | Before | After | Of all samples before |
+| --- | --- | --- | --- | --- |
+| A page cache of 64 MiB from 1,000 changed rows on | Page reads before the commit, in ten commits of 10,000 updates to 82,000 rows | 68 | Below the report's threshold | 1,108 |
+| Then visiting the metadata by row number | Its lookups and writes in SQLite | 163 | 62 | 971 |
+| Creating a change event only for a listener | That event, in 15,000 one-row commits | 59 | 0 | 1,546 |
+| No streams over an empty set of detached items | The status after those commits | 62 | 21 | 1,546 |
+| `forEach` instead of a copied entry set; not kept | That copy, in a merge of inserts | 13 | | 542 |
+| Looking for lost values only in updated columns; not kept | That search, in a merge of updates | 69 | | 1,898 |
+
+The last two could gain 2 to 4%, which no run could have shown. An app with a listener still pays for its events.
+
+With all six, 10,000 inserts took 144 and 153 ms in the undisturbed runs, against 134 for 98b3b9e, and 10,000 updates 188 and 181 against 155.
+So a large local commit also got the merge's background checkpoint. That moves work instead of removing it. Inserts then took 134 and
+142 ms, and updates gained nothing; those are runs on different machines, so its own gain is not established.
+
+98b3b9e against 37a48215, alternating on eight cores. The host was busy: the first run of each exceeded its timeout of 110 s, and plain
+SQLite shows the disturbance of the next. The last figure for 98b3b9e is the only undisturbed one of the series before.
+
+| Operation | 98b3b9e | 37a48215 |
+| --- | --- | --- |
+| Plain SQLite's commit of one update, ms | 0.29, 0.20, 0.22 | 0.23, 0.23 |
+| Commit of one update | 0.46, 0.39, 0.38 | 0.39, 0.42 |
+| The same through JDBC | 0.47, 0.36, 0.37 | 0.40, 0.42 |
+| Commit of 10,000 inserts | 153, 143, 134 | 134, 142 |
+| The same through JDBC | 158, 140, 137 | 155, 163 |
+| Commit of 10,000 updates | 206, 180, 155 | 185, 187 |
+| Open and first write | 14.1, 9.7, 9.5 | 11.3, 13.0 |
+| Remote updates, Zipf, 1,000 per second | 123, 102, 120 | 114, 112 |
+| Remote updates, uniform | 130, 97, 113 | 114, 112 |
+| Remote inserts | 88, 105, 113 | 108, 100 |
+
+Remote changes are back within the noise. Three differences remain.
+
+- **Updates take about 5 to 15% longer.** Each reports its former values, and decodes and hashes its row once more. The rest of the profile is flat.
+- **Opening takes 2 to 3 ms longer.** Of 63 additional samples in 100 opens, 29 load the catalog, mostly its history of migrations, and 16 open connections.
+- **10,000 inserts through JDBC take about 15% longer.** That path was not profiled.
