@@ -93,6 +93,37 @@ group lacked 18 commits. The same restore and cut in new groups took 1.4-4.3 s a
 
 Not checked: UDP with delay, and a delayed link to a host.
 
+### Repetition with counters, migrations and large commits
+
+The second checker ran again with new seeds and schemas, still without knowledge of the source. Each write also
+increments two `INTEGER COUNTER` rows. Links have no added delay, and each JVM has 300 MB of heap and only the C1 compiler.
+
+| Commit, seed | Rounds | Acknowledged writes | Safety violations | Heals over 10 s | Slowest heal | Load average |
+| --- | --- | --- | --- | --- | --- | --- |
+| `cfd59d04`, 9404 | 12 | 4,208 | 0 | 0 of 24 | 6.3 s | 11-37 |
+| `8f49daf2`, 9405 | 16 | 6,953 | 0 | 0 of 32 | 5.7 s | 4-46 |
+
+Seeds 9401-9403 were trials of the checker. Its own invalid SQL was their only violation.
+
+Seed 9405 took six minutes. It had 28 joins, 2,245 writes refused with HTTP 503, 22 writes directly after a restart, a removal
+from each group, a replaced host, and 4 device and 4 host disks erased or restored. No acknowledged write was lost. No
+joiner showed or stored as plaintext a row that was deleted before its invitation, which is the only evidence that joins used
+snapshots. The checker detected each of 13 edits to the record, among them a lost write and a wrong counter.
+
+| New case | Result of seed 9405 |
+| --- | --- |
+| Skewed increments, by UPDATE and by upsert | One counter equalled the number of writes in every read, and each equalled its sum after every heal. |
+| RENAME TO, RENAME COLUMN and DROP COLUMN, twice per group, while one writer is cut off | All 2,058 inserts into those tables had their values under the last names. |
+| A commit of 6 MB per group. Its author, a receiver, and a host or the relay are killed after 3.1 and 3.6 MB of the author's traffic. | Only the author had it before the kill. All members had it 5.2 and 5.7 s after the restarts, with the right hashes. |
+| A join while the hosts, the inviters and all other devices are down or paused, except one writer behind the relay | The joiner wrote to both groups within 4.8 s. |
+| Five devices at one address join both groups, of over 7 MB each, at once. A sixth follows, and is killed during its joins. | All 12 joins ended with the right rows, and the joiners exchanged 1.8 MB. |
+
+**Those 12 joins took 23-71 s**, with 16 JVMs, continuing writes and a load average of up to 46. In seed 9404, with groups of 7 and 1 MB,
+they took 6-20 s. The cause was not traced. The joiners could use only UDP, one host and one device. In two trials with all
+donors, TCP and a rate limit, they exchanged no bytes at all.
+
+Not checked in these runs: any delay, concurrent migrations, and table rebuilds.
+
 ## Faults found and fixed
 
 | Fault | Cause | Fix | Test |
