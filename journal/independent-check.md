@@ -118,7 +118,7 @@ snapshots. The checker detected each of 13 edits to the record, among them a los
 | A join while the hosts, the inviters and all other devices are down or paused, except one writer behind the relay | The joiner wrote to both groups within 4.8 s. |
 | Five devices at one address join both groups, of over 7 MB each, at once. A sixth follows, and is killed during its joins. | All 12 joins ended with the right rows, and the joiners exchanged 1.8 MB. |
 
-**Those 12 joins took 23-71 s**, with 16 JVMs, continuing writes and a load average of up to 46. In seed 9404, with groups of 7 and 1 MB,
+**Those 12 joins took 23-71 s**, with 17 JVMs, continuing writes and a load average of up to 46. In seed 9404, with groups of 7 and 1 MB,
 they took 6-20 s. The cause was not traced. The joiners could use only UDP, one host and one device. In two trials with all
 donors, TCP and a rate limit, they exchanged no bytes at all.
 
