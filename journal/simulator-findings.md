@@ -272,6 +272,19 @@ With invitations that never require a snapshot, 4 of seeds 1-12 now fail `NO_DEL
 | 1302021 | An empty host got a snapshot from one device, and then the whole chain of a former writer from a reader. It refused the commits before the snapshot's tip for the rest of the session. | It withdraws a refusal once the parent hashes lead to a commit that it holds. |
 | 1301186 | Each peer of a device had reported its time before proving its membership. The device dropped those reports, so its retention period started only with the next session. | A report counts as soon as its sender is trusted. |
 
+## Open liveness failures
+
+These seeds fail on commit 8f49daf2. Only the first cause was confirmed by an experiment; the others were read from traces.
+
+| Seeds | Invariant | Finding |
+| --- | --- | --- |
+| 2091668, 2042864 | `QUIESCENCE` | `VirtualConnection` answers data for a closed socket with no reset. After a long stall, connections that both ends had closed still held 3.7 and 21.8 MB for links of 1 Mbit/s. With those buffers discarded at the heal, both seeds pass. The first guess, a collapsed congestion window, was wrong. |
+| 2046545 | `QUIESCENCE` | Two relayed devices at 900 ms, one without UDP, each report a stall and dial again every 3.8 s. Each dial ends a session of the other. |
+| 2021616 | `QUIESCENCE` | A former host with an erased disk dials another former host every 8.6 s, which refuses it as no member. |
+| 2012397 | `JOIN_COMPLETES` | The only writer was restored to a time before it added the hosts and invited. It dials no host, and the hosts need its snapshot. |
+| 2042452 | `JOIN_COMPLETES` | The inviter was erased, and the host truncated its corrupt log. It parks the joiner, because it lacks commits that the inviter held. |
+| 2084104 | `JOIN_COMPLETES` | The joiner awaits a content key. Two devices were erased, and the only synced one is unconfirmed. |
+
 ## Planted faults
 
 Seeds 1-100 with each patch of `dundb-rig/planted-faults/`, shortly before commit fda1110.
