@@ -80,4 +80,41 @@ datagrams a second hands them to the other loops by their source.
 | Handing over only a backlog (1c1c5e1b) | 23-26; 66-70 | 4.5-4.8 | 19-22; 72, 64, 244 | 3.1-3.5 |
 
 Handing over only a backlog left the reading thread at 73-81% of a core. That commit also gave each loop of the load generator 32 new sockets in a row.
-Together they raised the median reconnect at 40% of this load from 6 to 16 ms. The rule by rate (fbbbeb23) replaced both, and has not been measured.
+Together they raised the median reconnect at 40% of this load from 6 to 16 ms. The rule by rate (fbbbeb23) replaced both.
+
+## Under load, against TCP
+
+Commit 21623395, which has the rule by rate, and 98b3b9e ran alternately on a 32-core AMD EPYC virtual machine with `net.core.rmem_max=4194304`:
+
+```sh
+JAVA_OPTS='-Xms24g -Xmx24g -XX:+UseZGC -XX:FreqInlineSize=75 -XX:InlineSmallCode=700' \
+  taskset -c 16-31 bin/dundb rig bench fleet --one-upstream --groups 4000 \
+  --host-cpus 0-7 --host-cpus 8-11 --host-cpus 12-15 \
+  --phase seconds=10,joins=150,reconnects=500 --phase seconds=12,joins=400,reconnects=1200 \
+  --phase seconds=12,joins=1000 --phase seconds=12,reconnects=3000
+```
+
+Each cell lists three runs in order. Cores are those of host 0, the upstream.
+
+| Load per second | Commit | p50, ms | p99, ms | Cores |
+| --- | --- | --- | --- | --- |
+| 150 joins (warm-up) | 98b3b9e | 13, 9, 8 | 47, 20, 20 | 2.08, 1.91, 1.91 |
+| | 21623395 | 12, 10, 11 | 169, 32, 37 | 2.55, 2.31, 2.47 |
+| and 500 concurrent reconnects | 98b3b9e | 5, 4, 4 | 19, 11, 10 | |
+| | 21623395 | 5, 4, 5 | 179, 15, 26 | |
+| 400 joins | 98b3b9e | 10, 8, 8 | 86, 31, 28 | 3.71, 3.55, 3.40 |
+| | 21623395 | 11, 10, 10 | 38, 36, 36 | 4.27, 4.13, 4.18 |
+| and 1,200 concurrent reconnects | 98b3b9e | 5, 4, 4 | 57, 18, 17 | |
+| | 21623395 | 5, 5, 5 | 23, 22, 23 | |
+| 1,000 joins | 98b3b9e | 970, 10, 10 | 3829, 42, 38 | 4.42, 4.37, 4.20 |
+| | 21623395 | 14, 13, 13 | **985, 777, 600** | 5.49, 5.32, 5.30 |
+| 3,000 reconnects | 98b3b9e | 5, 4, 4 | 69, 34, 32 | 3.71, 3.53, 3.57 |
+| | 21623395 | 6, 5, 5 | **106, 159, 101** | 4.19, 4.18, 4.12 |
+
+No operation or check failed. In the first run of 21623395, one group delivered a replicated write only after the final join.
+In the first run of 98b3b9e, the virtual CPUs waited 10.5 s for physical ones, against 0.7-2.4 s in the other runs, and the
+generator used 14.7 of its 16 cores at 1,000 joins/s.
+
+**The p99 regressed at the two highest loads:** its median is 777 against 42 ms for joins, and 106 against 34 ms for reconnects.
+Host 0 uses 22% and 17% more CPU. The cause has not been identified. 1c1c5e1b had a p99 of 66-70 ms at 1,000 joins/s in a separate
+benchmark, but the rule by rate is only one of the changes since.
