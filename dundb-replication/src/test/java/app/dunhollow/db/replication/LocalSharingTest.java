@@ -89,6 +89,29 @@ class LocalSharingTest {
   }
 
   @Test
+  void joinerLeavesLocalPeersThatAreTooSlow() {
+    joinDevices(4, true);
+    List<TestMachine> peers = List.copyOf(joiners);
+
+    TestMachine joiner = startJoin("school", true);
+    peers.forEach(peer -> group.getLink(peer, joiner).getBottleneck().setBytesPerSecond(20_000));
+
+    group.assertWithin(4_000, () -> countHostBytes(joiner) > GROUP_BYTES * 2 / 3);
+  }
+
+  @Test
+  void probedPeerSendsNoObjects() {
+    joinDevices(3, true);
+    TestMachine peer = joiners.get(2);
+
+    TestMachine joiner = startJoin("school", true);
+    group.hosts.forEach(host -> group.getLink(host, joiner).stallAfterBytes(GROUP_BYTES / 4));
+    group.scheduler.advanceTime(2_500);
+
+    assertThat(group.getLink(peer, joiner).getByteCount()).isBetween(1L, GROUP_BYTES / 20L);
+  }
+
+  @Test
   void deviceBehindAnotherAddressIsNotIntroduced() {
     joinDevices(4, true);
     List<TestMachine> peers = List.copyOf(joiners);

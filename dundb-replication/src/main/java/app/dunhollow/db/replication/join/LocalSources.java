@@ -55,7 +55,11 @@ final class LocalSources {
   private final Channel donor;
   private final List<Peer> peers = new ArrayList<>();
   private final long connectDeadlineMillis;
-  private final long transferDeadlineMillis;
+  private final long startMillis;
+
+  /** False if the peers, which may lack the snapshot, only show whether the network is open. */
+  private final boolean fetches;
+
   private boolean connecting;
 
   LocalSources(
@@ -69,10 +73,8 @@ final class LocalSources {
     this.fetchScheduler = fetchScheduler;
     this.donor = donor;
     connectDeadlineMillis = loop.getNowMillis() + CONNECT_TIMEOUT_MILLIS;
-    transferDeadlineMillis =
-        loop.getNowMillis()
-            + MIN_TRANSFER_TIMEOUT_MILLIS
-            + accepted.getEstimatedBytes() / MIN_BYTES_PER_MILLISECOND;
+    startMillis = loop.getNowMillis();
+    fetches = accepted.getLocalPeers().getReachable();
     SyncMessage opening =
         SyncMessage.newBuilder()
             .setObjectRequest(
@@ -106,7 +108,11 @@ final class LocalSources {
       return;
     }
     if (!connected
-        || loop.isDue(transferDeadlineMillis)
+        || !fetches
+        || loop.isDue(
+            startMillis
+                + MIN_TRANSFER_TIMEOUT_MILLIS
+                + getArrivedBytes() / MIN_BYTES_PER_MILLISECOND)
         || (objects != null && objects.listMissing().isEmpty())) {
       close();
       return;
