@@ -25,3 +25,6 @@ Only the last was built. The sizes are calculated from 122 bytes per share.
   would rotate within one round trip of 3.6 s. `InvitationClosureTest` counts one rotation among five writers at 900 ms.
 - **A donor tells the joiner the fleet's time.** The simulator found a joiner that had only its host's slow clock to go by
   until its next reconnect, and so would have closed an invitation an hour late.
+- **Staged commits enter the log before any control record of their device.** In seed 2032337 a closure became due in the flush of
+  a small commit, which was already encrypted under the old key, and so followed the closure in the log. Only the records that a caller
+  appended had kept that order; `ReplicaState.appendControl` now keeps it for all.

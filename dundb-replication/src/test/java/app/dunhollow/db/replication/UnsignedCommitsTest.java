@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.membership.MembershipEditor;
+import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.RecordStore;
@@ -80,6 +82,25 @@ class UnsignedCommitsTest {
     assertThat(List.of(small.get(), large.get(), last.get(), departure))
         .extracting(LocalCommit::position)
         .isSorted();
+  }
+
+  @Test
+  void closureInTheSameFlushFollowsAStagedCommit() {
+    TestGroup hostlessGroup = new TestGroup(0, 50);
+    TestMachine founder = hostlessGroup.founder;
+    founder.createInvitation(new InvitationOptions(Role.WRITER, 60_000, 0, false));
+    founder.replica.flush();
+    ByteString oldKeyId = founder.replica.getKeyRing().getEncryptionKeyId();
+    founder.clockErrorMillis = 120_000;
+
+    Supplier<LocalCommit> commit = founder.replica.stageCommit(ByteString.copyFromUtf8("row"));
+    founder.replica.flush();
+
+    assertThat(founder.replica.getKeyRing().getEncryptionKeyId()).isNotEqualTo(oldKeyId);
+    assertThat(new EntryLog(new RecordStore(founder.disk)).readControlItems())
+        .as("the closure and the rotation after the commit")
+        .filteredOn(item -> item.getPosition().getPosition() > commit.get().position())
+        .hasSize(2);
   }
 
   @Test

@@ -330,6 +330,8 @@ public final class ReplicaState {
 
   /** Appends a control record by this machine. */
   public LocalCommit appendControl(ByteString record) {
+    // A staged commit is already encrypted, under a key that the record may make unsafe.
+    unsignedCommits.appendEntries();
     ByteString payload = InviterCommits.addToInvitation(this, machine.identity().getId(), record);
     checkSize("Control record", payload, Entry.MAX_CONTROL_BYTES);
     int invitationCount = getMembership().countLimitedInvitations();
