@@ -27,6 +27,10 @@ that lost can be in another author's commit. The record stores only the differen
 | A counter in the tables, and a position that is saved lazily with the log's end | Built first. After any crash the whole log counted as overwritten, so a group with only inserts needed a snapshot. `LostRecordTest` showed that. |
 | **The same, but the first overwrite marks the record as outdated in its own commit** | Chosen. A series of overwrites writes one mark until the next lazy save. |
 
+A [table rebuild](table-repair.md) replays the log outside of the commit loop, and did not save the position. If it was the
+first to apply an overwrite, such as one that had waited for an upgrade, the next invitation required no snapshot, and its joiner
+received the deleted values (seeds 2072318 and 2078734). A rebuild that applies any overwrite now extends the position to the log's end.
+
 ## The cost
 
 A host used to admit with every member offline as soon as it had the invitation. Now it may need an upload first. Holding

@@ -433,6 +433,35 @@ class DeletedValuesTest {
     assertThat(joiner.disk.getRows()).doesNotContain("secret");
   }
 
+  @Test
+  void deletionFirstAppliedByATableRebuildRequiresASnapshot() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine founder = group.founder;
+    TestMachine writer = group.addMember();
+    writer.disk.upgraded = true;
+    writer.writeRows("secret", 10, 10);
+    writer.writeRow(TestDisk.LATER_FORMAT_PREFIX + "row");
+    writer.writeRow(TestDisk.DELETE_PREFIX + "secret");
+    group.waitUntilQuiet();
+    writer.powerOff();
+    assertThat(founder.disk.getRows()).anyMatch(row -> row.startsWith("secret"));
+    TestDisk disk = founder.disk.copy();
+    disk.upgraded = true;
+    disk.clear();
+    Machine machine =
+        new Machine(
+            founder.identity,
+            group.environment,
+            founder.transport.startProcess(founder.identity, group.environment));
+
+    assertThat(new TableRebuild(machine, group.groupId, disk, disk).rebuildTables(true)).isTrue();
+    founder.restartWith(disk);
+    TestMachine joiner = group.startJoin(founder.createInvitation());
+    joiner.disk.upgraded = true;
+
+    assertJoinWithoutSecrets(group, joiner, 2_000);
+  }
+
   /** Returns a disk of {@code member} from before its removal and a deletion. */
   private static TestDisk backUpAndInviteAgain(TestGroup group, TestMachine member) {
     TestDisk backup = member.disk.copy();

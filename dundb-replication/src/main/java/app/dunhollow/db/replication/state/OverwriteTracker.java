@@ -58,6 +58,18 @@ public final class OverwriteTracker {
     }
   }
 
+  /**
+   * Buffers the prefix after a {@link TableRebuild}, which can be the first to apply an overwrite.
+   * The prefix never shrinks, because a salvaged log can receive its lost items again.
+   */
+  void saveAfterRebuild() {
+    if (overwriteCount != overwriteCounter.getAsLong()) {
+      long previousPosition = position;
+      position = Math.max(previousPosition, updatePosition());
+      saveRecord();
+    }
+  }
+
   private void putRecord(OverwriteRecord record) {
     if (!record.equals(savedRecord)) {
       savedRecord = record;

@@ -1,5 +1,7 @@
 package app.dunhollow.db.replication.state;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.state.ReplicatedState;
@@ -79,6 +81,7 @@ public final class TableRebuild {
       } else {
         deleteOwnSnapshot(state);
       }
+      requireNonNull(state.getOverwrites()).saveAfterRebuild();
     }
     state.getLog().commit();
 
