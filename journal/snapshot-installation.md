@@ -85,6 +85,8 @@ They now wait for those, unless the snapshot's author is removed. In seed 723617
 with only such a snapshot for all that it needed. It now dials the other hosts and members.
 A snapshot that proves invalid only after an upgrade had the same fault: its successors were applied, and a writer
 returned them to its log. Past a gap, a writer now returns only the items that its rows hold.
+In seed 2058898 a snapshot entered the log before its key. One batch then delivered the key and a later commit, which was
+applied before the snapshot was verified. Once an awaited key has arrived, new commits now wait for the retry of the deferred items.
 
 A snapshot or commit of a later format keeps the gate closed. A modified member can thereby stop all joins [until its removal](later-formats.md); opening the
 gate instead would give a wrong answer in every honest upgrade. At first, a synced device applied the commits after an

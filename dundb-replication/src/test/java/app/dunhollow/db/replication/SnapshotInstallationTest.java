@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.replication.engine.Replica;
 import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.store.RecordType;
 import java.util.List;
@@ -62,6 +63,34 @@ class SnapshotInstallationTest {
     joiner.start();
 
     group.assertWithin(10_000, joiner::isWritable);
+    assertThat(joiner.disk.getRows()).isEqualTo(group.founder.disk.getRows());
+  }
+
+  @Test
+  void commitThatArrivesWithTheKeyOfAnInvalidSnapshotWaitsForItsCommits() {
+    TestGroup group = new TestGroup(1, 50);
+    Invitation invitation = group.founder.createInvitation();
+    TestMachine departing = group.startJoin(invitation);
+    group.waitUntilQuiet();
+    // The departure causes a rotation to a key that the invitation lacks.
+    departing.applyEdit(MembershipEditor::createLeave);
+    group.waitUntilQuiet();
+    group.founder.disk.buildsInvalidSnapshots = true;
+    loadRows(group);
+    group.founder.powerOff();
+    TestMachine joiner = group.startJoin(invitation);
+    group.waitUntilQuiet();
+    joiner.powerOff();
+    group.founder.start();
+    group.waitUntilQuiet();
+    group.founder.writeRow("successor");
+    group.waitUntilQuiet();
+    group.founder.powerOff();
+
+    joiner.start();
+
+    group.assertWithin(30_000, joiner::isWritable);
+    assertThat(joiner.disk.receivedRows).startsWith("catalog").endsWith("successor");
     assertThat(joiner.disk.getRows()).isEqualTo(group.founder.disk.getRows());
   }
 

@@ -63,6 +63,9 @@ public final class LogApplier {
   /** Log position to the missing key's id, which is empty if the entry waits for no key. */
   private final SortedMap<Long, ByteString> unappliedItems = new TreeMap<>();
 
+  /** The key ids of {@link #unappliedItems}. Each stays until the retry after its key's arrival. */
+  private final Set<ByteString> awaitedKeyIds = new HashSet<>();
+
   private final List<CorruptRecordException> readFailures = new ArrayList<>(0);
 
   /** The unapplied items that have a corrupt record. */
@@ -107,6 +110,7 @@ public final class LogApplier {
         RecordType.UNAPPLIED,
         0,
         (key, keyId) -> unappliedItems.put(RecordType.readNumber(key), keyId) == null);
+    unappliedItems.values().stream().filter(LogApplier::isKeyId).forEach(awaitedKeyIds::add);
     unappliedItems.keySet().stream()
         .filter(this::isWaitingForUpgrade)
         .findFirst()
@@ -224,12 +228,19 @@ public final class LogApplier {
     if (position > laterFormats.getBlockingPosition()) {
       deferItem(position, UPGRADE_MARKER);
     } else if ((invalidSnapshotPosition != 0 && position > invalidSnapshotPosition)
+        || isRetryDue(keyRing)
         || mayLackDeletion(entry)) {
-      // It may depend on that snapshot, with which it will be applied or detached.
+      // It may depend on a deferred snapshot, with which it will be applied or detached.
       deferItem(position, ByteString.EMPTY);
     } else {
       mergeCommit(entry, position, keyRing);
     }
+  }
+
+  /** Returns whether the key of a deferred item, possibly an invalid snapshot, has arrived. */
+  private boolean isRetryDue(KeyRing keyRing) {
+    return !awaitedKeyIds.isEmpty()
+        && awaitedKeyIds.stream().anyMatch(keyId -> keyRing.findKey(keyId) != null);
   }
 
   /** Returns whether an unreadable snapshot may hold the deletion of a value in {@code entry}. */
@@ -338,7 +349,7 @@ public final class LogApplier {
   /** Applies the deferred items that have become applicable. */
   void retryUnapplied(KeyRing keyRing) {
     awaitedCommitCount = null;
-    laterFormats.clear();
+    beginRetry(keyRing);
     for (Map.Entry<Long, ByteString> unapplied : new TreeMap<>(unappliedItems).entrySet()) {
       boolean isBlocked =
           unapplied.getKey() > laterFormats.getBlockingPosition()
@@ -354,10 +365,15 @@ public final class LogApplier {
 
   /** Rebuilds the cleared tables from every item of the log. */
   void replayLog(KeyRing keyRing) {
-    laterFormats.clear();
+    beginRetry(keyRing);
     for (long position = 1; position <= log.getEnd(); position++) {
       applyItem(position, keyRing);
     }
+  }
+
+  private void beginRetry(KeyRing keyRing) {
+    laterFormats.clear();
+    awaitedKeyIds.removeIf(keyId -> keyRing.findKey(keyId) != null);
   }
 
   /** Returns the corrupt records that could not be applied since the last call. */
@@ -444,6 +460,9 @@ public final class LogApplier {
   private void deferItem(long position, ByteString keyId) {
     if (position != DETACHED_POSITION && !keyId.equals(unappliedItems.put(position, keyId))) {
       store.putBytes(RecordType.UNAPPLIED.createKey(position), keyId);
+      if (isKeyId(keyId)) {
+        awaitedKeyIds.add(keyId);
+      }
     }
   }
 
