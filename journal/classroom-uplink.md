@@ -64,3 +64,7 @@ addresses. A TCP connection may come from a reverse proxy, so it gets no introdu
 | 100 in 7 s | 3.1 / 5.0 | 0.60 MB | 0.6 s |
 
 A joiner costs 1.7 s of CPU with the fan-out of the others' writes, so 32 cores cannot run 30 joins a second.
+
+Of 8 simultaneous joins of 100,000 rows, one took 31.6 s and the others at most 5.7 s. That equals the deadline for local sources,
+which was derived from the snapshot's size, plus one transfer; the run had no trace. The deadline now follows the bytes that have arrived,
+and a peer that only serves to probe the network is no longer a source.
