@@ -33,3 +33,4 @@ modules form a chain, so only three of them can build at once.
 
 With large commits in the simulator, `SimulationTest` had not ended after 240 s on 8 idle cores. With the optimizing compiler and the
 parallel collector it takes 100 s, so the rig's tests use those. All modules now run three test JVMs per four cores.
+The Maven build then took 9 min 11 s on 8 shared cores.
