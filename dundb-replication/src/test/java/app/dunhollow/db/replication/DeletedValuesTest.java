@@ -277,11 +277,7 @@ class DeletedValuesTest {
   @Test
   void linkedDeviceHasTheRequirementOfItsMember() {
     TestGroup group = new TestGroup(0, 50);
-    TestMachine stale = group.addMember();
-    group.founder.writeRows("secret", 10, 10);
-    group.waitUntilQuiet();
-    stale.powerOff();
-    group.founder.writeRow(TestDisk.DELETE_PREFIX + "secret");
+    TestMachine stale = addMemberThatMissesDeletion(group);
     TestMachine member = group.addMember();
     TestMachine linked =
         group.startJoin(
@@ -314,11 +310,7 @@ class DeletedValuesTest {
   @Test
   void invalidSubstituteSnapshotIsRebuiltPromptly() {
     TestGroup group = new TestGroup(0, 50);
-    TestMachine stale = group.addMember();
-    group.founder.writeRows("secret", 10, 10);
-    group.waitUntilQuiet();
-    stale.powerOff();
-    group.founder.writeRow(TestDisk.DELETE_PREFIX + "secret");
+    TestMachine stale = addMemberThatMissesDeletion(group);
     TestMachine joiner = group.addMember();
     group.founder.powerOff();
     stale.disk.buildsInvalidSnapshots = true;
@@ -490,5 +482,14 @@ class DeletedValuesTest {
     assertThat(joiner.disk.receivedRows.stream().filter(row -> row.startsWith("secret")).count())
         .isZero();
     assertThat(joiner.disk.getRows()).isEqualTo(group.founder.disk.getRows());
+  }
+
+  private static TestMachine addMemberThatMissesDeletion(TestGroup group) {
+    TestMachine stale = group.addMember();
+    group.founder.writeRows("secret", 10, 10);
+    group.waitUntilQuiet();
+    stale.powerOff();
+    group.founder.writeRow(TestDisk.DELETE_PREFIX + "secret");
+    return stale;
   }
 }

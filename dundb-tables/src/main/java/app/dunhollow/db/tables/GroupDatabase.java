@@ -73,8 +73,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupDatabase implements GroupStore, ReplicatedState, AutoCloseable {
 
-  private static final String IDEMPOTENCY_PREFIX = "idempotency:";
-  private static final String RESULTS_PREFIX = "results:";
   private static final String RESTORE_PROPERTY = "restored at";
 
   private final Environment environment;
@@ -235,27 +233,8 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     return new LocalTransaction(store, recorder, versions, merger);
   }
 
-  /** Returns the value that was stored with {@code idempotencyKey}, committed or not. */
-  public @Nullable ByteString findIdempotencyRecord(String idempotencyKey) {
-    return (ByteString) store.readProperty(IDEMPOTENCY_PREFIX + Parameters.toValue(idempotencyKey));
-  }
-
-  /** Returns the results that were stored with {@code idempotencyKey}; empty if there are none. */
-  public ByteString readStoredResults(String idempotencyKey) {
-    return store.readProperty(RESULTS_PREFIX + idempotencyKey) instanceof ByteString results
-        ? results
-        : ByteString.EMPTY;
-  }
-
-  /**
-   * Stores {@code value} and {@code results} in the open local transaction. {@link #clearForReplay}
-   * keeps {@code value} but erases {@code results}, which can contain rows.
-   */
-  public void saveIdempotencyRecord(String idempotencyKey, ByteString value, ByteString results) {
-    store.writeProperty(IDEMPOTENCY_PREFIX + idempotencyKey, value);
-    if (!results.isEmpty()) {
-      store.writeProperty(RESULTS_PREFIX + idempotencyKey, results);
-    }
+  public IdempotencyStore getIdempotencyStore() {
+    return new IdempotencyStore(store);
   }
 
   /** Builds the search index {@code name} for the next commit, unless it exists. */
@@ -372,7 +351,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   @Override
   public void clear() {
     clearForReplay();
-    eraser.deleteProperties(IDEMPOTENCY_PREFIX);
+    eraser.deleteProperties(IdempotencyStore.RECORD_PREFIX);
     eraser.deleteProperties(TableStore.OVERRIDE_PROPERTY);
   }
 
@@ -381,7 +360,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     connection.execute("DELETE FROM _dundb_conflicts");
     clearTables(
         name ->
-            !name.startsWith(IDEMPOTENCY_PREFIX)
+            !name.startsWith(IdempotencyStore.RECORD_PREFIX)
                 && !name.equals(TableStore.OVERRIDE_PROPERTY)
                 && !name.equals(TableStore.LOCAL_SCHEMA_PROPERTY));
   }

@@ -191,7 +191,7 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
     Limits.checkLimit("Length of the idempotency key", key.length(), MAX_IDEMPOTENCY_KEY_LENGTH);
     idempotencyKey = key;
     requestHash = IdempotencyRecord.hashStatements(statements);
-    ByteString stored = database.findIdempotencyRecord(key);
+    ByteString stored = database.getIdempotencyStore().findRecord(key);
     if (stored == null) {
       return true;
     }
@@ -201,7 +201,7 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
           "The idempotency key belongs to a commit with other statements or parameters");
     }
     earlierHash = earlier.commitHash();
-    results = IdempotencyRecord.decodeResults(database.readStoredResults(key));
+    results = IdempotencyRecord.decodeResults(database.getIdempotencyStore().readResults(key));
     return false;
   }
 
@@ -241,10 +241,12 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
       Supplier<LocalCommit> commit =
           output == null ? () -> new LocalCommit(ByteString.EMPTY, 0) : appendEntries(output);
       if (idempotencyKey != null) {
-        database.saveIdempotencyRecord(
-            idempotencyKey,
-            new IdempotencyRecord(requestHash, commit.get().hash()).toByteString(),
-            encodedResults);
+        database
+            .getIdempotencyStore()
+            .saveRecord(
+                idempotencyKey,
+                new IdempotencyRecord(requestHash, commit.get().hash()).toByteString(),
+                encodedResults);
       }
       transaction.release();
       return () -> new CommitReceipt(commit.get().hash(), commit.get().position(), false, results);

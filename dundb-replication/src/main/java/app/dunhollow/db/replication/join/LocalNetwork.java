@@ -96,13 +96,13 @@ final class LocalNetwork {
     boolean local = reachability > 0 && !free.isEmpty();
     (local ? free.get(0).transfers() : pushes).add(new Transfer(joiner, expiryMillis));
 
-    // Any device serves to find out whether the local network is open.
+    // While it is unknown whether the local network is open, any device serves as a probe.
+    List<Offer> introduced = reachability > 0 ? free : offers;
     List<Endpoint> peers =
-        (local ? free : reachability > 0 ? List.<Offer>of() : offers)
-            .stream()
-                .limit(LocalSources.MAX_PEER_COUNT)
-                .map(Offer::endpoint)
-                .collect(Collectors.toList());
+        introduced.stream()
+            .limit(LocalSources.MAX_PEER_COUNT)
+            .map(Offer::endpoint)
+            .collect(Collectors.toList());
     return ++joinCount < MIN_JOIN_COUNT
         ? null
         : LocalPeers.newBuilder()

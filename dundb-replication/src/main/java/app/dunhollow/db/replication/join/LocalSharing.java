@@ -114,10 +114,10 @@ public final class LocalSharing {
     if (port == null) {
       return;
     }
-    LocalPort openPort = port;
+
     requireNonNull(sources).close();
     List.copyOf(servers.keySet()).forEach(Channel::close);
-    openPort.lease().cancel();
+    port.lease().cancel();
     port = null;
     sources = null;
     donor = null;

@@ -357,7 +357,7 @@ public final class ReplicaState {
         && getMembership().getRole(machine.identity().getId()) == Role.ADMIN
         && getKeyRing().getEncryptionKeyId() == null) {
       commitBytesAtEarlyRotation = commitBytes;
-      appendControl(getKeyRing().createRotationRecord(machine.environment().random()));
+      rotateUnsafeKey();
     }
   }
 

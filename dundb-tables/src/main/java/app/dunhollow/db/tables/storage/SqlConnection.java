@@ -21,7 +21,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,7 +31,6 @@ import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteConnection;
 import org.sqlite.SQLiteLimits;
 import org.sqlite.SQLiteOpenMode;
-import org.sqlite.core.DB;
 
 /** One SQLite connection with a statement cache. One thread uses it at a time. */
 public final class SqlConnection implements AutoCloseable {
@@ -171,8 +169,7 @@ public final class SqlConnection implements AutoCloseable {
 
   /** Copies the pages of the database to the new file {@code target}. */
   public void saveCopy(Path target) {
-    copyPages(
-        observer -> connection.getDatabase().backup("main", target.toUri().toString(), observer));
+    PageCopies.copyToFile(connection.getDatabase(), target);
   }
 
   /**
@@ -180,8 +177,7 @@ public final class SqlConnection implements AutoCloseable {
    */
   public void replaceContent(Path source) {
     execute("COMMIT");
-    copyPages(
-        observer -> connection.getDatabase().restore("main", source.toUri().toString(), observer));
+    PageCopies.copyFromFile(connection.getDatabase(), source);
     execute("BEGIN");
   }
 
@@ -190,12 +186,8 @@ public final class SqlConnection implements AutoCloseable {
    * table another connection has removed; a change of {@code temp_store} can.
    */
   public void discardTemporarySchema() {
-    try (Statement statement = connection.createStatement()) {
-      statement.executeUpdate(
-          "SAVEPOINT rollback_all; ROLLBACK; PRAGMA temp_store = MEMORY; PRAGMA temp_store = DEFAULT; BEGIN");
-    } catch (SQLException e) {
-      throw SqlErrors.toStorageException(e);
-    }
+    executeUncached(
+        "SAVEPOINT rollback_all; ROLLBACK; PRAGMA temp_store = MEMORY; PRAGMA temp_store = DEFAULT; BEGIN");
   }
 
   /** Runs an internal statement. Parameters are of the types of {@link Values}. */
@@ -313,15 +305,7 @@ public final class SqlConnection implements AutoCloseable {
 
   /** Returns whether SQLite has the index of {@code key}, and can compile its terms in a query. */
   public boolean canEvaluateKey(UniqueKey key) {
-    if (!hasObject(key.index())) {
-      return false;
-    }
-    try {
-      checkCompiles(key.toDuplicatesSql());
-      return true;
-    } catch (InvalidSqlException e) {
-      return false;
-    }
+    return hasObject(key.index()) && canCompile(key.toDuplicatesSql());
   }
 
   /**
@@ -363,8 +347,13 @@ public final class SqlConnection implements AutoCloseable {
 
   /** Changes a setting, also in an aborted transaction. */
   void setPragma(String name, long value) {
+    executeUncached("PRAGMA " + name + " = " + value);
+  }
+
+  /** Runs one or more statements, also in an aborted transaction. */
+  private void executeUncached(String sql) {
     try (Statement statement = connection.createStatement()) {
-      statement.executeUpdate("PRAGMA " + name + " = " + value);
+      statement.executeUpdate(sql);
     } catch (SQLException e) {
       throw SqlErrors.toStorageException(e);
     }
@@ -407,14 +396,10 @@ public final class SqlConnection implements AutoCloseable {
   }
 
   public void rollback() {
-    try (Statement statement = connection.createStatement()) {
-      // SAVEPOINT opens a transaction if SQLite has already ended the previous one.
-      statement.executeUpdate("SAVEPOINT rollback_all; ROLLBACK; BEGIN");
-      rolledBack = false;
-      endTransaction();
-    } catch (SQLException e) {
-      throw SqlErrors.toStorageException(e);
-    }
+    // SAVEPOINT opens a transaction if SQLite has already ended the previous one.
+    executeUncached("SAVEPOINT rollback_all; ROLLBACK; BEGIN");
+    rolledBack = false;
+    endTransaction();
   }
 
   /** Closes the connection, which discards its open transaction. */
@@ -463,23 +448,6 @@ public final class SqlConnection implements AutoCloseable {
       // A full disk fails the copy that follows the sync, and must not prevent reading.
       LOG.warn("Cannot checkpoint the group's file", e);
       walMismatched = SqlErrors.toStorageException(e).isDamage();
-    }
-  }
-
-  private interface PageCopy {
-    int run(DB.ProgressObserver observer) throws SQLException;
-  }
-
-  /** The driver can return SQLITE_OK after a failed step, but reports no progress for that step. */
-  private static void copyPages(PageCopy copy) {
-    AtomicBoolean complete = new AtomicBoolean();
-    try {
-      int resultCode = copy.run((remainingCount, pageCount) -> complete.set(remainingCount == 0));
-      if (resultCode != 0 || !complete.get()) {
-        throw new SQLException("Cannot copy the pages of the database", null, resultCode);
-      }
-    } catch (SQLException e) {
-      throw SqlErrors.toStorageException(e);
     }
   }
 
