@@ -6,6 +6,7 @@ import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.tables.snapshot.TestSnapshot;
 import app.dunhollow.db.tables.snapshot.format.HeaderChunk;
+import app.dunhollow.db.tables.sql.Tokenizer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -46,6 +47,11 @@ abstract class TwoDeviceFixture {
     second.receiveFrom(first);
     assertThat(first.query(sql)).isEqualTo(expectedRows);
     assertThat(second.query(sql)).isEqualTo(expectedRows);
+  }
+
+  /** Runs the statements of {@code script} in one transaction. */
+  static void executeScript(TestDevice device, String script) {
+    device.execute(Tokenizer.splitScript(script).toArray(String[]::new));
   }
 
   static void ensureSchema(TestDevice device, String... statements) {

@@ -84,7 +84,7 @@ final class CopyDifferences {
       String valuesSql,
       String condition,
       BiConsumer<ByteString, List<@Nullable Object>> visitor) {
-    List<String> keyIds = copy.getDefinition().keyIds();
+    List<String> keyIds = table.getDefinition().keyIds();
     String sql =
         String.format(
             "SELECT %s%s FROM %s AS a LEFT JOIN %s AS b ON %s WHERE %s",
@@ -124,20 +124,26 @@ final class CopyDifferences {
       return replaceRow(
           key, held, Base.forInsert(createSuccessor.apply(held.getHighestVersion()), values));
     }
-    table.addConnectedColumns(changedIds);
-    changedIds.replaceAll(table.getColumnHistory()::getStoredId);
-    Map<String, Cell> cells = new HashMap<>(held.cells());
-    cells.keySet().retainAll(changedIds);
-    Version version = createSuccessor.apply(new RowState(held.base(), cells).getHighestVersion());
-    changedIds.forEach(
-        id -> cells.put(id, new Cell(version, Increments.subtractSum(held, id, values.get(id)))));
+    Map<String, Cell> cells = new HashMap<>();
+    for (String changedId : changedIds) {
+      // Only the columns that a CHECK connects must win or lose together.
+      List<String> connectedIds = new ArrayList<>(List.of(changedId));
+      table.addConnectedColumns(connectedIds);
+      connectedIds.replaceAll(table.getColumnHistory()::getStoredId);
+      Map<String, Cell> replaced = new HashMap<>(held.cells());
+      replaced.keySet().retainAll(connectedIds);
+      Version version =
+          createSuccessor.apply(new RowState(held.base(), replaced).getHighestVersion());
+      connectedIds.forEach(
+          id -> cells.put(id, new Cell(version, Increments.subtractSum(held, id, values.get(id)))));
+    }
     return cells.isEmpty()
         ? null
         : new RowUpdate(
             table.getId(),
             key,
             new RowState(Base.NONE, cells),
-            PendingRow.listOverwritten(held, changedIds));
+            PendingRow.listOverwritten(held, new ArrayList<>(cells.keySet())));
   }
 
   private RowUpdate replaceRow(ByteString key, RowState held, Base base) {

@@ -121,6 +121,34 @@ final class LocalSchemaEditor {
     }
   }
 
+  /**
+   * Makes the uncommitted {@code table} local, with its rows, indexes and triggers. Returns those
+   * of {@code pendingChanges} that this has discarded.
+   */
+  List<SchemaChange> convertTable(CatalogTable table, List<SchemaChange> pendingChanges) {
+    Catalog catalog = store.getCatalog();
+    List<Definition> dependents = catalog.listDependents(table);
+    SchemaOverride schema = catalog.getLocalSchema().withObject(table.getDefinition());
+    Set<String> dependentNames = new HashSet<>();
+    for (Definition dependent : dependents) {
+      schema = schema.withObject(dependent);
+      dependentNames.add(dependent.name());
+    }
+    List<SchemaChange> changes = new ArrayList<>(pendingChanges);
+    changes.removeIf(
+        change ->
+            !change.resolveTableId(store.getGroupId()).equals(table.getId())
+                && (change.dropped()
+                    || change.definition().table() == null
+                    || !dependentNames.contains(change.definition().name())));
+    List<String> columnIds = saveRows(table);
+    store.setOverride(catalog.getOverride().withoutObject(table.getName()));
+    store.discardTable(table.getId(), changes::contains);
+    store.setLocalSchema(schema);
+    restoreRows(columnIds, table.getName(), Map.of());
+    return changes;
+  }
+
   private static boolean isLocal(SchemaStatement.Create create, Set<String> localNames) {
     String table = create.definition().table();
     return create.local() || (table != null && localNames.contains(table));
@@ -196,6 +224,13 @@ final class LocalSchemaEditor {
       String newName,
       Map<String, String> newColumnNames) {
     checkDefinition(requireNonNull(schema.definitions().get(Names.normalize(newName))));
+    List<String> sourceIds = saveRows(table);
+    store.setLocalSchema(schema);
+    restoreRows(sourceIds, newName, newColumnNames);
+  }
+
+  /** Copies the rows of {@code table} for {@link #restoreRows}, and returns their column ids. */
+  private List<String> saveRows(CatalogTable table) {
     SqlConnection connection = store.getConnection();
     List<String> sourceIds = table.listWritableIds();
     connection.execute(String.format("CREATE TABLE _dundb_moved (%s)", Names.quoteAll(sourceIds)));
@@ -203,7 +238,12 @@ final class LocalSchemaEditor {
         String.format(
             "INSERT INTO _dundb_moved SELECT %s FROM %s",
             Names.quoteAll(sourceIds), Names.quote(table.getName())));
-    store.setLocalSchema(schema);
+    return sourceIds;
+  }
+
+  private void restoreRows(
+      List<String> sourceIds, String newName, Map<String, String> newColumnNames) {
+    SqlConnection connection = store.getConnection();
     UnaryOperator<String> toTargetId = id -> Names.normalize(newColumnNames.getOrDefault(id, id));
     List<String> targetIds = store.getCatalog().getTable(newName).listWritableIds();
     sourceIds.removeIf(id -> !targetIds.contains(toTargetId.apply(id)));

@@ -71,6 +71,7 @@ public final class LocalTransaction {
   private final ChangedRows changedRows = new ChangedRows();
   private final PendingCopies copies;
   private final PendingSchema schema;
+  private final MigrationNames migrationNames;
   private final ReferenceChecks references;
   private final StatementRunner runner;
   private final SavepointStack savepoints;
@@ -95,6 +96,7 @@ public final class LocalTransaction {
     schema =
         new PendingSchema(
             store, versions, merger, copies, references, savepoints, this::savePendingRows);
+    migrationNames = new MigrationNames(store, savepoints, copies, schema);
     merger.applyDrops();
     connection.getLastInsert().setKey(null);
     store.prepareForLocalWrites();
@@ -132,6 +134,15 @@ public final class LocalTransaction {
       ParsedStatement statement,
       List<? extends @Nullable Object> parameters,
       MemoryBudget.Reservation memory) {
+    schema.runDeferredDrops(statement);
+    return migrationNames.runStatement(
+        statement, resolved -> runStatement(resolved, parameters, memory));
+  }
+
+  private StatementResult runStatement(
+      ParsedStatement statement,
+      List<? extends @Nullable Object> parameters,
+      MemoryBudget.Reservation memory) {
     insertedKeyColumns = List.of();
     insertedKeys = List.of();
     if (statement.isQuery()) {
@@ -144,9 +155,12 @@ public final class LocalTransaction {
         return StatementResult.EMPTY;
       }
       TableCopy copy = copies.parseCopy(statement);
-      return copy == null
-          ? changeRows(statement, parameters, memory)
-          : copyRows(copy, parameters, memory);
+      StatementResult result =
+          copy == null
+              ? changeRows(statement, parameters, memory)
+              : copyRows(copy, parameters, memory);
+      copies.recordWrite(statement);
+      return result;
     }
     SchemaStatement schemaStatement = SchemaStatement.parse(statement.sql());
     if (!parameters.isEmpty()) {
@@ -168,7 +182,9 @@ public final class LocalTransaction {
 
   public void ensureSchema(List<String> statements, SchemaScope scope) {
     checkStatementCount(statements);
+    schema.runDeferredDrops(null);
     savepoints.runLocatingFailure(statements, part -> declareSchema(part, scope));
+    migrationNames.forgetRemoval();
   }
 
   private void declareSchema(List<String> statements, SchemaScope scope) {
@@ -258,7 +274,8 @@ public final class LocalTransaction {
   /** Returns the payload, or null if nothing changed. After an exception, roll back. */
   public @Nullable Output finish() {
     savepoints.releaseAll();
-    schema.rebuildReplacedTables(targetId -> true);
+    schema.finishRebuilds();
+    migrationNames.finishTransaction();
     references.checkDroppedParents(store.getCatalog());
     references.runDeferredChecks();
     savePendingRows();
@@ -308,6 +325,7 @@ public final class LocalTransaction {
             changedRows.markState(),
             copies.markState(),
             schema.markState(),
+            migrationNames.markState(),
             references.markState());
     return () -> parts.forEach(Runnable::run);
   }
@@ -428,7 +446,11 @@ public final class LocalTransaction {
       List<? extends @Nullable Object> parameters,
       MemoryBudget.Reservation memory) {
     try {
+      Runnable discardDeferredChecks = references.markState();
       StatementResult result = changeRows(copy.statement(), parameters, memory);
+      if (schema.getViolations().hasOrphans(copy.sourceId())) {
+        discardDeferredChecks.run();
+      }
       copies.addCopy(copy);
       return result;
     } catch (ConstraintViolationException e) {

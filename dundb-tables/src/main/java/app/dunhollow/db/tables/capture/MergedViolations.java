@@ -55,8 +55,14 @@ final class MergedViolations {
             .anyMatch(
                 column ->
                     column.notNull() && hasRow(selectSql + Names.quote(column.id()) + " ISNULL"))
-        || Relation.listRelations(store.getCatalog()).stream()
-            .anyMatch(relation -> relation.child() == table && hasRow(relation.toChildSql(false)));
+        || hasOrphans(table.getId());
+  }
+
+  boolean hasOrphans(ByteString tableId) {
+    return Relation.listRelations(store.getCatalog()).stream()
+        .anyMatch(
+            relation ->
+                relation.child().getId().equals(tableId) && hasRow(relation.toChildSql(false)));
   }
 
   private boolean hasDuplicates(CatalogTable table) {

@@ -19,7 +19,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Applies a local RENAME or DROP COLUMN, and returns its change. The caller undoes a failed call.
+ * Applies a local RENAME or DROP COLUMN, and returns its changes. The caller undoes a failed call.
  */
 final class MigrationEditor {
   private final TableStore store;
@@ -29,6 +29,7 @@ final class MigrationEditor {
   private final Catalog catalog;
 
   private final CatalogTable table;
+  private final List<SchemaChange> changes = new ArrayList<>();
 
   MigrationEditor(TableStore store, SchemaChangeFactory factory, String tableName) {
     this.store = store;
@@ -37,7 +38,28 @@ final class MigrationEditor {
     table = catalog.getTable(tableName);
   }
 
-  SchemaChange renameTable(String name) {
+  /**
+   * Refuses a statement that would give {@code table} the name {@code name}, or drop it by that
+   * name, if only this device's override still has the table's present name.
+   */
+  static void checkReplicatedName(Catalog catalog, CatalogTable table, String name) {
+    CatalogTable replicated = catalog.getReplicated().findTableById(table.getId());
+    if (replicated != null) {
+      checkNotRenamed(table.getDefinition().name(), replicated.getDefinition().name(), name);
+    }
+  }
+
+  private static void checkNotRenamed(String declaredName, String replicatedName, String newName) {
+    String replicatedId = Names.normalize(replicatedName);
+    if (!replicatedId.equals(Names.normalize(declaredName))
+        && !replicatedId.equals(Names.normalize(newName))) {
+      throw new InvalidSqlException(
+          "A migration has already renamed " + declaredName + " to " + replicatedName);
+    }
+  }
+
+  List<SchemaChange> renameTable(String name) {
+    checkReplicatedName(catalog, table, name);
     return applyChange(
         SchemaChange.Action.RENAME_TABLE,
         createDefinition(name, "_"),
@@ -45,8 +67,14 @@ final class MigrationEditor {
         catalog.getOverride().withRenaming(Renaming.forTable(table.getName(), name)));
   }
 
-  SchemaChange renameColumn(String columnName, String name) {
+  List<SchemaChange> renameColumn(String columnName, String name) {
     Column column = new ColumnRules(catalog, table).getRenamedColumn(columnName, name);
+    Column replicated = getReplicatedTable().findStoredColumn(table.getStoredId(column));
+    if (replicated == null) {
+      publishDroppedColumn(column);
+    } else {
+      checkNotRenamed(column.name(), replicated.name(), name);
+    }
     return applyChange(
         SchemaChange.Action.RENAME_COLUMN,
         createDefinition(table.getDefinition().name(), name),
@@ -54,8 +82,12 @@ final class MigrationEditor {
         catalog.getOverride().withRenaming(createRenaming(column, name)));
   }
 
-  SchemaChange dropColumn(String columnName) {
+  List<SchemaChange> dropColumn(String columnName) {
     Column column = new ColumnRules(catalog, table).getDroppedColumn(columnName);
+    Column replicated = getReplicatedTable().findStoredColumn(table.getStoredId(column));
+    if (replicated != null) {
+      checkNotRenamed(column.name(), replicated.name(), column.name());
+    }
     return applyChange(
         SchemaChange.Action.DROP_COLUMN,
         createDefinition(table.getDefinition().name(), column.name()),
@@ -66,15 +98,44 @@ final class MigrationEditor {
                 table.getName(), declared -> declared.withoutColumns(Set.of(column.id()))));
   }
 
-  private SchemaChange applyChange(
+  private CatalogTable getReplicatedTable() {
+    return requireNonNull(catalog.getReplicated().findTableById(table.getId()));
+  }
+
+  /**
+   * Returns {@code column}, which this device declares although it was dropped, to the group's
+   * table. Only a rebuild can do that, after which the table's other objects need new definitions.
+   */
+  private void publishDroppedColumn(Column column) {
+    CatalogTable replicated = getReplicatedTable();
+    Definition.Table definition = replicated.getDefinition();
+    if (definition.findColumn(column.id()) != null) {
+      throw new InvalidSqlException("A migration has already replaced column " + column.name());
+    }
+    List<String> storedIds = replicated.assignStoredIds(definition.columns());
+    storedIds.add(table.getStoredId(column));
+    changes.add(
+        factory.createChange(
+            replicated,
+            definition.withColumn(table.getReplicatedColumn(column)),
+            SchemaChange.Action.REBUILD,
+            storedIds));
+    store.mergeSchema(changes);
+    for (Definition dependent : catalog.getReplicated().listDependents(replicated)) {
+      changes.add(factory.createChange(dependent, SchemaChange.Action.DEFINE));
+    }
+    store.mergeSchema(changes);
+  }
+
+  private List<SchemaChange> applyChange(
       SchemaChange.Action action,
       Definition.Table definition,
       String storedId,
       SchemaOverride override) {
     List<Definition> validObjects = new ArrayList<>(catalog.getIndexesAndViews());
     validObjects.removeIf(dependent -> !isValid(dependent));
-    SchemaChange change = factory.createChange(table, definition, action, List.of(storedId));
-    store.mergeSchema(List.of(change));
+    changes.add(factory.createChange(table, definition, action, List.of(storedId)));
+    store.mergeSchema(changes);
     store.setOverride(override);
     store
         .getConnection()
@@ -90,7 +151,7 @@ final class MigrationEditor {
                 + "; drop that first");
       }
     }
-    return change;
+    return changes;
   }
 
   private boolean isValid(Definition dependent) {
@@ -103,7 +164,7 @@ final class MigrationEditor {
     return Renaming.forColumns(table.getName(), Map.of(column.id(), name), catalog::findTable);
   }
 
-  private static Definition.Table createDefinition(String tableName, String columnName) {
+  static Definition.Table createDefinition(String tableName, String columnName) {
     return (Definition.Table)
         SchemaStatement.parseDefinition(
             "CREATE TABLE " + Names.quote(tableName) + " (" + Names.quote(columnName) + ")");

@@ -5,17 +5,18 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.tables.merge.RowUpdate;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
-import app.dunhollow.db.tables.schema.Definition;
-import app.dunhollow.db.tables.schema.SchemaStatement;
 import app.dunhollow.db.tables.schema.TableCopy;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class PendingCopies {
   private final TableStore store;
   private final Catalog initialCatalog;
+  private final LocalCopies localCopies;
   private final Consumer<RowUpdate> payload;
   private List<TableCopy> copies = new ArrayList<>();
   private List<RowUpdate> rows = new ArrayList<>();
@@ -33,18 +35,52 @@ final class PendingCopies {
     this.store = store;
     this.payload = payload;
     initialCatalog = store.getCatalog();
+    localCopies = new LocalCopies(store);
   }
 
   /** Returns null unless {@code statement} is a copy whose target can be discarded. */
   @Nullable TableCopy parseCopy(ParsedStatement statement) {
-    return statement.source() != null
-            && canDiscard(store.getCatalog().getTable(statement.table()).getId())
-        ? TableCopy.parse(statement, store.getCatalog())
-        : null;
+    Catalog catalog = store.getCatalog();
+    if (statement.source() == null || !canDiscard(catalog.getTable(statement.table()).getId())) {
+      return null;
+    }
+    // SQLite may compile the statement's query only within the guard's limits.
+    store.getConnection().getGuardCache().checkStatement(statement, catalog);
+    return TableCopy.parse(statement, catalog, store.getConnection()::canCompile);
   }
 
   void addCopy(TableCopy copy) {
+    for (int index = 0; index < copies.size(); index++) {
+      TableCopy earlier = copies.get(index);
+      if (earlier.sourceId().equals(copy.sourceId())
+          && earlier.targetId().equals(copy.targetId())) {
+        copies.set(index, earlier.mergeWith(copy));
+        return;
+      }
+    }
     copies.add(copy);
+  }
+
+  /** Records what the successful row change {@code statement} has read into a new table. */
+  void recordWrite(ParsedStatement statement) {
+    Catalog catalog = store.getCatalog();
+    ByteString tableId = catalog.getTable(statement.table()).getId();
+    if (!isNewTable(tableId)) {
+      return;
+    }
+    if (statement.kind() == ParsedStatement.Kind.UPDATE) {
+      copies.replaceAll(
+          copy -> copy.targetId().equals(tableId) ? copy.withUpdate(statement, catalog) : copy);
+    } else if (statement.source() != null) {
+      Set<String> sourceNames = localCopies.listLocalSources(statement);
+      if (!sourceNames.isEmpty()) {
+        localCopies.addCopy(tableId, sourceNames, canDiscard(tableId));
+      }
+    }
+  }
+
+  LocalCopies getLocalCopies() {
+    return localCopies;
   }
 
   /** Returns a copy that has taken the name of its source, which still exists, or null. */
@@ -63,30 +99,55 @@ final class PendingCopies {
     return null;
   }
 
-  /** Returns the copy with the most columns of the table that {@code drop} names, or null. */
-  @Nullable TableCopy findCopy(SchemaStatement.Drop drop) {
-    CatalogTable source = store.getCatalog().findTable(drop.name());
+  /** Returns the copies of the table {@code sourceId}, in the order of their creation. */
+  List<TableCopy> listCopies(ByteString sourceId) {
+    List<TableCopy> selected = new ArrayList<>(copies);
+    selected.removeIf(
+        copy -> !copy.sourceId().equals(sourceId) || getTable(copy.targetId()).isDropped());
+    return selected;
+  }
+
+  /** Returns the tables that were copied into the table {@code targetId}. */
+  List<ByteString> listSourceIds(ByteString targetId) {
     return copies.stream()
-        .filter(
-            copy ->
-                drop.kind() == Definition.Kind.TABLE
-                    && source != null
-                    && source.getId().equals(copy.sourceId()))
-        .filter(copy -> !getTable(copy.targetId()).isDropped())
-        .max(Comparator.comparingInt(copy -> copy.sourceColumns().size()))
-        .orElse(null);
+        .filter(copy -> copy.targetId().equals(targetId))
+        .map(TableCopy::sourceId)
+        .collect(Collectors.toList());
   }
 
   void addRow(RowUpdate row) {
-    if (!copies.isEmpty() && isTarget(row.tableId())) {
+    if (isTarget(row.tableId())) {
       rows.add(row);
     } else {
       payload.accept(row);
     }
   }
 
+  /**
+   * Discards {@code target}. Its own copies become copies of {@code rebuilt}, which replaces it.
+   */
+  void replaceTable(CatalogTable target, CatalogTable rebuilt) {
+    Map<String, String> storedIds = new HashMap<>();
+    for (String id : target.listWritableIds()) {
+      storedIds.put(
+          target.getColumnHistory().getStoredId(id), rebuilt.getColumnHistory().getStoredId(id));
+    }
+    copies.replaceAll(
+        copy ->
+            copy.sourceId().equals(target.getId()) && !copy.targetId().equals(rebuilt.getId())
+                ? copy.withSource(rebuilt.getId(), id -> storedIds.getOrDefault(id, ""))
+                : copy);
+    discardTable(target.getId());
+  }
+
+  /** Makes the copies of the table {@code sourceId} ordinary tables. */
+  void forgetCopiesOf(ByteString sourceId) {
+    copies.removeIf(copy -> copy.sourceId().equals(sourceId));
+  }
+
   void discardTable(ByteString tableId) {
     copies.removeIf(copy -> copy.targetId().equals(tableId) || copy.sourceId().equals(tableId));
+    localCopies.removeCopy(tableId);
     rows = new ArrayList<>(rows);
     rows.removeIf(row -> row.tableId().equals(tableId));
   }
@@ -103,7 +164,9 @@ final class PendingCopies {
     List<TableCopy> initialCopies = List.copyOf(copies);
     List<RowUpdate> initialRows = rows;
     int rowCount = rows.size();
+    Runnable restoreLocalCopies = localCopies.markState();
     return () -> {
+      restoreLocalCopies.run();
       copies = new ArrayList<>(initialCopies);
       initialRows.subList(rowCount, initialRows.size()).clear();
       rows = initialRows;
@@ -114,13 +177,17 @@ final class PendingCopies {
     return requireNonNull(store.getCatalog().findTableById(tableId));
   }
 
+  /** Returns whether the transaction has created the replicated table {@code tableId}. */
+  boolean isNewTable(ByteString tableId) {
+    return !CatalogTable.isLocalId(tableId) && initialCatalog.findTableById(tableId) == null;
+  }
+
   private boolean canDiscard(ByteString tableId) {
-    return !CatalogTable.isLocalId(tableId)
-        && initialCatalog.findTableById(tableId) == null
-        && (isTarget(tableId) || store.getRows(tableId).isEmpty());
+    return isNewTable(tableId) && (isTarget(tableId) || store.getRows(tableId).isEmpty());
   }
 
   private boolean isTarget(ByteString tableId) {
-    return copies.stream().anyMatch(copy -> copy.targetId().equals(tableId));
+    return localCopies.canDiscard(tableId)
+        || (!copies.isEmpty() && copies.stream().anyMatch(copy -> copy.targetId().equals(tableId)));
   }
 }

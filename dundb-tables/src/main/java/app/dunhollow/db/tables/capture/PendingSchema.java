@@ -2,6 +2,7 @@ package app.dunhollow.db.tables.capture;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.error.UnsupportedSchemaException;
 import app.dunhollow.db.tables.merge.Merger;
 import app.dunhollow.db.tables.merge.RowUpdate;
 import app.dunhollow.db.tables.schema.CatalogTable;
@@ -10,12 +11,17 @@ import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.schema.SchemaStatement;
 import app.dunhollow.db.tables.schema.TableCopy;
 import app.dunhollow.db.tables.sql.Names;
+import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the schema statements of a {@link LocalTransaction}, and holds their changes. */
 final class PendingSchema {
@@ -27,6 +33,11 @@ final class PendingSchema {
   private final SavepointStack savepoints;
   private final Runnable savePendingRows;
   private final MergedViolations violations;
+  private final PendingRebuilds rebuilds;
+
+  /** The search indexes that a rebuild has kept. The migration may still create them again. */
+  private final Set<String> keptSearchNames = new HashSet<>();
+
   private final List<ByteString> precedingPayloads = new ArrayList<>();
   private List<SchemaChange> schemaChanges = new ArrayList<>();
 
@@ -46,6 +57,7 @@ final class PendingSchema {
     this.savepoints = savepoints;
     this.savePendingRows = savePendingRows;
     violations = new MergedViolations(store);
+    rebuilds = new PendingRebuilds(store, copies);
   }
 
   List<SchemaChange> getChanges() {
@@ -65,7 +77,9 @@ final class PendingSchema {
     List<SchemaChange> initialChanges = schemaChanges;
     int schemaChangeCount = schemaChanges.size();
     int payloadCount = precedingPayloads.size();
+    Runnable restoreRebuilds = rebuilds.markState();
     return () -> {
+      restoreRebuilds.run();
       schemaChanges = initialChanges;
       schemaChanges.subList(schemaChangeCount, schemaChanges.size()).clear();
       precedingPayloads.subList(payloadCount, precedingPayloads.size()).clear();
@@ -83,26 +97,106 @@ final class PendingSchema {
 
   void changeSchema(SchemaStatement statement) {
     if (statement instanceof SchemaStatement.Alteration alteration) {
-      publishLocalColumns(store.getCatalog().getTable(alteration.table()).getId());
+      savepoints.runAtomically(() -> alterTable(alteration));
     } else if (statement instanceof SchemaStatement.Drop drop) {
-      violations.prepareForDrop(drop.name());
-      TableCopy copy = copies.findCopy(drop);
-      if (copy != null) {
-        savepoints.runAtomically(
-            () -> {
-              rebuildReplacedTables(copy.sourceId()::equals);
-              rebuildTable(copy);
-            });
-        return;
-      }
-      references.prepareForDrop(store.getCatalog(), drop.name());
+      savepoints.runAtomically(() -> dropObject(drop));
+    } else if (statement instanceof SchemaStatement.Create create
+        && !create.local()
+        && create.definition() instanceof Definition.SearchIndex index
+        && keptSearchNames.contains(Names.normalize(index.name()))
+        && store.getCatalog().findDefinition(index.name()) instanceof Definition.SearchIndex) {
+      editSchema(editor -> editor.importDefinitions(List.of(index)));
+    } else {
+      executeStatement(statement);
     }
+    rebuilds.verifyNames();
+  }
+
+  /** Runs the deferred drops that {@code next} depends on, or all if that is null. */
+  void runDeferredDrops(@Nullable ParsedStatement next) {
+    if (rebuilds.hasDeferredDrops()) {
+      savepoints.runAtomically(
+          () -> {
+            for (TableCopy copy = rebuilds.takeDeferredCopy(next);
+                copy != null;
+                copy = rebuilds.takeDeferredCopy(next)) {
+              rebuildDroppedTable(copy);
+            }
+          });
+    }
+  }
+
+  /** Completes and verifies the rebuilds, at the end of the transaction. */
+  void finishRebuilds() {
+    runDeferredDrops(null);
+    convertLocalReplacements();
+    rebuildReplacedTables(targetId -> true);
+    rebuilds.checkRebuilds();
+  }
+
+  private void alterTable(SchemaStatement.Alteration alteration) {
+    convertLocalReplacements();
+    CatalogTable table = store.getCatalog().getTable(alteration.table());
+    rebuilds.recordName(table);
+    publishLocalColumns(table.getId());
+    executeStatement(alteration);
+    if (table.isLocal() && alteration instanceof SchemaStatement.RenameTable rename) {
+      copies.getLocalCopies().recordRename(rename);
+    }
+    convertLocalReplacements();
+  }
+
+  private void dropObject(SchemaStatement.Drop drop) {
+    convertLocalReplacements();
+    violations.prepareForDrop(drop.name());
+    CatalogTable table =
+        drop.kind() == Definition.Kind.TABLE ? store.getCatalog().findTable(drop.name()) : null;
+    if (table != null
+        && copies.getLocalCopies().canDiscard(table.getId())
+        && copies.listSourceIds(table.getId()).isEmpty()) {
+      // The commit of an ordinary DROP would contain the rows.
+      convertToLocal(table);
+    } else if (table != null && !copies.listCopies(table.getId()).isEmpty()) {
+      rebuildReplacedTables(table.getId()::equals);
+      CatalogTable source = store.getCatalog().getTable(drop.name());
+      rebuilds.recordName(source);
+      Optional.ofNullable(rebuilds.chooseOrDefer(source)).ifPresent(this::rebuildDroppedTable);
+      return;
+    }
+    references.prepareForDrop(store.getCatalog(), drop.name());
+    executeStatement(drop);
+  }
+
+  private void executeStatement(SchemaStatement statement) {
     editSchema(
         editor -> {
           if (!new LocalSchemaEditor(store).executeIfLocal(statement)) {
             editor.executeStatement(statement);
           }
         });
+  }
+
+  private void convertLocalReplacements() {
+    LocalCopies localCopies = copies.getLocalCopies();
+    for (CatalogTable table = localCopies.findReplacement();
+        table != null;
+        table = localCopies.findReplacement()) {
+      if (!localCopies.canDiscard(table.getId())) {
+        throw new UnsupportedSchemaException(
+            "The rebuild of local table "
+                + table.getName()
+                + " would replicate its rows; use CREATE LOCAL TABLE");
+      }
+      convertToLocal(table);
+    }
+  }
+
+  private void convertToLocal(CatalogTable table) {
+    references.runDeferredChecks();
+    savePendingRows.run();
+    schemaChanges = new ArrayList<>(schemaChanges);
+    schemaChanges.removeAll(new LocalSchemaEditor(store).convertTable(table, schemaChanges));
+    copies.discardTable(table.getId());
   }
 
   void editSchema(Consumer<SchemaEditor> edit) {
@@ -132,14 +226,13 @@ final class PendingSchema {
    * Rebuilds each table whose name its copy has taken, so that concurrent writes follow the name.
    * The backup that the app keeps becomes a new table.
    */
-  void rebuildReplacedTables(Predicate<ByteString> acceptsTargetId) {
+  private void rebuildReplacedTables(Predicate<ByteString> acceptsTargetId) {
     for (TableCopy copy = copies.findReplacement(acceptsTargetId);
         copy != null;
         copy = copies.findReplacement(acceptsTargetId)) {
       CatalogTable backup = requireNonNull(store.getCatalog().findTableById(copy.sourceId()));
-      List<Definition> definitions = new ArrayList<>(store.getCatalog().getIndexesAndViews());
-      definitions.removeIf(
-          definition -> !Names.normalize(backup.getName()).equals(definition.table()));
+      List<Definition> definitions = store.getCatalog().listDependents(backup);
+      definitions.removeIf(Definition.SearchIndex.class::isInstance);
       definitions.add(0, backup.getDefinition());
       ImportedRows rows = ImportedRows.readTable(store.getConnection(), backup);
       rebuildTable(copy);
@@ -148,16 +241,29 @@ final class PendingSchema {
     }
   }
 
+  private void rebuildDroppedTable(TableCopy copy) {
+    rebuilds.addRebuild(copy, new TableRebuilder(store, versions, copy).dropsColumns());
+    rebuildTable(copy);
+  }
+
   private void rebuildTable(TableCopy copy) {
     publishLocalColumns(copy.sourceId());
     references.runDeferredChecks();
     savePendingRows.run();
     TableRebuilder rebuilder = new TableRebuilder(store, versions, copy);
-    TableRebuilder.Output output = rebuilder.rebuildTable(merger);
+    CatalogTable target = requireNonNull(store.getCatalog().findTableById(copy.targetId()));
+    TableRebuilder.Output output = rebuilder.rebuildTable(merger, rebuilds.hasTemporaryName(copy));
     schemaChanges = new ArrayList<>(schemaChanges);
     schemaChanges.removeIf(rebuilder::isDiscarded);
-    schemaChanges.add(output.change());
-    copies.discardTable(copy.targetId());
+    schemaChanges.addAll(output.changes());
+    for (SchemaChange change : output.changes()) {
+      if (change.definition() instanceof Definition.SearchIndex index) {
+        keptSearchNames.add(Names.normalize(index.name()));
+      }
+    }
+    copies.forgetCopiesOf(copy.sourceId());
+    copies.replaceTable(target, requireNonNull(store.getCatalog().findTableById(copy.sourceId())));
+    rebuilds.verifyNames();
     output.rows().forEach(copies::addRow);
   }
 }

@@ -5,6 +5,7 @@ import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Definition;
 import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.schema.SchemaStatement;
+import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -39,6 +40,22 @@ final class SchemaChangeFactory {
     return action.isMigration() || store.getCatalog().getRevision() > 0
         ? createChange(definition, 0, action, table.getId(), storedIds)
         : createChange(definition, table.getGeneration(), action, ByteString.EMPTY, List.of());
+  }
+
+  /**
+   * Returns a change that moves the references from {@code formerName} to the name of {@code
+   * discardedCopy}. It is a part of the preceding rebuild, and has its revision.
+   */
+  SchemaChange createReferenceChange(CatalogTable discardedCopy, String formerName) {
+    lastVersion = versions.createVersion(lastVersion);
+    return new SchemaChange(
+        lastVersion,
+        MigrationEditor.createDefinition(discardedCopy.getName(), "_"),
+        0,
+        SchemaChange.Action.RENAME_TABLE,
+        store.getCatalog().getRevision(),
+        discardedCopy.getId(),
+        List.of(Names.normalize(formerName)));
   }
 
   private SchemaChange createChange(

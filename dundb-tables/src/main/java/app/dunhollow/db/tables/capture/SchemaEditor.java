@@ -70,14 +70,14 @@ final class SchemaEditor {
       executeAddColumn(addColumn);
     } else if (statement instanceof SchemaStatement.RenameTable rename) {
       checkAvailable(store.getCatalog(), rename.newName());
-      changes.add(
+      changes.addAll(
           new MigrationEditor(store, factory, rename.table()).renameTable(rename.newName()));
     } else if (statement instanceof SchemaStatement.RenameColumn rename) {
-      changes.add(
+      changes.addAll(
           new MigrationEditor(store, factory, rename.table())
               .renameColumn(rename.column(), rename.newName()));
     } else if (statement instanceof SchemaStatement.DropColumn drop) {
-      changes.add(new MigrationEditor(store, factory, drop.table()).dropColumn(drop.column()));
+      changes.addAll(new MigrationEditor(store, factory, drop.table()).dropColumn(drop.column()));
     } else if (statement instanceof SchemaStatement.Drop drop) {
       dropObject(drop);
       SchemaOverride override = store.getCatalog().getOverride();
@@ -197,7 +197,8 @@ final class SchemaEditor {
               && catalog.wasDropped(definition.table()))) {
         createObject(definition);
       } else if (existing != null && definition instanceof Definition.Table table) {
-        addMissingColumns(catalog.getTable(table.name()), table);
+        CatalogTable present = catalog.getTable(table.name());
+        addMissingColumns(present, catalog.alignKey(present, table));
       }
     }
   }
@@ -276,13 +277,12 @@ final class SchemaEditor {
       return;
     }
 
+    MigrationEditor.checkReplicatedName(store.getCatalog(), table, drop.name());
     dropTable(
         table,
         createTableChange(table, table.getDefinition().toMinimalTable(), SchemaChange.Action.DROP));
-    for (Definition other : store.getCatalog().getIndexesAndViews()) {
-      if (Names.normalize(table.getName()).equals(other.table())) {
-        changes.add(factory.createChange(other, SchemaChange.Action.DROP));
-      }
+    for (Definition dependent : store.getCatalog().listDependents(table)) {
+      changes.add(factory.createChange(dependent, SchemaChange.Action.DROP));
     }
   }
 

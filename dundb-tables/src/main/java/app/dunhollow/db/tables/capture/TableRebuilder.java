@@ -2,8 +2,11 @@ package app.dunhollow.db.tables.capture;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.error.UnsupportedSchemaException;
 import app.dunhollow.db.tables.merge.Merger;
 import app.dunhollow.db.tables.merge.RowUpdate;
+import app.dunhollow.db.tables.schema.Affinity;
+import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.schema.Definition;
@@ -12,6 +15,7 @@ import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.schema.SchemaOverride;
 import app.dunhollow.db.tables.schema.TableCopy;
 import app.dunhollow.db.tables.storage.TableStore;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableRebuilder {
   /** The replicated effect. {@code rows} are those in which the copy differed from its source. */
-  record Output(SchemaChange change, List<RowUpdate> rows) {}
+  record Output(List<SchemaChange> changes, List<RowUpdate> rows) {}
 
   private final TableStore store;
   private final VersionSource versions;
@@ -44,46 +48,99 @@ final class TableRebuilder {
         && change.resolveTableId(store.getGroupId()).equals(target.getId());
   }
 
-  Output rebuildTable(Merger merger) {
-    SchemaChange change = createChange();
-    SchemaOverride override = store.getCatalog().getOverride().withoutObject(source.getName());
-    if (store.getCatalog().wasRenamedFrom(source, target.getName())) {
-      override = override.withRenaming(Renaming.forTable(source.getName(), target.getName()));
-    }
-    store.setOverride(override);
-    store.mergeSchema(List.of(change));
+  boolean dropsColumns() {
+    return listDroppedColumns().stream().anyMatch(source.getValueColumns()::contains);
+  }
+
+  /** {@code hasTemporaryName} says that the transaction has given the source its present name. */
+  Output rebuildTable(Merger merger, boolean hasTemporaryName) {
+    Catalog catalog = store.getCatalog();
+    MigrationEditor.checkReplicatedName(catalog, source, source.getName());
+    SchemaChangeFactory factory = new SchemaChangeFactory(store, versions);
+    List<SchemaChange> changes = new ArrayList<>(List.of(createChange(factory)));
+    boolean movesReferences =
+        catalog.wasRenamedFrom(source, target.getName())
+            || (hasTemporaryName && catalog.hasPreviousName(source, target.getName()));
+    Renaming renaming = Renaming.forTable(source.getName(), target.getName());
+    SchemaOverride override = catalog.getOverride().withoutObject(source.getName());
+    store.setOverride(movesReferences ? override.withRenaming(renaming) : override);
+    store.mergeSchema(changes);
     List<RowUpdate> rows =
         new CopyDifferences(store, versions, source.getId(), target).listUpdates();
     store.discardTable(target.getId(), this::isDiscarded);
+    if (movesReferences
+        && store.getCatalog().getReplicated().listDefinitions().stream()
+            .anyMatch(definition -> !renaming.renameReferences(definition).equals(definition))) {
+      changes.add(factory.createReferenceChange(target, source.getName()));
+    }
+    Catalog replicated = catalog.getReplicated();
+    for (Definition dependent : replicated.listDependents(source)) {
+      // SQLite keeps an FTS5 table when its content table is dropped.
+      if (dependent instanceof Definition.SearchIndex) {
+        changes.add(
+            factory.createChange(renaming.renameReferences(dependent), SchemaChange.Action.DEFINE));
+      }
+    }
+    store.mergeSchema(changes);
     try {
       merger.mergeUpdates(rows);
     } finally {
       store.prepareForLocalWrites();
     }
-    return new Output(change, rows);
+    return new Output(changes, rows);
   }
 
-  private SchemaChange createChange() {
-    Definition.Table definition = target.getDefinition();
+  private SchemaChange createChange(SchemaChangeFactory factory) {
+    Definition.Table definition = target.getDefinition().withKey(copy.listKeyIds(source, target));
     List<String> storedIds = source.assignStoredIds(definition.columns(), this::findSourceColumn);
     for (Column column : target.getValueColumns()) {
-      String literal = findImpliedDefault(column);
-      // Otherwise a row whose author did not know the column would show NULL.
-      if (!literal.isEmpty() && column.notNull() && column.defaultSql().isEmpty()) {
-        definition = definition.withColumn(column.withConstantDefault(literal));
-      }
+      definition = definition.withColumn(inheritProperties(column));
     }
-    for (Column column : source.getDefinition().columns()) {
-      if (source.isKnownColumn(column) && !storedIds.contains(source.getStoredId(column))) {
-        storedIds.add(source.getStoredId(column));
+    for (Column column : listDroppedColumns()) {
+      if (source.getValueColumns().contains(column)
+          && copy.inputIds().contains(source.getStoredId(column))) {
+        throw createRefusal(
+            column,
+            "computes another column from it and drops it, which would lose its concurrent writes; copy it too, and convert it in a generated column or a view");
       }
+      storedIds.add(source.getStoredId(column));
     }
-    return new SchemaChangeFactory(store, versions)
-        .createChange(
-            source,
-            (Definition.Table) store.getCatalog().toReplicatedNames(definition),
-            SchemaChange.Action.REBUILD,
-            storedIds);
+    return factory.createChange(
+        source,
+        (Definition.Table) store.getCatalog().toReplicatedNames(definition),
+        SchemaChange.Action.REBUILD,
+        storedIds);
+  }
+
+  /**
+   * Returns the target's {@code column} with what concurrent writes need of its former definition.
+   */
+  private Column inheritProperties(Column column) {
+    Column former = findSourceColumn(column);
+    boolean continuesCounter = former != null && former.isCounter();
+    if (continuesCounter && column.affinity() != Affinity.INTEGER) {
+      throw createRefusal(
+          column, "gives a counter the type " + column.type() + ", expected INTEGER COUNTER");
+    }
+    Column typed = continuesCounter && !column.isCounter() ? column.toCounter() : column;
+    String literal = findImpliedDefault(column);
+    // Otherwise a row whose author did not know the column would show NULL.
+    return !literal.isEmpty()
+            && (column.notNull() || continuesCounter)
+            && column.defaultSql().isEmpty()
+        ? typed.withConstantDefault(literal)
+        : typed;
+  }
+
+  private List<Column> listDroppedColumns() {
+    List<Column> columns = new ArrayList<>(source.getDefinition().columns());
+    target.getDefinition().columns().forEach(column -> columns.remove(findSourceColumn(column)));
+    return columns;
+  }
+
+  private UnsupportedSchemaException createRefusal(Column column, String reason) {
+    return new UnsupportedSchemaException(
+        "Column " + column.name() + ": The rebuild of " + source.getName() + " " + reason);
   }
 
   /** Returns the constant that the copy would give a row without a value, or an empty text. */
@@ -96,25 +153,31 @@ final class TableRebuilder {
   }
 
   /**
-   * Returns the column that {@code column} was copied from, or else an uncopied one of its name.
+   * Returns the column that {@code column} was copied from, or else an uncopied one of its name, or
+   * else the one that it converts, unless another column continues that.
    */
   private @Nullable Column findSourceColumn(Column column) {
-    int keyIndex = target.getKeyColumns().indexOf(column);
-    if (keyIndex >= 0) {
-      return source.getKeyColumns().get(keyIndex);
-    }
     if (column.isGenerated()) {
       return null;
     }
-    String storedId = copy.sourceColumns().get(target.getStoredId(column));
-    for (Column candidate : source.getValueColumns()) {
-      if (storedId != null
-          ? storedId.equals(source.getStoredId(candidate))
-          : candidate.id().equals(column.id())
-              && !copy.sourceColumns().containsValue(source.getStoredId(candidate))) {
+    String copiedId = copy.sourceColumns().get(target.getStoredId(column));
+    String convertedId = copy.convertedColumns().get(target.getStoredId(column));
+    Column converted = null;
+    for (Column candidate :
+        target.getKeyColumns().contains(column)
+            ? source.getKeyColumns()
+            : source.getValueColumns()) {
+      String storedId = source.getStoredId(candidate);
+      boolean isFree = copiedId == null && !copy.sourceColumns().containsValue(storedId);
+      if (storedId.equals(copiedId) || (isFree && candidate.id().equals(column.id()))) {
         return candidate;
       }
+      if (isFree
+          && storedId.equals(convertedId)
+          && target.getDefinition().findColumn(candidate.id()) == null) {
+        converted = candidate;
+      }
     }
-    return null;
+    return converted;
   }
 }

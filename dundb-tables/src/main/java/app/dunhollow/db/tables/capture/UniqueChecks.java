@@ -17,7 +17,7 @@ final class UniqueChecks {
 
   UniqueChecks(TableStore store, CatalogTable table) {
     this.table = table;
-    keys = UniqueKey.listKeys(store.getCatalog(), table);
+    keys = UniqueKey.listEnforcedKeys(store.getCatalog(), table);
     keys.removeIf(key -> !store.getConnection().canEvaluateKey(key));
     tableSql = Names.quote(table.getName());
     rowNumber = table.getRowNumberColumn();

@@ -45,6 +45,7 @@ public final class Catalog {
   private final Set<String> droppedNames = new HashSet<>();
   private final Set<ByteString> tablesWithLocalColumns = new HashSet<>();
   private volatile boolean replaced;
+  private volatile @Nullable OutdatedDeclarations outdatedDeclarations;
 
   /**
    * Merges {@code allChanges}.
@@ -142,7 +143,7 @@ public final class Catalog {
               CatalogTable.deriveGenesis(groupId, declared, generation), declared, generation);
       tablesWithLocalColumns.add(table.getId());
     }
-    if (table != null && table.hasKeyOf(declared)) {
+    if (table != null && table.hasKeyOf(alignKey(table, declared))) {
       CatalogTable overridden = table.withOverride(declared);
       if (overridden.getValueColumns().size() > table.getValueColumns().size()) {
         tablesWithLocalColumns.add(table.getId());
@@ -150,6 +151,19 @@ public final class Catalog {
       objects.putTable(overridden);
       visibleTables.put(Names.normalize(declared.name()), overridden);
     }
+  }
+
+  /** Returns {@code declared} with the key order of {@code table}, if a rebuild has kept that. */
+  public Definition.Table alignKey(CatalogTable table, Definition.Table declared) {
+    List<String> keyIds = table.getDefinition().keyIds();
+    return new HashSet<>(keyIds).equals(new HashSet<>(declared.keyIds())) && wasRebuilt(table)
+        ? declared.withKey(keyIds)
+        : declared;
+  }
+
+  private boolean wasRebuilt(CatalogTable table) {
+    return getTableChanges(table.getId()).stream()
+        .anyMatch(change -> change.action() == SchemaChange.Action.REBUILD);
   }
 
   private void addLocalObjects() {
@@ -208,6 +222,15 @@ public final class Catalog {
 
   public SchemaOverride getOverride() {
     return override;
+  }
+
+  public OutdatedDeclarations getOutdatedDeclarations() {
+    OutdatedDeclarations declarations = outdatedDeclarations;
+    if (declarations == null) {
+      declarations = new OutdatedDeclarations(this);
+      outdatedDeclarations = declarations;
+    }
+    return declarations;
   }
 
   /** Returns the catalog without this device's override, which is equal on all devices. */
@@ -305,6 +328,13 @@ public final class Catalog {
   /** Returns all objects but the tables, so also the triggers and search indexes. */
   public Collection<Definition> getIndexesAndViews() {
     return indexesAndViews.values();
+  }
+
+  /** Returns the indexes, triggers and search indexes of {@code table}. */
+  public List<Definition> listDependents(CatalogTable table) {
+    List<Definition> dependents = new ArrayList<>(indexesAndViews.values());
+    dependents.removeIf(dependent -> !Names.normalize(table.getName()).equals(dependent.table()));
+    return dependents;
   }
 
   public @Nullable CatalogTable findTableById(ByteString id) {

@@ -38,6 +38,7 @@ public record Column(
       new Column(
           "_rowid_", "_rowid_", "INTEGER", Affinity.INTEGER, "", "", true, false, List.of(), null);
 
+  private static final String COUNTER_TYPE = "INTEGER COUNTER";
   private static final Set<String> COMMON_TYPES = Set.of("", "integer", "real", "text", "blob");
   private static final Set<String> COMMON_DEFAULTS = Set.of("", "0", "1", "''", "(uuid())");
 
@@ -111,7 +112,7 @@ public record Column(
 
   /** Returns whether a change of this column replicates as an increment. */
   public boolean isCounter() {
-    return type.equalsIgnoreCase("INTEGER COUNTER");
+    return type.equalsIgnoreCase(COUNTER_TYPE);
   }
 
   /** Returns whether this key column can hold {@code value}. */
@@ -222,6 +223,21 @@ public record Column(
         notNull,
         checks,
         generator);
+  }
+
+  /** Returns this integer column as a counter. */
+  public Column toCounter() {
+    return new Column(
+        name,
+        id,
+        COUNTER_TYPE,
+        affinity,
+        collation,
+        defaultSql,
+        constantDefault,
+        notNull,
+        checks,
+        null);
   }
 
   public Column withConstantDefault(String literal) {

@@ -104,6 +104,10 @@ public sealed interface Definition {
       return new Table(newName, columns, keyIds, foreignKeys, constraints);
     }
 
+    public Table withKey(List<String> newKeyIds) {
+      return new Table(name, columns, newKeyIds, foreignKeys, constraints);
+    }
+
     /** Appends {@code column}, or replaces the column with its id. */
     public Table withColumn(Column column) {
       List<Column> allColumns = new ArrayList<>(columns);

@@ -60,7 +60,7 @@ public final class InsertRewriter {
     InsertClauses.Upsert upsert = clauses.upsert();
     List<IndexTerms> targets = new ArrayList<>();
     if (upsert != null) {
-      for (UniqueKey key : UniqueKey.listKeys(catalog, table)) {
+      for (UniqueKey key : UniqueKey.listEnforcedKeys(catalog, table)) {
         if (upsert.handlesKey(key.terms().signature()) && isSafe.test(key.index())) {
           targets.add(key.terms());
         }

@@ -88,7 +88,14 @@ final class SchemaHistory {
     }
     if (change.definition() instanceof Definition.Table) {
       ByteString id = change.resolveTableId(groupId);
+      Set<String> dependentNames =
+          new HashSet<>(
+              change.action() == SchemaChange.Action.REBUILD
+                  ? objects.getDependents().keySet()
+                  : Set.of());
       objects.applyChange(id, change);
+      dependentNames.removeIf(objects.getDependents()::containsKey);
+      droppedNames.addAll(dependentNames);
       if (!change.dropped()) {
         List<SchemaChange> tableChanges =
             new ArrayList<>(changesByTable.getOrDefault(id, List.of()));

@@ -5,145 +5,237 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.tables.sql.InsertClauses;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
-import app.dunhollow.db.tables.sql.Token;
+import app.dunhollow.db.tables.sql.StatementNames;
 import app.dunhollow.db.tables.sql.TokenStream;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An INSERT ... SELECT that gives each row the primary key that it has in its source table.
+ * An INSERT ... SELECT that gives each row the primary key that it has in its source table. The
+ * maps have the stored ids of the target as their keys.
  *
- * @param statement the statement to run, which also copies an assigned key that the app has omitted
- * @param sourceColumns the stored ids of the columns that are copied unchanged, by those of the
- *     target
- * @param literals the terms that are a string or a number, by the stored ids of the target
+ * @param statement the statement to run, which has the same result on each device with the same
+ *     rows, and also copies an assigned key that the app has omitted
+ * @param sourceColumns the stored ids of the columns that are copied unchanged
+ * @param convertedColumns those of the columns of which only the type or the NULLs change
+ * @param literals the terms that are a string or a number
+ * @param inputIds the stored ids of all columns of the source that a term reads
  */
 public record TableCopy(
     ParsedStatement statement,
     ByteString sourceId,
     ByteString targetId,
     Map<String, String> sourceColumns,
-    Map<String, String> literals) {
+    Map<String, String> convertedColumns,
+    Map<String, String> literals,
+    Set<String> inputIds) {
+
   /** Returns null unless {@code statement} is a copy. The result does not depend on any row. */
-  public static @Nullable TableCopy parse(ParsedStatement statement, Catalog catalog) {
+  public static @Nullable TableCopy parse(
+      ParsedStatement statement, Catalog catalog, Predicate<String> canCompile) {
     InsertClauses clauses = requireNonNull(statement.clauses());
-    TokenStream tokens =
-        new TokenStream(statement.sql().substring(clauses.sourceStart(), clauses.sourceEnd()));
-    if (!tokens.accept("SELECT")) {
-      return null;
-    }
-    boolean hasQuantifier = tokens.accept("DISTINCT") || tokens.accept("ALL");
-    List<String> terms = new ArrayList<>();
-    do {
-      int startIndex = tokens.getIndex();
-      tokens.skipUntil(",", "FROM");
-      terms.add(tokens.getTextFrom(startIndex));
-    } while (tokens.accept(","));
+    String sql = statement.sql();
+    CopyQuery query =
+        CopyQuery.parse(sql.substring(clauses.sourceStart(), clauses.sourceEnd()), catalog);
     CatalogTable target = catalog.getTable(statement.table());
-    CatalogTable source =
-        tokens.accept("FROM") && !tokens.startsWith("(")
-            ? catalog.findTable(tokens.readObjectName())
-            : null;
-    if (source == null
-        || source == target
-        || source.isDropped()
-        || source.isLocal()
-        || !source.getDefinition().listKeyTypes().equals(target.getDefinition().listKeyTypes())) {
+    if (query == null
+        || query.source() == target
+        || query.source().isDropped()
+        || query.source().isLocal()
+        || canCompile.test(query.toAggregateProbeSql())) {
       return null;
     }
-    tokens.accept("AS");
-    Set<String> qualifiers = new HashSet<>(Set.of(Names.normalize(source.getName())));
-    if (tokens.peek().isIdentifier() && !tokens.startsWith("WHERE")) {
-      qualifiers.add(Names.normalize(tokens.next().value()));
-    }
-    if (tokens.accept("WHERE")) {
-      tokens.skipUntil("GROUP", "ORDER", "UNION", "INTERSECT", "EXCEPT");
-    }
+    CatalogTable source = query.source();
     List<String> columnIds = InsertRewriter.listTargetColumns(statement, target);
-    if (!hasQuantifier
-        && tokens.isAtEnd()
+    TableCopy copy = createEmpty(statement, source.getId(), target.getId());
+    boolean movesKey = false;
+    for (int index = 0;
+        query.terms().size() == columnIds.size() && index < columnIds.size();
+        index++) {
+      CopyTerm term = query.terms().get(index);
+      copy.addTerm(catalog, source, target, target.resolveColumn(columnIds.get(index)), term);
+      movesKey |= source.getKeyColumns().contains(term.findConvertedColumn());
+    }
+    String head = sql.substring(0, clauses.sourceEnd());
+    if (query.isPlain()
         && source.hasAssignedKey()
         && target.hasAssignedKey()
-        && !columnIds.containsAll(target.getDefinition().keyIds())) {
-      String rest = statement.sql().substring(clauses.sourceStart() + "SELECT".length());
-      return parse(
-          ParsedStatement.parse(
-              statement.sql().substring(0, clauses.targetEnd())
-                  + " (_rowid_, "
-                  + Names.quoteAll(columnIds)
-                  + ") SELECT _rowid_, "
-                  + rest),
-          catalog);
+        && !columnIds.containsAll(target.getDefinition().keyIds())
+        && (!movesKey || source.getDefinition().hasHiddenKey())) {
+      Column key = target.getKeyColumns().get(0);
+      copy.sourceColumns.put(
+          target.getStoredId(key), source.getStoredId(source.getKeyColumns().get(0)));
+      columnIds.add(0, key.id());
+      head =
+          String.format(
+              "%s (%s) %s",
+              sql.substring(0, clauses.targetEnd()),
+              Names.quoteAll(columnIds),
+              query.toKeyedSql(target));
+    } else if (source.hasLocalRowid() && canCompile.test(query.toOrderedSql())) {
+      head = sql.substring(0, clauses.sourceStart()) + query.toOrderedSql();
     }
-    TableCopy copy =
-        new TableCopy(statement, source.getId(), target.getId(), new HashMap<>(), new HashMap<>());
-    List<String> values = expandTerms(terms, source, qualifiers);
-    for (int index = 0; values.size() == columnIds.size() && index < values.size(); index++) {
-      copy.addTerm(
-          source,
-          target,
-          target.resolveColumn(columnIds.get(index)),
-          new TokenStream(values.get(index)));
+    if (copy.listKeyIds(source, target).isEmpty()) {
+      return null;
     }
-    return target.getKeyColumns().stream()
-            .map(target::getStoredId)
-            .allMatch(copy.sourceColumns::containsKey)
-        ? copy
-        : null;
+    Set<String> columnNames = new HashSet<>(columnIds);
+    source
+        .getColumnHistory()
+        .formerColumns()
+        .forEach(former -> columnNames.add(former.column().id()));
+    ParsedStatement rewritten =
+        StatementNames.replaceDoubleQuotes(
+            statement.withSql(head + sql.substring(clauses.sourceEnd())), columnNames);
+    return createEmpty(rewritten, source.getId(), target.getId()).mergeWith(copy);
   }
 
-  /** Removes the {@code qualifiers} of {@code source}, and replaces an asterisk by its columns. */
-  private static List<String> expandTerms(
-      List<String> terms, CatalogTable source, Set<String> qualifiers) {
-    List<String> values = new ArrayList<>();
-    for (String term : terms) {
-      TokenStream tokens = new TokenStream(term);
-      String value =
-          !tokens.isAtEnd()
-                  && qualifiers.contains(Names.normalize(tokens.next().value()))
-                  && tokens.accept(".")
-              ? tokens.readRemainingText()
-              : term;
-      if (value.equals("*")) {
-        source.getDefinition().columns().forEach(column -> values.add(Names.quote(column.id())));
-      } else {
-        values.add(value);
+  /**
+   * Returns the key of {@code target} in the order of the key of {@code source}, or an empty list
+   * unless it consists of the same columns with the same affinities.
+   */
+  public List<String> listKeyIds(CatalogTable source, CatalogTable target) {
+    List<String> sourceTypes = source.getDefinition().listKeyTypes();
+    List<String> targetTypes = target.getDefinition().listKeyTypes();
+    List<String> keyIds = new ArrayList<>();
+    for (int sourceIndex = 0; sourceIndex < sourceTypes.size(); sourceIndex++) {
+      String storedId = source.getStoredId(source.getKeyColumns().get(sourceIndex));
+      for (int index = 0; index < targetTypes.size(); index++) {
+        Column column = target.getKeyColumns().get(index);
+        if (storedId.equals(sourceColumns.get(target.getStoredId(column)))
+            && targetTypes.get(index).equals(sourceTypes.get(sourceIndex))) {
+          keyIds.add(column.id());
+        }
       }
     }
-    return values;
+    return keyIds.size() == sourceTypes.size() && keyIds.size() == targetTypes.size()
+        ? keyIds
+        : List.of();
   }
 
-  private void addTerm(CatalogTable source, CatalogTable target, Column column, TokenStream term) {
-    boolean negated = term.accept("-");
-    Token value = term.next();
-    String text = term.getTextFrom(0);
-    if (term.accept("AS")) {
-      term.next();
+  /** Adds the columns that only {@code later}, a copy between the same tables, has filled. */
+  public TableCopy mergeWith(TableCopy later) {
+    TableCopy merged = withSource(sourceId, UnaryOperator.identity());
+    later.sourceColumns.forEach(
+        (targetColumn, sourceColumn) -> {
+          if (!merged.sourceColumns.containsValue(sourceColumn)) {
+            merged.sourceColumns.putIfAbsent(targetColumn, sourceColumn);
+          }
+        });
+    later.convertedColumns.forEach(merged::addConvertedColumn);
+    later.literals.forEach(merged.literals::putIfAbsent);
+    merged.inputIds.addAll(later.inputIds);
+    return merged;
+  }
+
+  /** Returns this copy after the table {@code tableId} has replaced its source. */
+  public TableCopy withSource(ByteString tableId, UnaryOperator<String> toStoredId) {
+    TableCopy moved = createEmpty(statement, tableId, targetId);
+    sourceColumns.forEach((column, id) -> moved.sourceColumns.put(column, toStoredId.apply(id)));
+    convertedColumns.forEach(
+        (column, id) -> moved.convertedColumns.put(column, toStoredId.apply(id)));
+    moved.literals.putAll(literals);
+    inputIds.forEach(id -> moved.inputIds.add(toStoredId.apply(id)));
+    return moved;
+  }
+
+  /** Adds the columns that {@code update}, an UPDATE of the target, fills from the source. */
+  public TableCopy withUpdate(ParsedStatement update, Catalog catalog) {
+    CatalogTable target = catalog.getTable(update.table());
+    TokenStream tokens = new TokenStream(update.sql());
+    tokens.skipUntil("SET");
+    Map<List<String>, String> assignments = new LinkedHashMap<>();
+    while (tokens.accept("SET") || tokens.accept(",")) {
+      List<String> names =
+          tokens.startsWith("(")
+              ? tokens.readNameList()
+              : List.of(Names.normalize(tokens.readName()));
+      tokens.next();
+      int startIndex = tokens.getIndex();
+      tokens.skipUntil(",", "FROM", "WHERE", "RETURNING");
+      assignments.put(names, tokens.getTextFrom(startIndex));
     }
-    if (!term.isAtEnd()) {
+    String tailSql = tokens.readRemainingText();
+    TableCopy updated = withSource(sourceId, UnaryOperator.identity());
+    assignments.forEach(
+        (names, valueSql) -> {
+          updated.addAssignment(catalog, target, names, "SELECT " + valueSql + " " + tailSql);
+          for (TokenStream value = new TokenStream(valueSql); !value.isAtEnd(); value.next()) {
+            if (value.startsWith("SELECT")) {
+              int startIndex = value.getIndex();
+              value.skipUntil(")");
+              String querySql = value.getTextFrom(startIndex);
+              boolean isWholeValue = startIndex == 1 && value.peek().end() == valueSql.length();
+              updated.addAssignment(catalog, target, isWholeValue ? names : List.of(), querySql);
+            }
+          }
+        });
+    return updated;
+  }
+
+  /** The results of {@code querySql} become the values of the columns {@code names}, if any. */
+  private void addAssignment(
+      Catalog catalog, CatalogTable target, List<String> names, String querySql) {
+    CopyQuery query = CopyQuery.parse(querySql, catalog);
+    if (query == null || !query.source().getId().equals(sourceId)) {
       return;
     }
-    String name = Names.normalize(value.value());
-    if (value.type() == Token.Type.STRING || value.type() == Token.Type.LITERAL) {
-      literals.put(target.getStoredId(column), text);
-    } else if (!negated
-        && value.isIdentifier()
-        && (source.getDefinition().findColumn(name) != null
-            || (source.hasAssignedKey() && Names.ROWID_NAMES.contains(name)))) {
-      Column sourceColumn = source.resolveColumn(name);
-      if (source.getKeyColumns().indexOf(sourceColumn) == target.getKeyColumns().indexOf(column)
-          && (sourceColumn.id().equals(column.id())
-              || !sourceColumns.containsValue(source.getStoredId(sourceColumn)))) {
-        // Of several copies of one column, the one with its name continues it, or else the first.
-        sourceColumns.values().remove(source.getStoredId(sourceColumn));
-        sourceColumns.put(target.getStoredId(column), source.getStoredId(sourceColumn));
+    for (int index = 0; index < query.terms().size(); index++) {
+      CopyTerm term = query.terms().get(index);
+      term.listInputs(catalog).forEach(input -> inputIds.add(query.source().getStoredId(input)));
+      Column converted = term.findConvertedColumn();
+      if (converted != null && names.size() == query.terms().size() && query.matchesKeyOf(target)) {
+        addConvertedColumn(
+            target.getStoredId(target.resolveColumn(names.get(index))),
+            query.source().getStoredId(converted));
       }
     }
+  }
+
+  private void addTerm(
+      Catalog catalog, CatalogTable source, CatalogTable target, Column column, CopyTerm term) {
+    String storedId = target.getStoredId(column);
+    term.listInputs(catalog).forEach(input -> inputIds.add(source.getStoredId(input)));
+    String literal = term.findLiteral();
+    Column copied = term.findColumn();
+    Column converted = term.findConvertedColumn();
+    if (literal != null) {
+      literals.put(storedId, literal);
+    } else if (copied != null
+        && source.getKeyColumns().contains(copied) == target.getKeyColumns().contains(column)
+        && (copied.id().equals(column.id())
+            || !sourceColumns.containsValue(source.getStoredId(copied)))) {
+      // Of several copies of one column, the one with its name continues it, or else the first.
+      sourceColumns.values().remove(source.getStoredId(copied));
+      sourceColumns.put(storedId, source.getStoredId(copied));
+    } else if (converted != null) {
+      addConvertedColumn(storedId, source.getStoredId(converted));
+    }
+  }
+
+  private void addConvertedColumn(String targetColumn, String sourceColumn) {
+    if (!convertedColumns.containsValue(sourceColumn)) {
+      convertedColumns.putIfAbsent(targetColumn, sourceColumn);
+    }
+  }
+
+  private static TableCopy createEmpty(
+      ParsedStatement statement, ByteString sourceId, ByteString targetId) {
+    return new TableCopy(
+        statement,
+        sourceId,
+        targetId,
+        new HashMap<>(),
+        new HashMap<>(),
+        new HashMap<>(),
+        new HashSet<>());
   }
 }

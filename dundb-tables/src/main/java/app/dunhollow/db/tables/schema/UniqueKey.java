@@ -4,6 +4,7 @@ import app.dunhollow.db.tables.sql.IndexTerms;
 import app.dunhollow.db.tables.sql.Names;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A UNIQUE constraint or a unique index. It restricts local writes only.
@@ -29,6 +30,40 @@ public record UniqueKey(
       }
     }
     return keys;
+  }
+
+  /**
+   * Like {@link #listKeys}, but a key exempts the rows that have the default in all of its columns
+   * that this device's app version does not know.
+   */
+  public static List<UniqueKey> listEnforcedKeys(Catalog catalog, CatalogTable table) {
+    List<UniqueKey> keys = listKeys(catalog, table);
+    keys.replaceAll(
+        key ->
+            catalog.getOverride().definitions().containsKey(Names.normalize(key.index().name()))
+                ? key
+                : key.exemptUnknownDefaults());
+    return keys;
+  }
+
+  private UniqueKey exemptUnknownDefaults() {
+    Set<String> names = Generator.listNames(index.body());
+    List<Column> unknown = new ArrayList<>(table.getDefinition().columns());
+    unknown.removeIf(column -> table.isKnownColumn(column) || !names.contains(column.id()));
+    if (unknown.isEmpty()) {
+      return this;
+    }
+    String condition =
+        String.format(
+            "(%s) AND NOT (%s)",
+            terms.condition(),
+            Names.joinSql(
+                unknown, " AND ", column -> "(0" + column.toDefaultExemptionSql(true) + ")"));
+    return new UniqueKey(
+        table,
+        index,
+        new IndexTerms(terms.expressions(), terms.signature(), condition),
+        conflictPolicy);
   }
 
   /** Returns the keys that the definition of {@code table} itself declares. */

@@ -1,5 +1,7 @@
 package app.dunhollow.db.tables.sql;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.error.InvalidSqlException;
 import java.util.HashSet;
 import java.util.List;
@@ -48,6 +50,28 @@ public record ParsedStatement(
 
   public boolean isQuery() {
     return kind == Kind.QUERY || kind == Kind.QUERY_PLAN;
+  }
+
+  /** Returns this statement with {@code newSql}, which is {@link #sql} with other expressions. */
+  public ParsedStatement withSql(String newSql) {
+    ParsedStatement parsed = parse(newSql);
+    InsertClauses parsedClauses = parsed.clauses();
+    if (clauses == null
+        || clauses.upsert() != null
+        || requireNonNull(parsedClauses).upsert() == null) {
+      return parsed;
+    }
+    // The upsert stands for a REPLACE, which replicates differently.
+    TokenStream head = new TokenStream(newSql);
+    head.skipUntil("INTO");
+    TokenStream tail = new TokenStream(newSql.substring(parsedClauses.sourceEnd()));
+    tail.skipUntil("RETURNING");
+    return parse(
+        head.getTextFrom(0)
+            + " OR REPLACE "
+            + newSql.substring(head.peek().start(), parsedClauses.sourceEnd())
+            + " "
+            + tail.readRemainingText());
   }
 
   /** Classifies {@code sql}, and refuses what cannot replicate. */

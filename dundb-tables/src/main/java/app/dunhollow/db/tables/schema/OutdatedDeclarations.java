@@ -1,0 +1,106 @@
+package app.dunhollow.db.tables.schema;
+
+import app.dunhollow.db.tables.sql.Names;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The parts of a device's {@link SchemaOverride} that revert a migration or a drop. All names are
+ * in lower case. Nothing modifies it after its construction.
+ */
+public final class OutdatedDeclarations {
+
+  private final Catalog catalog;
+  private final Set<String> objectNames = new HashSet<>();
+  private final Set<String> ambiguousTableNames = new HashSet<>();
+  private final Set<String> hiddenNames = new HashSet<>();
+  private final Set<String> restoredNames = new HashSet<>();
+
+  OutdatedDeclarations(Catalog catalog) {
+    this.catalog = catalog;
+    catalog.getOverride().definitions().forEach(this::addIfOutdated);
+  }
+
+  /** Returns the declared names of the outdated tables, indexes, views and triggers. */
+  public Set<String> getObjectNames() {
+    return objectNames;
+  }
+
+  /** Returns both names of each table in which a name or a position has two meanings. */
+  public Set<String> getAmbiguousTableNames() {
+    return ambiguousTableNames;
+  }
+
+  /** Returns the group's table and column names that this device does not show. */
+  public Set<String> getHiddenNames() {
+    return hiddenNames;
+  }
+
+  /** Returns the table and column names that only this device still has. */
+  public Set<String> getRestoredNames() {
+    return restoredNames;
+  }
+
+  /** Returns the override without these declarations, so that the group's definitions apply. */
+  public SchemaOverride toCurrentOverride() {
+    List<Definition> definitions = new ArrayList<>(catalog.getOverride().definitions().values());
+    definitions.removeIf(definition -> objectNames.contains(Names.normalize(definition.name())));
+    definitions.replaceAll(catalog::toReplicatedNames);
+    return SchemaOverride.fromDefinitions(definitions);
+  }
+
+  private void addIfOutdated(String name, Definition declared) {
+    Catalog replicated = catalog.getReplicated();
+    CatalogTable table = catalog.findTable(name);
+    CatalogTable shared = table == null ? null : replicated.findTableById(table.getId());
+    if (table != null && shared != null) {
+      compareTables(name, table, shared);
+    } else if (table == null
+        && catalog.wasDropped(name)
+        && !catalog.toReplicatedNames(declared).equals(replicated.findDefinition(name))) {
+      objectNames.add(name);
+    }
+  }
+
+  private void compareTables(String name, CatalogTable table, CatalogTable shared) {
+    Map<String, String> declaredIds = listStoredIds(table);
+    Map<String, String> sharedIds = listStoredIds(shared);
+    Set<String> formerIds = new HashSet<>();
+    shared.getColumnHistory().formerColumns().forEach(former -> formerIds.add(former.storedId()));
+    Set<String> presentIds = new HashSet<>(sharedIds.values());
+    // The other columns are those that a reader has added on its own device.
+    declaredIds.values().removeIf(id -> !presentIds.contains(id) && !formerIds.contains(id));
+    List<Map.Entry<String, String>> commonColumns = new ArrayList<>(declaredIds.entrySet());
+    commonColumns.removeIf(column -> !presentIds.contains(column.getValue()));
+    String sharedName = Names.normalize(shared.getName());
+    if (!name.equals(sharedName)) {
+      hiddenNames.add(sharedName);
+      restoredNames.add(name);
+    }
+    if (!name.equals(sharedName) || !commonColumns.equals(new ArrayList<>(sharedIds.entrySet()))) {
+      ambiguousTableNames.addAll(List.of(name, sharedName));
+    } else if (declaredIds.size() == sharedIds.size()) {
+      return;
+    }
+    objectNames.add(name);
+    sharedIds.keySet().stream()
+        .filter(id -> !declaredIds.containsKey(id))
+        .forEach(hiddenNames::add);
+    declaredIds.keySet().stream()
+        .filter(id -> !sharedIds.containsKey(id))
+        .forEach(restoredNames::add);
+  }
+
+  private static Map<String, String> listStoredIds(CatalogTable table) {
+    Map<String, String> storedIds = new LinkedHashMap<>();
+    table
+        .getDefinition()
+        .columns()
+        .forEach(column -> storedIds.put(column.id(), table.getStoredId(column)));
+    return storedIds;
+  }
+}

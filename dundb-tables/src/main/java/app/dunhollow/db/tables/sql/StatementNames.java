@@ -1,0 +1,56 @@
+package app.dunhollow.db.tables.sql;
+
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** The names in SQL text, whatever they resolve to. */
+public final class StatementNames {
+
+  private StatementNames() {}
+
+  /** Returns the lower-case identifiers of {@code sql}, and its strings, which can be names too. */
+  public static Set<String> listNames(String sql) {
+    Set<String> names = new HashSet<>();
+    visitTokens(
+        sql,
+        token -> {
+          if (token.isIdentifier() || token.type() == Token.Type.STRING) {
+            names.add(Names.normalize(token.value()));
+          }
+        });
+    return names;
+  }
+
+  public static boolean containsAny(String sql, Set<String> names) {
+    return !names.isEmpty() && !Collections.disjoint(listNames(sql), names);
+  }
+
+  /**
+   * Puts the lower-case {@code names} in backticks where {@code statement} has them in double
+   * quotes, so that SQLite cannot read them as strings.
+   */
+  public static ParsedStatement replaceDoubleQuotes(ParsedStatement statement, Set<String> names) {
+    StringBuilder sql = new StringBuilder(statement.sql());
+    visitTokens(
+        statement.sql(),
+        token -> {
+          int shift = sql.length() - statement.sql().length();
+          if (statement.sql().startsWith("\"", token.start())
+              && names.contains(Names.normalize(token.value()))) {
+            sql.replace(token.start() + shift, token.end() + shift, Names.quote(token.value()));
+          }
+        });
+    return statement.sql().contentEquals(sql) ? statement : statement.withSql(sql.toString());
+  }
+
+  private static void visitTokens(String sql, Consumer<Token> visitor) {
+    Tokenizer tokenizer = new Tokenizer(sql);
+    for (Token token = tokenizer.readToken();
+        token.type() != Token.Type.END;
+        token = tokenizer.readToken()) {
+      visitor.accept(token);
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package app.dunhollow.db.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The first device migrates, while the second has declared an older schema. */
+class AppVersionTest extends TwoDeviceFixture {
+  private static final String TASKS =
+      "CREATE TABLE tasks (id TEXT PRIMARY KEY, color TEXT, title TEXT)";
+  private static final String RENAME_TITLE = "ALTER TABLE tasks RENAME title TO name";
+  private static final String DROP_COLOR = "ALTER TABLE tasks DROP color";
+  private static final String COPY = "CREATE TABLE copy (id TEXT PRIMARY KEY, name TEXT);";
+  private static final String REPLACE_TASKS =
+      "; DROP TABLE tasks; ALTER TABLE copy RENAME TO tasks";
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        RENAME_TITLE
+            + "|"
+            + COPY
+            + "INSERT INTO copy SELECT \"id\", \"name\" FROM \"tasks\""
+            + REPLACE_TASKS
+            + "| [[a, Cook]]",
+        DROP_COLOR
+            + "|"
+            + COPY
+            + "INSERT INTO copy SELECT * FROM tasks"
+            + REPLACE_TASKS
+            + "| [[a, Cook]]",
+        "ALTER TABLE tasks ADD due |"
+            + COPY
+            + "INSERT INTO copy SELECT id, title FROM tasks"
+            + REPLACE_TASKS
+            + "| [[a, Cook]]",
+        RENAME_TITLE + "| UPDATE tasks SET color = upper(\"name\") | [[a, COOK, Cook]]",
+        RENAME_TITLE + "| ALTER TABLE tasks ADD title TEXT | [[a, red, Cook, null]]",
+        RENAME_TITLE + "| ALTER TABLE tasks DROP name | [[a, red]]",
+        RENAME_TITLE + "|" + RENAME_TITLE + "| [[a, red, Cook]]",
+        "ALTER TABLE tasks RENAME TO jobs | DROP TABLE IF EXISTS tasks; ALTER TABLE jobs RENAME TO tasks | [[a, red, Cook]]"
+      })
+  void migrationAfterASkippedVersionUsesTheGroupNames(
+      String skippedScript, String script, String expectedRows) {
+    declareOnBoth(TASKS);
+    migrateFirst(skippedScript);
+    executeScript(second, script);
+    ensureSchema(first);
+    assertSyncedRows("SELECT * FROM tasks", expectedRows);
+  }
+
+  @Test
+  void objectThatASkippedVersionDroppedBlocksNoMigration() {
+    declareOnBoth(TASKS, "CREATE VIEW colors AS SELECT color FROM tasks");
+    migrateFirst("DROP VIEW colors");
+    second.execute(DROP_COLOR);
+    assertThat(second.query("SELECT * FROM tasks")).isEqualTo("[[a, Cook]]");
+  }
+
+  @Test
+  void oldVersionKeepsItsNamesAfterOtherStatements() {
+    declareOnBoth(TASKS);
+    migrateFirst(RENAME_TITLE);
+    executeScript(second, COPY + "INSERT INTO copy SELECT id, color FROM tasks");
+    second.execute("UPDATE tasks SET title = (SELECT \"name\" FROM copy)");
+    second.execute("DROP TABLE copy", "CREATE INDEX by_title ON tasks (title)");
+    assertThat(second.query("SELECT title FROM tasks")).isEqualTo("[[red]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE tasks",
+        "ALTER TABLE tasks RENAME TO chores",
+        "ALTER TABLE tasks RENAME title TO label"
+      })
+  void formerNameCannotUndoALaterMigration(String sql) {
+    declareOnBoth(TASKS);
+    migrateFirst(RENAME_TITLE + "; ALTER TABLE tasks RENAME TO jobs");
+    assertThatThrownBy(() -> second.execute(sql)).hasMessageContaining("no such table: tasks");
+    assertThat(second.query("SELECT title FROM tasks")).isEqualTo("[[Cook]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT", "INSERT OR IGNORE", "INSERT OR REPLACE"})
+  void uniqueIndexAcceptsTheDefaultOfAnUnknownColumn(String verb) {
+    declareOnBoth(TASKS);
+    migrateFirst(
+        "ALTER TABLE tasks ADD position INTEGER NOT NULL DEFAULT 0; CREATE UNIQUE INDEX by_position ON tasks (color, position)");
+    second.execute(verb + " INTO tasks (id, color) VALUES ('b', 'red'), ('c', 'red')");
+    assertSyncedRows("SELECT id FROM tasks ORDER BY id", "[[a], [b], [c]]");
+    assertThatThrownBy(() -> second.execute("UPDATE tasks SET position = 1"))
+        .hasMessageContaining("UNIQUE");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE UNIQUE INDEX by_color ON tasks (color)",
+        "CREATE TRIGGER replace_task AFTER INSERT ON tasks BEGIN DELETE FROM tasks WHERE id <> new.id; END"
+      })
+  void objectThatARebuildDroppedStaysOnTheOldVersion(String definition) {
+    declareOnBoth(TASKS, definition);
+    migrateFirst(
+        TASKS.replace("tasks", "copy") + "; INSERT INTO copy SELECT * FROM tasks" + REPLACE_TASKS);
+    ensureSchema(second, TASKS, definition);
+    first.receiveFrom(second);
+    first.execute("REPLACE INTO tasks VALUES ('b', 'red', 'Wash')");
+    assertSyncedRows("SELECT id FROM tasks ORDER BY id", "[[a], [b]]");
+  }
+
+  @Test
+  void renameOfARedeclaredColumnKeepsItsValues() {
+    declareOnBoth(TASKS, "CREATE UNIQUE INDEX by_title ON tasks (title)");
+    migrateFirst(DROP_COLOR);
+    ensureSchema(first, TASKS);
+    first.execute("UPDATE tasks SET color = 'blue'");
+    first.execute("ALTER TABLE tasks RENAME color TO shade");
+    ensureSchema(second);
+    assertSyncedRows("SELECT shade FROM tasks INDEXED BY by_title", "[[blue]]");
+  }
+
+  private void declareOnBoth(String... schema) {
+    ensureSchema(first, schema);
+    first.execute("INSERT INTO tasks (id, color, title) VALUES ('a', 'red', 'Cook')");
+    second.receiveFrom(first);
+    ensureSchema(second, schema);
+  }
+
+  private void migrateFirst(String script) {
+    executeScript(first, script);
+    second.receiveFrom(first);
+  }
+}
