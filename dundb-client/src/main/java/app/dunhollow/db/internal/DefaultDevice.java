@@ -205,6 +205,7 @@ public final class DefaultDevice implements Device {
   @Override
   public void notifyNetworkChanged() {
     network.notifyNetworkChanged();
+    listReplicas().forEach(Replica::notifyNetworkChanged);
   }
 
   @Override

@@ -10,6 +10,7 @@ import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.core.net.RelayDirectory;
 import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.core.runtime.Scheduler;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -42,6 +43,11 @@ record CountingNetwork(PeerNetwork network, BiConsumer<MachineId, ByteString> co
   @Override
   public long estimateUplinkBytesPerSecond() {
     return network.estimateUplinkBytesPerSecond();
+  }
+
+  @Override
+  public Scheduler getScheduler() {
+    return network.getScheduler();
   }
 
   @Override

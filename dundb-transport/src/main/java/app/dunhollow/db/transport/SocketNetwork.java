@@ -22,11 +22,15 @@ import app.dunhollow.db.transport.socket.SocketLimit;
 import app.dunhollow.db.transport.socket.SocketServer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One machine's sockets and relay registrations, as the packet network below its sessions. */
 final class SocketNetwork implements PacketNetwork, PacketListener {
+  /** Not every platform reports a network change, so the interfaces are read again after this. */
+  private static final long ADDRESS_CACHE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final SocketDialer dialer;
   private final RelayRegistrations registrations;
   private final @Nullable SocketServer server;
@@ -34,6 +38,7 @@ final class SocketNetwork implements PacketNetwork, PacketListener {
   private final List<Address> advertisedAddresses;
   private final List<Address> relays;
   private volatile List<Address> localAddresses;
+  private volatile long addressesReadNanos;
   private volatile @Nullable PacketListener listener;
 
   SocketNetwork(NettyTransport.Builder options, TransportThreads threads, DialPolicy policy) {
@@ -86,6 +91,9 @@ final class SocketNetwork implements PacketNetwork, PacketListener {
 
   @Override
   public List<Address> getLocalAddresses() {
+    if (System.nanoTime() - addressesReadNanos > ADDRESS_CACHE_NANOS) {
+      localAddresses = listLocalAddresses();
+    }
     return localAddresses;
   }
 
@@ -152,6 +160,7 @@ final class SocketNetwork implements PacketNetwork, PacketListener {
   }
 
   private List<Address> listLocalAddresses() {
+    addressesReadNanos = System.nanoTime();
     List<Address> addresses = new ArrayList<>(advertisedAddresses);
     if (addresses.isEmpty() && server != null) {
       addresses.addAll(server.listReachableAddresses());

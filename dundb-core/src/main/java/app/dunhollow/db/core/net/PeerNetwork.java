@@ -1,6 +1,7 @@
 package app.dunhollow.db.core.net;
 
 import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.core.runtime.Scheduler;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Supplier;
@@ -46,6 +47,9 @@ public interface PeerNetwork {
   Cancellable registerAtRelay(Address relay);
 
   RelayDirectory getRelayDirectory();
+
+  /** Returns the network's threads, which never wait for a disk. Their tasks must not block. */
+  Scheduler getScheduler();
 
   /** Returns the measured rate of the uplink, or that of a common one if that is higher. */
   long estimateUplinkBytesPerSecond();

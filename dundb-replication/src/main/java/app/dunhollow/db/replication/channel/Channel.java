@@ -46,6 +46,7 @@ public final class Channel implements StreamListener {
   private boolean closedByPeer;
   private boolean stalled;
   private boolean suspected;
+  private boolean peerBlocked;
   private boolean confirmed;
   private long receivedBytes;
   private @Nullable Long peerClockOffsetMillis;
@@ -136,7 +137,12 @@ public final class Channel implements StreamListener {
 
   /** Returns whether both directions are known to work at present. */
   public boolean isBidirectional() {
-    return (connected || confirmed) && !suspected;
+    return (connected || confirmed) && !suspected && !peerBlocked;
+  }
+
+  /** Returns whether the peer's {@link ExecutorWatchdog} reports that it processes no message. */
+  public boolean isPeerBlocked() {
+    return peerBlocked;
   }
 
   /** Returns whether this is the transfer of a join whose other end has stopped answering. */
@@ -230,6 +236,11 @@ public final class Channel implements StreamListener {
                 hashCode(),
                 message.getKindCase(),
                 bytes.size());
+          }
+          if (message.hasBlocked()) {
+            peerBlocked = message.getBlocked();
+            getTable().getLoop().markTopologyChanged();
+            return;
           }
           if (message.hasWallMillis()) {
             peerClockOffsetMillis = message.getWallMillis() - getNowMillis();

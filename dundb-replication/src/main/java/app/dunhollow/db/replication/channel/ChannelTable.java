@@ -6,6 +6,7 @@ import app.dunhollow.db.replication.proto.Refusal;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -83,6 +84,12 @@ public final class ChannelTable {
     channelsWithHeldMessages.clear();
   }
 
+  /** Tells every peer whether this group's executor is {@code blocked}. Any thread. */
+  public synchronized void announceBlocked(boolean blocked) {
+    ByteString message = SyncMessage.newBuilder().setBlocked(blocked).build().toByteString();
+    openChannels.forEach(channel -> channel.getStream().sendMessage(message));
+  }
+
   public void closeAll() {
     List.copyOf(openChannels).forEach(Channel::close);
   }
@@ -104,11 +111,11 @@ public final class ChannelTable {
     return listener;
   }
 
-  void add(Channel channel) {
+  synchronized void add(Channel channel) {
     openChannels.add(channel);
   }
 
-  void remove(Channel channel) {
+  synchronized void remove(Channel channel) {
     openChannels.remove(channel);
     loop.markTopologyChanged();
   }

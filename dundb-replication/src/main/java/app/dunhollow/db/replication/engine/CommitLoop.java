@@ -17,6 +17,7 @@ import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.ReplicaListener;
 import app.dunhollow.db.replication.ReplicaStatus;
 import app.dunhollow.db.replication.channel.Channel;
+import app.dunhollow.db.replication.channel.ExecutorWatchdog;
 import app.dunhollow.db.replication.channel.OpeningMessage;
 import app.dunhollow.db.replication.state.ObjectLookup;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -46,6 +47,7 @@ final class CommitLoop {
   private final @Nullable HostPolicy hostPolicy;
   private final ReplicaListener listener;
   private final SerialExecutor executor;
+  private final ExecutorWatchdog watchdog;
 
   /** Accepted streams that are queued for the executor; negative once the replica is closed. */
   private final AtomicInteger queuedStreamCount = new AtomicInteger();
@@ -53,7 +55,7 @@ final class CommitLoop {
   private final AtomicLong exchangeNumber = new AtomicLong();
   private volatile ReplicaStatus status = ReplicaStatus.INITIAL;
   private volatile Machine selectedMachine;
-  private @Nullable SyncEngine engine;
+  private volatile @Nullable SyncEngine engine;
   private @Nullable CompletableFuture<Void> nextFlush;
   private @Nullable CompletableFuture<Void> revocationsSent;
   private @Nullable ReplicaError storageError;
@@ -82,6 +84,7 @@ final class CommitLoop {
     this.listener = listener;
     spaceProbe = new SpaceProbe(store, machine.environment().clock());
     this.executor = new SerialExecutor(machine.environment().scheduler());
+    watchdog = new ExecutorWatchdog(executor, machine, this::announceBlocked);
   }
 
   SerialExecutor getExecutor() {
@@ -240,7 +243,7 @@ final class CommitLoop {
       return null;
     }
     Channel channel = Channel.createUnattached(this::queueEvent);
-    executor.execute(
+    watchdog.execute(
         () -> {
           queuedStreamCount.decrementAndGet();
           if (!spaceProbe.isWaiting()) {
@@ -348,8 +351,17 @@ final class CommitLoop {
     }
   }
 
-  private void queueEvent(Runnable event) {
-    executor.execute(() -> runEvent(event));
+  /** Any thread. */
+  private void announceBlocked(boolean blocked) {
+    SyncEngine currentEngine = engine;
+    if (currentEngine != null) {
+      currentEngine.channels.announceBlocked(blocked);
+    }
+  }
+
+  /** Runs {@code event} in a later task. Any thread. */
+  void queueEvent(Runnable event) {
+    watchdog.execute(() -> runEvent(event));
   }
 
   /** Runs {@code event}, and queues the flush of its changes. */
@@ -368,7 +380,7 @@ final class CommitLoop {
   private void queueFlush() {
     if (!flushQueued) {
       flushQueued = true;
-      executor.execute(
+      watchdog.execute(
           () -> {
             if (flushQueued) {
               flushQueued = false;

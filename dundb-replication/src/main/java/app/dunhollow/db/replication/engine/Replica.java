@@ -103,6 +103,11 @@ public final class Replica {
     return loop.requestExchange();
   }
 
+  /** Publishes this device's addresses if they have changed. Any thread. */
+  public void notifyNetworkChanged() {
+    loop.queueEvent(() -> {});
+  }
+
   /** Loads the stored state and starts to sync. A host syncs with the group's other hosts once. */
   public void open() {
     loop.open();

@@ -1,6 +1,7 @@
 package app.dunhollow.db.replication.maintenance;
 
 import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.core.net.PeerNetwork;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.replication.channel.EventLoop;
@@ -28,6 +29,9 @@ public final class MemberMaintenance {
   private final WriterListings listings;
   private boolean started;
 
+  /** The local addresses at the latest {@link #publishAddresses}. */
+  private List<Address> localAddresses = List.of();
+
   private long grantMillis = Long.MAX_VALUE;
 
   public MemberMaintenance(
@@ -46,12 +50,11 @@ public final class MemberMaintenance {
     if (state.getMembership().getRole(state.getSelf()) == null) {
       return;
     }
-    // Once per start, because two clones of one disk would overwrite each other without end.
     if (!started) {
       started = true;
       redemption.eraseRecoveryKey();
       List<Address> addresses = OwnAddresses.listAddresses(state.getMachine(), state.getGate());
-      appendIfPresent(state.getMembership().createAddressRecord(state.getSelf(), addresses));
+      publishAddresses();
       registerAtRelays(state.getMachine().network(), addresses);
       // A peer that lacks the link to the present key dials an earlier one.
       state.getMachine().keys().stream()
@@ -74,8 +77,12 @@ public final class MemberMaintenance {
     }
   }
 
-  /** Appends the records whose delay has passed. */
+  /** Appends changed addresses, and the records whose delay has passed. */
   public void appendDueRecords() {
+    // Not compared with the log, or two clones of one disk would overwrite each other without end.
+    if (started && !localAddresses.equals(state.getMachine().network().getLocalAddresses())) {
+      publishAddresses();
+    }
     closer.closeIfDue();
     grantKeysIfDue();
   }
@@ -104,6 +111,17 @@ public final class MemberMaintenance {
     relayRegistrations.clear();
     listings.cancelListings();
     started = false;
+  }
+
+  private void publishAddresses() {
+    localAddresses = state.getMachine().network().getLocalAddresses();
+    Endpoint published = state.getMembership().getDevice(state.getSelf());
+    if (published != null) {
+      List<Address> addresses =
+          OwnAddresses.listAddressesToPublish(
+              state.getMachine(), state.getGate(), published.addresses());
+      appendIfPresent(state.getMembership().createAddressRecord(state.getSelf(), addresses));
+    }
   }
 
   private void registerAtRelays(PeerNetwork network, List<Address> addresses) {

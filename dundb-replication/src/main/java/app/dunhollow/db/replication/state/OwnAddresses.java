@@ -7,10 +7,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The addresses that a device announces to its group. */
 public final class OwnAddresses {
   public static final int MAX_ADDRESSES = 8;
+
+  private static final Set<String> LOOPBACK_HOSTS = Set.of("127.0.0.1", "[0:0:0:0:0:0:0:1]");
 
   private OwnAddresses() {}
 
@@ -28,5 +32,31 @@ public final class OwnAddresses {
                   donor.addresses().stream().filter(Address::isRelayed).forEach(addresses::add));
     }
     return new ArrayList<>(addresses).subList(0, Math.min(addresses.size(), MAX_ADDRESSES));
+  }
+
+  /**
+   * Returns the addresses that replace the {@code published} ones. A machine without an active
+   * interface has only a loopback address, and probably returns to the direct addresses that it
+   * had.
+   */
+  public static List<Address> listAddressesToPublish(
+      Machine machine, Gate gate, List<Address> published) {
+    List<Address> addresses = listAddresses(machine, gate);
+    if (addresses.stream().noneMatch(OwnAddresses::isLoopback)
+        || addresses.stream().anyMatch(OwnAddresses::isInterfaceAddress)) {
+      return addresses;
+    }
+    return Stream.concat(
+            addresses.stream(), published.stream().filter(OwnAddresses::isInterfaceAddress))
+        .limit(MAX_ADDRESSES)
+        .collect(Collectors.toList());
+  }
+
+  private static boolean isLoopback(Address address) {
+    return !address.isRelayed() && LOOPBACK_HOSTS.contains(address.getServerUri().getHost());
+  }
+
+  private static boolean isInterfaceAddress(Address address) {
+    return !address.isRelayed() && !isLoopback(address);
   }
 }

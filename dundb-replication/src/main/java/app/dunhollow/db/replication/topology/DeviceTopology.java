@@ -143,7 +143,7 @@ public final class DeviceTopology {
     candidates.forEach(candidate -> candidateIds.add(candidate.id()));
     bridgeDeadlines.keySet().removeIf(session -> session.getChannel().isClosed());
     for (Session session : sessions) {
-      if (session.getChannel().isStalled()) {
+      if (session.getChannel().isStalled() || session.getChannel().isPeerBlocked()) {
         continue; // It keeps its route, in case it recovers.
       }
       if (session == upstream

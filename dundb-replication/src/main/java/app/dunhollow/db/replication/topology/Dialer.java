@@ -72,7 +72,7 @@ public final class Dialer {
       if (!connected.contains(peer.id())
           && !dials.getPeers().contains(peer.id())
           && backoff.isDialDue(peer.id())
-          && !isAwaitingConfirmation(peer.id())) {
+          && !hasPendingSession(peer.id())) {
         backoff.postponeDial(peer.id(), MIN_DIAL_INTERVAL_MILLIS);
         dials.add(
             new OutgoingHandshake(
@@ -92,9 +92,15 @@ public final class Dialer {
     dials.updatePeerCount(connected);
   }
 
-  /** A donor would otherwise dial each joiner, whose session is about to become usable. */
-  private boolean isAwaitingConfirmation(MachineId peer) {
+  /**
+   * Returns whether a session with {@code peer} becomes usable no later than a new one would, like
+   * that of a donor with its joiner.
+   */
+  private boolean hasPendingSession(MachineId peer) {
     return sessions.stream()
-        .anyMatch(session -> session.getPeer().equals(peer) && session.isAwaitingConfirmation());
+        .anyMatch(
+            session ->
+                session.getPeer().equals(peer)
+                    && (session.getChannel().isPeerBlocked() || session.isAwaitingConfirmation()));
   }
 }

@@ -44,6 +44,7 @@ public final class ReliefPeriod {
 
   private boolean leadsToFounder(Session session) {
     return !session.getChannel().isClosed()
+        && !session.getChannel().isPeerBlocked()
         && session.isTrusted()
         && state.getMembership().getHosts().isEmpty()
         && session

@@ -10,6 +10,7 @@ import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.core.net.RelayDirectory;
 import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.core.runtime.Scheduler;
 import app.dunhollow.db.replication.channel.OpeningMessage;
 import app.dunhollow.db.replication.engine.ReplicaRouter;
 import app.dunhollow.db.replication.log.Entry;
@@ -59,6 +60,11 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
   @Override
   public long estimateUplinkBytesPerSecond() {
     return network.estimateUplinkBytesPerSecond();
+  }
+
+  @Override
+  public Scheduler getScheduler() {
+    return network.getScheduler();
   }
 
   @Override

@@ -11,6 +11,10 @@ final class Attempt {
   final PacketChannel channel;
   final long startMicros;
   long refusedMicros = Long.MIN_VALUE;
+
+  /** When this channel has been refused for so long that a new one replaces it. */
+  long replacementMicros = Long.MAX_VALUE;
+
   long probedMicros;
 
   /** How long TCP took to connect; -1 until then, for UDP and through a proxy. */

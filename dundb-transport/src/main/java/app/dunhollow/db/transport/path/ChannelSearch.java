@@ -19,8 +19,14 @@ import org.jspecify.annotations.Nullable;
  * is called with it held.
  */
 public final class ChannelSearch implements PacketListener {
-  /** A channel that has carried a refusal within this time needs no replacement. */
+  /** A channel that has carried a refusal within this time is known to work. */
   private static final long REFUSAL_LIFETIME_MICROS = 4_500_000;
+
+  /** A channel is replaced after this time of refusals, because its name may have moved. */
+  private static final long MAX_REFUSED_MICROS = 5_000_000;
+
+  /** The same at a relay, whose refusal usually means only that the peer is offline. */
+  private static final long MAX_RELAY_REFUSED_MICROS = 30_000_000;
 
   /** TLS 1.2 takes two round trips after TCP has connected, and the handshake one. */
   private static final int ANSWER_ROUND_TRIPS = 3;
@@ -252,9 +258,17 @@ public final class ChannelSearch implements PacketListener {
       String refusal = Requests.parseRefusal(packet);
       if (refusal == null) {
         attempt.answered = true;
+        attempt.replacementMicros = Long.MAX_VALUE;
         owner.onPacket(channel, packet);
       } else {
         attempt.refusedMicros = getNowMicros();
+        attempt.replacementMicros =
+            Math.min(
+                attempt.replacementMicros,
+                attempt.refusedMicros
+                    + (attempt.address.isRelayed() && !owner.isRegistration()
+                        ? MAX_RELAY_REFUSED_MICROS
+                        : MAX_REFUSED_MICROS));
         policy.recordPacket(attempt.refusedMicros);
         owner.onRefusal(attempt.address, refusal + ": address=" + attempt.address);
       }
@@ -333,7 +347,9 @@ public final class ChannelSearch implements PacketListener {
   private void probeAddress(Address address, boolean full) {
     Attempt refused =
         pool.findLatest(
-            address, attempt -> attempt.refusedMicros > roundMicros - REFUSAL_LIFETIME_MICROS);
+            address,
+            attempt ->
+                attempt.refusedMicros > roundMicros - REFUSAL_LIFETIME_MICROS && !isStale(attempt));
     if (refused != null) {
       owner.sendProbe(refused.channel);
       return;
@@ -355,15 +371,18 @@ public final class ChannelSearch implements PacketListener {
             && (datagram == null || !datagram.answered))) {
       return;
     }
-    if (datagram == null
-        || (full && !datagram.answered)
-        || policy.precedesNetworkChange(datagram.startMicros)) {
+    if (datagram == null || (full && !datagram.answered) || isStale(datagram)) {
       // A new socket resolves the name again, and moves on to its next IP address.
       openChannel(address, Protocol.DATAGRAM);
     } else if (datagram.open) {
       datagram.probedMicros = roundMicros;
       owner.sendProbe(datagram.channel);
     }
+  }
+
+  private boolean isStale(Attempt attempt) {
+    return attempt.replacementMicros <= roundMicros
+        || policy.precedesNetworkChange(attempt.startMicros);
   }
 
   private void raceStreams() {

@@ -11,6 +11,7 @@ import app.dunhollow.db.core.net.RelayDirectory;
 import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.core.runtime.Scheduler;
 import app.dunhollow.db.core.runtime.SerialExecutor;
 import app.dunhollow.db.transport.noise.Handshaker;
 import app.dunhollow.db.transport.packet.PacketChannel;
@@ -114,6 +115,11 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
   @Override
   public long estimateUplinkBytesPerSecond() {
     return (long) context.bottlenecks().getUplinkBytesPerSecond();
+  }
+
+  @Override
+  public Scheduler getScheduler() {
+    return context.getEnvironment().scheduler();
   }
 
   @Override

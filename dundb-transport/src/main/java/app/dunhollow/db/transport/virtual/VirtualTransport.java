@@ -38,7 +38,7 @@ public final class VirtualTransport implements PacketNetwork {
 
   private final VirtualNetwork network;
   private final MachineId id;
-  private final List<Address> addresses;
+  private List<Address> addresses;
   private final List<Address> registrations = new ArrayList<>();
   private final Set<VirtualChannel> channels = new LinkedHashSet<>();
   private final VirtualDirectory directory = new VirtualDirectory(this);
@@ -121,6 +121,11 @@ public final class VirtualTransport implements PacketNetwork {
     registrations.add(LOCAL_ADDRESS);
     return new LocalPort(
         List.of(LOCAL_ADDRESS), Cancellable.forAction(() -> registrations.remove(LOCAL_ADDRESS)));
+  }
+
+  /** Moves this machine. Channels to an address that it loses stop working. */
+  public void setAddresses(List<Address> newAddresses) {
+    addresses = List.copyOf(newAddresses);
   }
 
   public boolean hasLocalPort() {

@@ -14,6 +14,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** Lets a test see, drop, alter and inject the packets that one machine receives. */
 final class InterceptedNetwork implements PacketNetwork {
@@ -25,6 +26,9 @@ final class InterceptedNetwork implements PacketNetwork {
 
   /** Runs the events that report a dialed channel as open. */
   Executor openingExecutor = Runnable::run;
+
+  /** Maps a dialed peer to the machine that a new channel reaches, as a name lookup does. */
+  UnaryOperator<MachineId> resolver = UnaryOperator.identity();
 
   boolean usesProxy;
   PacketListener acceptor;
@@ -52,7 +56,9 @@ final class InterceptedNetwork implements PacketNetwork {
       @Override
       public PacketChannel openChannel(
           Address address, Protocol protocol, PacketListener listener) {
-        return dialer.openChannel(address, protocol, wrapListener(listener));
+        return network
+            .getDialer(resolver.apply(peer))
+            .openChannel(address, protocol, wrapListener(listener));
       }
     };
   }
