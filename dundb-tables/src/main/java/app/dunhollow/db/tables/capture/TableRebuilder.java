@@ -99,9 +99,10 @@ final class TableRebuilder {
     for (Column column : listDroppedColumns()) {
       if (source.getValueColumns().contains(column)
           && copy.inputIds().contains(source.getStoredId(column))) {
-        throw createRefusal(
-            column,
-            "computes another column from it and drops it, which would lose its concurrent writes; copy it too, and convert it in a generated column or a view");
+        throw new UnsupportedSchemaException(
+            String.format(
+                "The rebuild of %s computes a column from %s and drops that, which would lose its concurrent writes; copy it too, and convert it in a generated column or a view",
+                source.getName(), column.name()));
       }
       storedIds.add(source.getStoredId(column));
     }
@@ -117,11 +118,8 @@ final class TableRebuilder {
    */
   private Column inheritProperties(Column column) {
     Column former = findSourceColumn(column);
-    boolean continuesCounter = former != null && former.isCounter();
-    if (continuesCounter && column.affinity() != Affinity.INTEGER) {
-      throw createRefusal(
-          column, "gives a counter the type " + column.type() + ", expected INTEGER COUNTER");
-    }
+    boolean continuesCounter =
+        former != null && former.isCounter() && column.affinity() == Affinity.INTEGER;
     Column typed = continuesCounter && !column.isCounter() ? column.toCounter() : column;
     String literal = findImpliedDefault(column);
     // Otherwise a row whose author did not know the column would show NULL.
@@ -136,11 +134,6 @@ final class TableRebuilder {
     List<Column> columns = new ArrayList<>(source.getDefinition().columns());
     target.getDefinition().columns().forEach(column -> columns.remove(findSourceColumn(column)));
     return columns;
-  }
-
-  private UnsupportedSchemaException createRefusal(Column column, String reason) {
-    return new UnsupportedSchemaException(
-        "Column " + column.name() + ": The rebuild of " + source.getName() + " " + reason);
   }
 
   /** Returns the constant that the copy would give a row without a value, or an empty text. */
