@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -42,6 +43,7 @@ class StoredDataTest {
 
   @TempDir private Path root;
   private StoredCluster cluster;
+  private boolean hasMigratedRows;
 
   static List<Path> listArchives() throws IOException {
     try (Stream<Path> archives = Files.list(StoredCluster.ARCHIVE_DIRECTORY)) {
@@ -156,13 +158,18 @@ class StoredDataTest {
     return waitUntilWritable(cluster.openDevice("new-device").joinGroup(invitation));
   }
 
-  private static void assertStoredRows(Group group) {
+  private void assertStoredRows(Group group) {
     // Neither call may restore the dropped table or the deleted default row.
     assertThat(group.ensureSchema(StoredRows.SCHEMA).getId()).isNull();
     assertThat(group.seed(StoredRows.DEFAULT_LISTS).getId()).isNull();
 
     assertThat(group.getName()).isEqualTo("Home");
-    assertThat(group.getTableNames()).containsExactly("chores", "lists", "samples");
+    List<String> expectedTables = new ArrayList<>(List.of("chores", "lists", "samples"));
+    if (hasMigratedRows) {
+      expectedTables.addAll(MigratedRows.TABLE_NAMES);
+      MigratedRows.assertRows(group);
+    }
+    assertThat(group.getTableNames()).containsExactlyInAnyOrderElementsOf(expectedTables);
     assertThat(queryColumn(group, "SELECT title FROM lists")).containsExactly("Kept");
     assertThat(
             queryColumn(
@@ -176,6 +183,7 @@ class StoredDataTest {
 
   private void extractArchive(Path archive) throws IOException {
     cluster = new StoredCluster(root);
+    hasMigratedRows = !archive.endsWith("0.1.0.zip");
     try (ZipInputStream input = new ZipInputStream(Files.newInputStream(archive))) {
       for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
         Path file = root.resolve(entry.getName());

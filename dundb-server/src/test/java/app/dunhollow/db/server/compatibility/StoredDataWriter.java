@@ -115,6 +115,7 @@ class StoredDataWriter {
     founder.execute("INSERT INTO chores VALUES ('a', 'Initial', 1)");
     founder.execute("INSERT INTO drafts VALUES ('dropped')");
     founder.execute("DROP TABLE drafts");
+    MigratedRows.createTables(founder);
     List<Object> samples = StoredRows.generateSamples();
     founder.runTransaction(
         transaction -> {
@@ -134,6 +135,7 @@ class StoredDataWriter {
   /** The restart also moves the host's records from its write-ahead log to table and blob files. */
   private void createConflict(Group founder, Group member) throws InterruptedException {
     cluster.stopHost();
+    MigratedRows.migrateConcurrently(founder, member);
     member.execute("UPDATE chores SET title = 'Loser'");
     long loserMillis = System.currentTimeMillis();
     waitUntil(() -> System.currentTimeMillis() > loserMillis);

@@ -1,5 +1,6 @@
 package app.dunhollow.db.server.relay;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.net.Address;
@@ -60,7 +61,7 @@ public final class TestProxy implements AutoCloseable {
   /** An HTTP header that does not reach the other end under its name. */
   volatile String renamedHeader;
 
-  private volatile long downstreamLimitBytes = Long.MAX_VALUE;
+  private volatile AtomicLong downstreamBudget = new AtomicLong(Long.MAX_VALUE);
 
   public TestProxy(ServerSocketFactory factory, Negotiation negotiation) throws IOException {
     this.negotiation = negotiation;
@@ -100,9 +101,9 @@ public final class TestProxy implements AutoCloseable {
     return server.getLocalPort();
   }
 
-  /** Makes each tunnel discard what follows its first {@code byteCount} downstream bytes. */
+  /** Makes later tunnels discard all but {@code byteCount} downstream bytes in total. */
   public void limitDownstreamBytes(long byteCount) {
-    downstreamLimitBytes = byteCount;
+    downstreamBudget = new AtomicLong(byteCount);
   }
 
   public String getHttpUri() {
@@ -158,7 +159,7 @@ public final class TestProxy implements AutoCloseable {
       throws IOException, InterruptedException {
     try (sink) {
       sink.setTcpNoDelay(true);
-      long remainingBytes = upstream ? Long.MAX_VALUE : downstreamLimitBytes;
+      AtomicLong budget = upstream ? new AtomicLong(Long.MAX_VALUE) : downstreamBudget;
       byte[] buffer = new byte[64 * 1024];
       for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
         if (upstream && tunnel.getFlightCount() >= maxFlightCount) {
@@ -177,8 +178,8 @@ public final class TestProxy implements AutoCloseable {
           tunnel.downstreamPermit.release();
         }
         if (!tunnel.discarding) {
-          sink.getOutputStream().write(buffer, 0, (int) Math.min(length, remainingBytes));
-          remainingBytes = Math.max(0, remainingBytes - length);
+          long remainingBytes = Math.max(0, budget.getAndAdd(-length));
+sink.getOutputStream().write(buffer, 0, (int) Math.min(length, remainingBytes));
         }
       }
       if (tunnel.discarding) {
