@@ -1,6 +1,5 @@
 package app.dunhollow.db.server.relay;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.net.Address;
@@ -19,6 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ServerSocketFactory;
 import org.slf4j.LoggerFactory;
 
@@ -179,7 +179,7 @@ public final class TestProxy implements AutoCloseable {
         }
         if (!tunnel.discarding) {
           long remainingBytes = Math.max(0, budget.getAndAdd(-length));
-sink.getOutputStream().write(buffer, 0, (int) Math.min(length, remainingBytes));
+          sink.getOutputStream().write(buffer, 0, (int) Math.min(length, remainingBytes));
         }
       }
       if (tunnel.discarding) {

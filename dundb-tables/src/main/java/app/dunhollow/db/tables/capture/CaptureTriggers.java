@@ -7,6 +7,7 @@ import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.schema.Definition;
+import app.dunhollow.db.tables.schema.ExcludedIntegers;
 import app.dunhollow.db.tables.schema.Relation;
 import app.dunhollow.db.tables.schema.UniqueKey;
 import app.dunhollow.db.tables.sql.Names;
@@ -188,7 +189,8 @@ final class CaptureTriggers {
         "BEFORE INSERT",
         MODE,
         installAppTriggers(table, true, ParsedStatement.Kind.INSERT)
-            + uniqueChecks.toBeforeSql(true));
+            + uniqueChecks.toBeforeSql(true)
+            + ExcludedIntegers.toTriggerSql(table));
     createBeforeUpdateTrigger(
         table,
         installAppTriggers(table, true, ParsedStatement.Kind.UPDATE)

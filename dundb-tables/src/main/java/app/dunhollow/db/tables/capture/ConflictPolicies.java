@@ -1,11 +1,16 @@
 package app.dunhollow.db.tables.capture;
 
+import app.dunhollow.db.tables.schema.ExcludedIntegers;
+import app.dunhollow.db.tables.schema.InsertRewriter;
 import app.dunhollow.db.tables.sql.InsertClauses;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import java.sql.SQLException;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.Function;
+import org.sqlite.core.Codes;
 
 /** The SQL functions through which triggers ask how the running write handles conflicts. */
 final class ConflictPolicies {
@@ -15,7 +20,10 @@ final class ConflictPolicies {
    */
   static final String POLICY_FUNCTION = Names.INTERNAL_PREFIX + "policy";
 
-  /** Returns the signature of the upsert's conflict target, or empty text. */
+  /**
+   * Takes a signature, which is empty for no target, and returns whether the upsert has that
+   * target.
+   */
   static final String TARGET_FUNCTION = Names.INTERNAL_PREFIX + "target";
 
   private final TriggerStack stack;
@@ -41,7 +49,37 @@ final class ConflictPolicies {
           @Override
           protected void xFunc() throws SQLException {
             InsertClauses.Upsert upsert = findUpsert();
-            result(upsert == null ? "" : upsert.targetSignature());
+            result(upsert != null && upsert.namesKey(value_text(0)) ? 1 : 0);
+          }
+        });
+    connection.createFunction(
+        InsertRewriter.MATCHED_FUNCTION,
+        new Function() {
+          @Override
+          protected void xFunc() throws SQLException {
+            Set<Long> rowNumbers = stack.getFrame().matchedRowNumbers();
+            if (value_int(1) != 0) {
+              rowNumbers.add(value_long(0));
+            }
+            result(rowNumbers.contains(value_long(0)) ? 1 : 0);
+          }
+        });
+    connection.createFunction(
+        ExcludedIntegers.FUNCTION,
+        new Function() {
+          @Override
+          protected void xFunc() throws SQLException {
+            Map<String, Long> integers = stack.getFrame().excludedIntegers();
+            if (args() == 1) {
+              Long integer = integers.get(value_text(0));
+              if (integer != null) {
+                result(integer.longValue());
+              }
+            } else if (value_type(1) == Codes.SQLITE_INTEGER) {
+              integers.put(value_text(0), value_long(1));
+            } else {
+              integers.remove(value_text(0));
+            }
           }
         });
   }

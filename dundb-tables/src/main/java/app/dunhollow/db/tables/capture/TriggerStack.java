@@ -9,7 +9,11 @@ import app.dunhollow.db.tables.storage.SqlConnection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.sqlite.Function;
 
@@ -30,7 +34,15 @@ final class TriggerStack {
   /** Sets whether RAISE(IGNORE) has ended a trigger, and returns the previous setting. */
   static final String IGNORED_FUNCTION = Names.INTERNAL_PREFIX + "ignored";
 
-  private final List<ParsedStatement> statements = new ArrayList<>();
+  /** A running write, with the state of its upsert. */
+  record Frame(
+      ParsedStatement statement, Set<Long> matchedRowNumbers, Map<String, Long> excludedIntegers) {
+    Frame(ParsedStatement statement) {
+      this(statement, new HashSet<>(), new HashMap<>());
+    }
+  }
+
+  private final List<Frame> frames = new ArrayList<>();
 
   /** The trigger of each statement but the first. */
   private final List<AppTrigger> triggers = new ArrayList<>();
@@ -58,7 +70,7 @@ final class TriggerStack {
             } else {
               AppTrigger trigger = getTrigger.apply(value_int(0));
               triggers.add(trigger);
-              statements.add(trigger.getWrites().get(value_int(1)));
+              frames.add(new Frame(trigger.getWrites().get(value_int(1))));
             }
           }
         });
@@ -74,12 +86,12 @@ final class TriggerStack {
   }
 
   void startStatement(ParsedStatement statement, boolean firesTriggers) {
-    statements.add(statement);
+    frames.add(new Frame(statement));
     enabled = firesTriggers;
   }
 
   void finishStatement() {
-    statements.clear();
+    frames.clear();
     triggers.clear();
     enabled = false;
   }
@@ -88,13 +100,17 @@ final class TriggerStack {
   void truncateTo(int triggerCount) {
     while (triggers.size() > triggerCount) {
       triggers.remove(triggers.size() - 1);
-      statements.remove(statements.size() - 1);
+      frames.remove(frames.size() - 1);
     }
     ignored = 0;
   }
 
   ParsedStatement getCurrent() {
-    return statements.get(statements.size() - 1);
+    return getFrame().statement();
+  }
+
+  Frame getFrame() {
+    return frames.get(frames.size() - 1);
   }
 
   /** As in SQLite, a statement's OR clause overrides those in its triggers, up to a DELETE. */
@@ -104,7 +120,8 @@ final class TriggerStack {
       return "ignore";
     }
     String policy = "";
-    for (ParsedStatement statement : statements) {
+    for (Frame frame : frames) {
+      ParsedStatement statement = frame.statement();
       if (policy.isEmpty() || statement.kind() == ParsedStatement.Kind.DELETE) {
         policy = statement.conflictPolicy();
       }

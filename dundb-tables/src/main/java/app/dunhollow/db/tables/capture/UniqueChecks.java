@@ -2,6 +2,7 @@ package app.dunhollow.db.tables.capture;
 
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
+import app.dunhollow.db.tables.schema.InsertRewriter;
 import app.dunhollow.db.tables.schema.UniqueKey;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.storage.TableStore;
@@ -25,7 +26,7 @@ final class UniqueChecks {
 
   /** Returns the statements that skip a conflicting row under the policy IGNORE. */
   String toBeforeSql(boolean isInsert) {
-    StringBuilder sql = new StringBuilder();
+    StringBuilder sql = new StringBuilder(isInsert && !keys.isEmpty() ? toMatchCheckSql() : "");
     for (UniqueKey key : keys) {
       String matches = key.terms().toMatchSql(table.getName(), toRowSource("NEW", key));
       if (isInsert) {
@@ -76,7 +77,7 @@ final class UniqueChecks {
   private String toPrimaryKeyCheckSql(UniqueKey key, String matches) {
     List<String> keyIds = table.getDefinition().keyIds();
     return String.format(
-        "SELECT RAISE(ABORT, %s)%s AND %s() = %s AND NOT EXISTS (SELECT 1%s);",
+        "SELECT RAISE(ABORT, %s)%s AND %s(%s) AND NOT EXISTS (SELECT 1%s);",
         Names.quoteText(
             "UNIQUE constraint failed: "
                 + Names.joinSql(keyIds, ", ", id -> table.getName() + "." + id)),
@@ -84,6 +85,32 @@ final class UniqueChecks {
         ConflictPolicies.TARGET_FUNCTION,
         Names.quoteText(key.terms().signature()),
         matches);
+  }
+
+  /**
+   * An upsert looks up all of its rows before its first write, which can end a later row's
+   * conflict.
+   */
+  private String toMatchCheckSql() {
+    return String.format(
+        "SELECT RAISE(ABORT, %s)%s AND %s(%s, 0)%s;",
+        Names.quoteText(
+            "UNIQUE constraint failed: the upsert changes a row of "
+                + table.getName()
+                + " with which another of its rows conflicts; use one statement per row"),
+        toSameKeySql(),
+        InsertRewriter.MATCHED_FUNCTION,
+        rowNumber,
+        Names.joinSql(
+            keys,
+            "",
+            key ->
+                String.format(
+                    " AND NOT EXISTS (SELECT 1%1$s AND %2$s = _dundb_row.%2$s AND (%3$s('') OR %3$s(%4$s)))",
+                    key.terms().toMatchSql(table.getName(), toRowSource("NEW", key)),
+                    rowNumber,
+                    ConflictPolicies.TARGET_FUNCTION,
+                    Names.quoteText(key.terms().signature()))));
   }
 
   private String toSameKeySql() {
@@ -123,18 +150,16 @@ final class UniqueChecks {
 
   /** Returns a subquery with at least the columns of {@code row} that {@code key} reads. */
   private String toRowSource(String row, UniqueKey key) {
-    String body = Names.normalize(key.index().body());
+
     List<Column> columns = new ArrayList<>(table.getDefinition().columns());
     // In a BEFORE trigger, SQLite computes a generated column only from the inputs that it names.
     columns.removeIf(
         column ->
-            !body.contains(column.id().replace("`", "``"))
+            !key.terms().mayReadColumn(column.id())
                 && (column.isGenerated() || table.getGeneratedColumns().isEmpty()));
     return "(SELECT NULL"
         + Names.joinSql(
-            columns,
-            "",
-            column -> String.format(", %1$s.%2$s AS %2$s", row, Names.quote(column.id())))
+            columns, "", column -> ", " + column.toResultSql(row + "." + Names.quote(column.id())))
         + ")";
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,6 +130,25 @@ public final class Increments {
         .forEach((key, totals) -> merged.merge(key, totals, Totals::mergeWith));
     merged.headMap(anchor).clear();
     return merged.isEmpty() ? null : new Increments(merged).toCell();
+  }
+
+  /**
+   * Writes each total of {@code state} to {@code writer}, and then passes its anchor to {@code
+   * listener}.
+   */
+  public static void writeEachTotal(
+      RowState state, BinaryWriter writer, Consumer<Version> listener) {
+    parseCell(state.cells().get(COLUMN_ID))
+        .byAnchor
+        .forEach(
+            (anchor, totals) ->
+                totals
+                    .bySlot()
+                    .forEach(
+                        (slot, total) -> {
+                          writeTotal(writer, slot, total);
+                          listener.accept(anchor);
+                        }));
   }
 
   private static long getSum(RowState state, String columnId) {

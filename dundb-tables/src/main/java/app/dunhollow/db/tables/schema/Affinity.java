@@ -59,6 +59,21 @@ public enum Affinity {
     };
   }
 
+  /** Returns what a column of this affinity stores for {@code valueSql}, which has no affinity. */
+  String toConversionSql(String valueSql) {
+    // The comparison with a CAST converts its other operand as a column does.
+    String format =
+        switch (this) {
+          case BLOB -> "%1$s";
+          case TEXT -> "iif(%1$s = CAST(%1$s AS TEXT), CAST(%1$s AS TEXT), %1$s)";
+          case REAL -> "iif(%1$s = CAST(%1$s AS NUMERIC), CAST(%1$s AS REAL), %1$s)";
+          case INTEGER, NUMERIC ->
+              "CASE WHEN %1$s = CAST(%1$s + 0 AS INTEGER) THEN CAST(%1$s + 0 AS INTEGER)"
+                  + " WHEN %1$s = CAST(%1$s AS REAL) THEN CAST(%1$s AS REAL) ELSE %1$s END";
+        };
+    return String.format(format, valueSql);
+  }
+
   private static boolean canBeNumber(String text) {
     for (int index = 0; index < text.length(); index++) {
       char character = text.charAt(index);

@@ -88,6 +88,16 @@ public record Column(
     return constantDefault ? defaultSql : SearchPatterns.addSizeChecks(defaultSql);
   }
 
+  /**
+   * Returns a result of a SELECT with the stored {@code valueSql} that compares like this column.
+   */
+  public String toResultSql(String valueSql) {
+    // A scalar subquery has the value of its first row, and the affinity of its last SELECT.
+    return String.format(
+        "(SELECT %s UNION ALL SELECT CAST(NULL AS %s))%s AS %s",
+        valueSql, affinity, collation.isEmpty() ? "" : " COLLATE " + collation, Names.quote(id));
+  }
+
   private String toUnconstrainedSql(String defaultText) {
     return Names.quote(name)
         + (type.isEmpty() ? "" : " " + type)

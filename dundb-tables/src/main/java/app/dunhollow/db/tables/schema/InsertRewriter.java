@@ -8,9 +8,7 @@ import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.sql.TokenStream;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 
 /**
@@ -20,6 +18,12 @@ import java.util.function.Predicate;
  * key.
  */
 public final class InsertRewriter {
+  /**
+   * Takes a row number and whether to mark it. Returns whether a unique key has selected that row
+   * for the running upsert.
+   */
+  public static final String MATCHED_FUNCTION = Names.INTERNAL_PREFIX + "matched";
+
   private final ParsedStatement statement;
   private final InsertClauses clauses;
   private final CatalogTable table;
@@ -80,12 +84,13 @@ public final class InsertRewriter {
         refuseExcludedKey(tail);
         List<String> keyIds = table.getDefinition().keyIds();
         if (upsert.targetSignature().isEmpty() && columnIds.containsAll(keyIds)) {
-          lookups.add(IndexTerms.parse("(" + Names.quoteAll(keyIds) + ")"));
+          lookups.add(getKeyTerms());
         }
         lookups.addAll(targets);
       }
     }
-    if (statement.source() == null && lookups.isEmpty() && !table.hasAssignedKey()) {
+    tail = ExcludedIntegers.rewriteReferences(tail, table);
+    if (statement.source() == null && lookups.isEmpty() && !assignsKey()) {
       return sql.substring(0, clauses.sourceEnd()) + tail;
     }
     String source =
@@ -132,12 +137,12 @@ public final class InsertRewriter {
   }
 
   private void supplyKey(List<IndexTerms> lookups) {
-    String row = lookups.isEmpty() ? "" : toRowSource();
+    String row = lookups.isEmpty() ? "" : toRowSource(lookups);
     String order = " ORDER BY " + Names.quoteAll(table.getDefinition().keyIds());
     for (Column key : table.getKeyColumns()) {
       if (!columnIds.contains(key.id())) {
         columnIds.add(key.id());
-        values.add(key.toDefaultSql());
+        values.add(assignsKey() ? "NULL" : key.toDefaultSql());
       }
       int index = columnIds.indexOf(key.id());
       if (index != columnIds.lastIndexOf(key.id())) {
@@ -147,13 +152,17 @@ public final class InsertRewriter {
       for (IndexTerms terms : lookups) {
         candidates.add(
             "(SELECT "
-                + Names.quote(key.id())
+                + (terms.equals(getKeyTerms())
+                    ? Names.quote(key.id())
+                    : String.format(
+                        "iif(%s(%s, 1), %s, NULL)",
+                        MATCHED_FUNCTION, table.getRowNumberColumn(), Names.quote(key.id())))
                 + terms.toMatchSql(table.getName(), row)
                 + order
                 + ")");
       }
       candidates.add(values.get(index));
-      if (table.hasAssignedKey()) {
+      if (assignsKey()) {
         candidates.add(Names.NEXT_KEY_FUNCTION + "()");
       }
       if (candidates.size() > 1) {
@@ -162,23 +171,40 @@ public final class InsertRewriter {
     }
   }
 
-  /** Returns a subquery with the row that the statement would insert. */
-  private String toRowSource() {
-    Map<String, String> valuesById = new LinkedHashMap<>();
-    for (int index = 0; index < values.size(); index++) {
-      valuesById.putIfAbsent(columnIds.get(index), "+" + values.get(index));
-    }
-    table
-        .getDefinition()
-        .listOrdinaryColumns()
-        .forEach(column -> valuesById.putIfAbsent(column.id(), column.toDefaultSql()));
+  private IndexTerms getKeyTerms() {
+    return IndexTerms.parse("(" + Names.quoteAll(table.getDefinition().keyIds()) + ")");
+  }
+
+  /** As in SQLite, the constant default of an INTEGER PRIMARY KEY has no effect. */
+  private boolean assignsKey() {
+    Column key = table.getKeyColumns().get(0);
+    return table.hasAssignedKey()
+        || (!table.hasLocalRowid()
+            && Names.normalize(key.type()).equals("integer")
+            && key.constantDefault());
+  }
+
+  /**
+   * Returns a subquery with the row that the statement would insert, as far as {@code lookups} read
+   * it.
+   */
+  private String toRowSource(List<IndexTerms> lookups) {
+    List<Column> columns = table.getDefinition().listOrdinaryColumns();
+    columns.removeIf(
+        column ->
+            table.getGeneratedColumns().isEmpty()
+                && lookups.stream().noneMatch(terms -> terms.mayReadColumn(column.id())));
     return String.format(
-        "(SELECT *%s FROM (SELECT %s))",
+        "(SELECT *%s FROM (SELECT NULL%s))",
         Names.joinSql(table.getGeneratedColumns(), "", column -> ", " + column.toResultSql()),
-        Names.joinSql(
-            valuesById.entrySet(),
-            ", ",
-            value -> value.getValue() + " AS " + Names.quote(value.getKey())));
+        Names.joinSql(columns, "", column -> ", " + column.toResultSql(toStoredValueSql(column))));
+  }
+
+  private String toStoredValueSql(Column column) {
+    int index = columnIds.indexOf(column.id());
+    return column
+        .affinity()
+        .toConversionSql("+(" + (index < 0 ? column.toDefaultSql() : values.get(index)) + ")");
   }
 
   /** The key of {@code excluded} would be that of the matching row. */

@@ -3,6 +3,7 @@ package app.dunhollow.db.tables.schema;
 import app.dunhollow.db.tables.sql.IndexTerms;
 import app.dunhollow.db.tables.sql.Names;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 
@@ -29,7 +30,25 @@ public record UniqueKey(
         }
       }
     }
+    List<String> signatures = new ArrayList<>();
+    keys.forEach(key -> signatures.add(key.terms.signature()));
+    keys.replaceAll(
+        key ->
+            Collections.frequency(signatures, key.terms.signature()) > 1
+                ? key.withConditionInSignature()
+                : key);
     return keys;
+  }
+
+  /** A conflict target selects among keys with equal terms by repeating the condition. */
+  private UniqueKey withConditionInSignature() {
+    return terms.condition().equals("1")
+        ? this
+        : new UniqueKey(
+            table,
+            index,
+            new IndexTerms(terms.expressions(), terms.getConditionSignature(), terms.condition()),
+            conflictPolicy);
   }
 
   /**

@@ -8,6 +8,7 @@ import app.dunhollow.db.tables.merge.PayloadDecoder;
 import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.row.Cell;
+import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
@@ -29,7 +30,8 @@ import java.util.stream.LongStream;
 
 /**
  * Compares tables with a snapshot and commits. A change is identified by its table, key and
- * version, and takes 8 bytes of memory.
+ * version, and takes 8 bytes of memory. Increments share one version, so each session's total also
+ * counts as a change.
  */
 final class KnownChanges {
   private final MessageDigest sha256 = Hashes.createDigest();
@@ -104,6 +106,7 @@ final class KnownChanges {
         .map(Cell::version)
         .distinct()
         .forEach(version -> addChange(tableId, key, version));
+    Increments.writeEachTotal(state, buffer, anchor -> addChange(tableId, key, anchor));
   }
 
   private void addChange(ByteString tableId, ByteString key, Version version) {

@@ -13,6 +13,8 @@ import java.util.TreeSet;
  * @param condition the WHERE expression, or 1
  */
 public record IndexTerms(List<String> expressions, String signature, String condition) {
+  private static final String QUOTE_PATTERN = "[`\"]";
+
   /** Parses the text that follows the table's name in CREATE INDEX. */
   public static IndexTerms parse(String body) {
     TokenStream tokens = new TokenStream(body);
@@ -49,6 +51,31 @@ public record IndexTerms(List<String> expressions, String signature, String cond
       condition = tokens.getUnqualifiedTextFrom(startIndex);
     }
     return new IndexTerms(expressions, String.join(",", signatures), condition);
+  }
+
+  /**
+   * Returns a signature that also tells apart indexes with equal terms and different conditions.
+   */
+  public String getConditionSignature() {
+    StringBuilder text = new StringBuilder(signature + " WHERE");
+    for (TokenStream tokens = new TokenStream(condition); !tokens.isAtEnd(); ) {
+      Token token = tokens.next();
+      if (!token.matchesAny("(", ")")) {
+        text.append(' ')
+            .append(
+                token.type() == Token.Type.STRING
+                    ? Names.quoteText(token.value())
+                    : Names.quote(Names.normalize(token.value())));
+      }
+    }
+    return text.toString();
+  }
+
+  /** Returns false only if neither a term nor the condition names {@code columnId}. */
+  public boolean mayReadColumn(String columnId) {
+    return Names.normalize(expressions + condition)
+        .replaceAll(QUOTE_PATTERN, "")
+        .contains(columnId.replaceAll(QUOTE_PATTERN, ""));
   }
 
   /**

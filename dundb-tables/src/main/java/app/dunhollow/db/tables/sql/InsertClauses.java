@@ -14,20 +14,30 @@ public record InsertClauses(
    * An ON CONFLICT clause.
    *
    * @param targetSignature the {@link IndexTerms#signature} of its target; empty without one
+   * @param conditionSignature its {@link IndexTerms#getConditionSignature}; empty without a target
    * @param actionStart the offset of DO
    */
-  public record Upsert(String targetSignature, int actionStart, boolean updatesRow) {
+  public record Upsert(
+      String targetSignature, String conditionSignature, int actionStart, boolean updatesRow) {
     static @Nullable Upsert readFrom(TokenStream tokens) {
       if (!tokens.accept("ON", "CONFLICT")) {
         return null;
       }
-      String signature = tokens.peek().matches("(") ? IndexTerms.readFrom(tokens).signature() : "";
-      return new Upsert(signature, tokens.peek().start(), tokens.startsWith("DO", "UPDATE"));
+      IndexTerms target = tokens.peek().matches("(") ? IndexTerms.readFrom(tokens) : null;
+      return new Upsert(
+          target == null ? "" : target.signature(),
+          target == null ? "" : target.getConditionSignature(),
+          tokens.peek().start(),
+          tokens.startsWith("DO", "UPDATE"));
     }
 
     /** Returns whether this clause handles conflicts of the unique key with {@code signature}. */
     public boolean handlesKey(String signature) {
-      return targetSignature.isEmpty() || targetSignature.equals(signature);
+      return targetSignature.isEmpty() || namesKey(signature);
+    }
+
+    public boolean namesKey(String signature) {
+      return targetSignature.equals(signature) || conditionSignature.equals(signature);
     }
   }
 }

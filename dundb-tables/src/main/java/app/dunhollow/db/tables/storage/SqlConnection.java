@@ -12,6 +12,7 @@ import app.dunhollow.db.tables.row.Values;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.Definition;
 import app.dunhollow.db.tables.schema.UniqueKey;
+import app.dunhollow.db.tables.sql.DecimalPlaceholders;
 import app.dunhollow.db.tables.sql.Names;
 import java.nio.file.Path;
 import java.sql.ResultSet;
@@ -25,6 +26,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.sqlite.Collation;
 import org.sqlite.ProgressHandler;
 import org.sqlite.SQLiteCommitListener;
 import org.sqlite.SQLiteConfig;
@@ -461,6 +463,7 @@ public final class SqlConnection implements AutoCloseable {
   }
 
   private void registerCallbacks() throws SQLException {
+    Collation.create(connection, DecimalPlaceholders.COLLATION, new DecimalCollation());
     ProgressHandler.setHandler(
         connection,
         INSTRUCTIONS_PER_TIME_CHECK,

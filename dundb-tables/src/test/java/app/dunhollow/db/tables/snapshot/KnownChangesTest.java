@@ -71,6 +71,21 @@ class KnownChangesTest {
     assertThat(isDerivable(snapshot, stale.commits)).isTrue();
   }
 
+  @Test
+  void incrementBelowALaterOneOfTheSnapshotNeedsItsCommit() {
+    stale.execute("ALTER TABLE notes ADD COLUMN views INTEGER COUNTER DEFAULT 0");
+    builder.receiveFrom(stale);
+    stale.commits.clear();
+    stale.execute("UPDATE notes SET views = views + 10 WHERE id = 'kept'");
+    scheduler.advanceTime(1_000);
+    builder.execute("UPDATE notes SET views = views + 1 WHERE id = 'kept'");
+
+    TestSnapshot snapshot = mergeSnapshot();
+
+    assertThat(isDerivable(snapshot, List.of())).isFalse();
+    assertThat(isDerivable(snapshot, stale.commits)).isTrue();
+  }
+
   private TestSnapshot mergeSnapshot() {
     TestSnapshot snapshot = TestSnapshot.build(builder, SnapshotEncoder.DEFAULT_CHUNK_VALUE_BYTES);
     assertThat(snapshot.installInto(stale)).isTrue();
