@@ -219,6 +219,23 @@ class MemberManagementTest {
   }
 
   @Test
+  void lastHolderCannotForgetAWriteThatAnOfflineMemberLacks() throws Exception {
+    IssuedInvitation invitation = devices.foundGroup().createInvitation();
+    Group author = devices.joinGroup("author", invitation);
+    Group holder = devices.joinGroup("holder", invitation);
+    assertThat(author.awaitCaughtUp(TIMEOUT).caughtUp()).isTrue();
+    devices.getDevice("founder").close();
+    author.execute(INSERT_CHORE, "Cook");
+    assertThat(author.awaitReplicated(TIMEOUT).replicated()).isTrue();
+    author.forget(true);
+    TestDevices.waitUntil(holder, () -> holder.getStatus().connectedPeerCount() == 0);
+
+    assertThatThrownBy(() -> holder.forget(false)).hasMessageContaining("last copy");
+
+    waitForTitles(devices.restartDevice("founder"), "Cook");
+  }
+
+  @Test
   void forgottenGroupCanBeJoinedAgain() throws Exception {
     Group founder = devices.foundGroup();
     IssuedInvitation invitation = founder.createInvitation();

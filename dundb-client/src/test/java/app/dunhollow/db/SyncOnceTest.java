@@ -6,6 +6,8 @@ import static app.dunhollow.db.TestDevices.TIMEOUT;
 import static app.dunhollow.db.TestDevices.queryColumn;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -39,5 +41,33 @@ class SyncOnceTest {
     assertThat(device.syncOnce(TIMEOUT)).isTrue();
     assertThat(queryColumn(member, SELECT_TITLES)).containsExactly("dishes");
     assertThat(member.getStatus().caughtUp()).isTrue();
+  }
+
+  @Test
+  void deviceWithAnUnreadableGroupIsNotSynced() throws IOException {
+    String groupId = devices.foundGroup().getId();
+    devices.getDevice("founder").close();
+    try (var files =
+        Files.newDirectoryStream(devices.getDirectory("founder").resolve("groups"), "*.db")) {
+      Files.writeString(files.iterator().next(), "damaged");
+    }
+
+    Device device = devices.openDevice("founder");
+
+    assertThat(device.getUnreadableGroupIds()).containsExactly(groupId);
+    assertThat(device.syncOnce(TIMEOUT)).isFalse();
+  }
+
+  @Test
+  void commitWithoutChangesWaitsForEarlierWrites() {
+    Group founder = devices.foundGroup();
+    String insert = "INSERT OR IGNORE INTO chores (id, title) VALUES ('1', 'dishes')";
+    founder.execute(insert);
+
+    Commit retry = founder.execute(insert);
+
+    assertThat(retry.whenReplicated()).failsWithin(SHORT_TIMEOUT);
+    devices.joinGroup("member", founder.createInvitation());
+    assertThat(retry.whenReplicated()).succeedsWithin(TIMEOUT);
   }
 }

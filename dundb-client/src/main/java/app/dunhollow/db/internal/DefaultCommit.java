@@ -62,7 +62,10 @@ final class DefaultCommit implements Commit {
     return "Commit[" + getId() + "]";
   }
 
+  /** A transaction without changes has no position, and its result depends on earlier writes. */
   private boolean isReplicated(GroupStatus status) {
-    return status.replicated() || replica.getStatus().replicatedPosition() >= receipt.position();
+    return status.replicated()
+        || (!receipt.hash().isEmpty()
+            && replica.getStatus().replicatedPosition() >= receipt.position());
   }
 }

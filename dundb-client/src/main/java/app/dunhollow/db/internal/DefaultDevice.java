@@ -185,13 +185,14 @@ public final class DefaultDevice implements Device {
             .schedule(
                 Arguments.toMillis(timeout),
                 () -> executors.background().execute(() -> result.complete(false)));
+    boolean allGroupsOpen = registry.getUnreadableGroupIds().isEmpty();
     CompletableFuture<?>[] waits =
         registry.getGroups().stream()
             .map(DefaultGroup::whenSynced)
             .toArray(CompletableFuture<?>[]::new);
     var unusedSync =
         CompletableFuture.allOf(waits)
-            .handle((ignored, failure) -> result.complete(failure == null));
+            .handle((ignored, failure) -> result.complete(failure == null && allGroupsOpen));
     var unusedCleanup =
         result.whenComplete(
             (synced, failure) -> {

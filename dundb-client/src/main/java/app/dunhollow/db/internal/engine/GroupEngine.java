@@ -348,6 +348,10 @@ public final class GroupEngine {
             throw new InvalidRequestException(
                 "The hosts lack changes that this device holds; wait for their replication, or set discardUnreplicated");
           }
+          if (replica.mayHoldLastCopy()) {
+            throw new InvalidRequestException(
+                "This device may hold the last copy of changes or keys that other members lack; sync with another writer, or set discardUnreplicated");
+          }
 
           releaseResources();
         });

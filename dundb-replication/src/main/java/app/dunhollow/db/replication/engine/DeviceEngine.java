@@ -119,6 +119,7 @@ final class DeviceEngine extends SyncEngine {
   @Override
   void handleMembershipChange() {
     if (state.getGate().isSynced()) {
+      progress.reviewConfirmations();
       maintenance.update();
     }
   }

@@ -291,6 +291,13 @@ public final class Replica {
     return loop.getEngine().progress.hasUnvouchedCommit();
   }
 
+  /** Returns whether other members may need a key or a commit that only this device can send. */
+  public boolean mayHoldLastCopy() {
+    SyncEngine engine = loop.getEngine();
+    return engine.progress.isKeyGrantOwed()
+        || engine.progress.mayHoldLastCopy(engine.sessions.findResponsivePeers());
+  }
+
   /** Closes the replica if it has no stream and no pending work. */
   public boolean closeIfIdle() {
     return loop.closeIfIdle();

@@ -89,13 +89,8 @@ final class StatusReporter {
         progress.getSyncTime(),
         exchangeNumber,
         progress.countUnreplicatedCommits(),
-        joiner == null
-            && joinState != JoinState.REJECTED
-            && state.hasFounding()
-            && state.getDetachedItems().countOwnCommits() == 0
-            && progress.getUnreplicatedEnd() == 0
-            && !progress.areHostsAwaitingSnapshot(),
-        progress.getReplicatedPosition(),
+        joiner == null && joinState != JoinState.REJECTED && progress.isReplicated(),
+        progress.isKeyGrantOwed() ? 0 : progress.getReplicatedPosition(),
         readError != null ? readError : findError(joinState, stall));
   }
 

@@ -28,7 +28,9 @@ public final class Confirmations {
   private long sentStoredPosition;
   private long replicatedPosition;
   private long peerStoredPosition;
+  private long repeatablePosition;
   private boolean replyOwed;
+  private boolean caughtUp;
   private boolean sentAwaitsSnapshot;
   private boolean peerAwaitsSnapshot;
 
@@ -57,21 +59,39 @@ public final class Confirmations {
     RefusedInputException.checkInput(
         stored <= logEnd && replicated <= logEnd, "Confirmation is past the end of the log");
     peerStoredPosition = Math.max(peerStoredPosition, stored);
+    repeatablePosition = Math.max(repeatablePosition, stored);
     if (!state.isHost() && state.isTrusted(peer)) {
-      progress.recordConfirmation(peer, stored, replicated);
+      progress.recordConfirmation(peer, stored, replicated, caughtUp);
     }
   }
 
   /** Counts the peer's latest confirmation under its present role. */
   void handleRoleChange() {
-    recordPeerPositions(peerStoredPosition, 0);
+    recordPeerPositions(repeatablePosition, 0);
   }
 
   /** Records the state that the peer reports in {@code batch}, whether or not that is stored. */
   void recordPeerState(Batch batch) {
+    caughtUp = false;
     recordPeerPositions(batch.getStoredPosition(), batch.getReplicatedPosition());
     peerAwaitsSnapshot = batch.getAwaitsSnapshot();
     peerCannotBuild = batch.getCannotBuildSnapshot();
+  }
+
+  /** Records that this machine has processed the peer's log, which ends with {@code batch}. */
+  void recordCaughtUp(Batch batch) {
+    caughtUp = true;
+    recordPeerPositions(batch.getStoredPosition(), batch.getReplicatedPosition());
+  }
+
+  /** Records that the peer lacks the item after {@code position}; see {@link Progress}. */
+  boolean limitConfirmation(long position) {
+    return progress.limitConfirmation(peer, position);
+  }
+
+  /** Keeps {@link #handleRoleChange} from repeating a confirmation past {@code position}. */
+  void limitPeerStoredPosition(long position) {
+    repeatablePosition = Math.min(repeatablePosition, position);
   }
 
   /** Records that the entries of {@code batch} are in the log. */

@@ -130,6 +130,9 @@ public final class LogSender {
         assumeTipsBeforeSnapshots();
         position = peerCoverage.extendPrefix(position, log.getEnd());
       }
+      if (confirmations.limitConfirmation(position)) {
+        renewConfirmationRequests();
+      }
     }
     if (summary.getRestart()) {
       // Each later false assumption would cost another round trip.
@@ -359,6 +362,16 @@ public final class LogSender {
             .distinct()
             .count()
         > 1;
+  }
+
+  /** The summary may be older than a confirmation on another session, or come from a clone. */
+  private void renewConfirmationRequests() {
+    for (Session session : sessions) {
+      session.getSender().confirmationRequestedPosition = 0;
+      if (session.getPeer().equals(channel.getPeer())) {
+        session.getConfirmations().limitPeerStoredPosition(position);
+      }
+    }
   }
 
   private void restart() {

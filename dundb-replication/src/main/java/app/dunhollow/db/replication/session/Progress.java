@@ -1,6 +1,7 @@
 package app.dunhollow.db.replication.session;
 
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.membership.Membership;
@@ -14,8 +15,11 @@ import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,8 +85,18 @@ public final class Progress {
         durable);
   }
 
-  /** On a device: records what a trusted {@code peer} confirmed about this machine's log. */
-  void recordConfirmation(MachineId peer, long storedPosition, long majorityPosition) {
+  /**
+   * On a device: records what a trusted {@code peer} confirmed about this machine's log.
+   *
+   * @param caughtUp whether this machine holds the peer's log. Until then that log may admit
+   *     members that lack a key in this machine's unreplicated control records.
+   */
+  void recordConfirmation(
+      MachineId peer, long storedPosition, long majorityPosition, boolean caughtUp) {
+    ProgressRecord previousRecord = record;
+    if (storedPosition > getCursor(peer).getStoredPosition()) {
+      cursors.put(peer, getCursor(peer).toBuilder().setStoredPosition(storedPosition).build());
+    }
     Membership membership = state.getMembership();
     // After a removal of this device, only a host or a writer can vouch for its commits.
     long replicatedPosition =
@@ -96,9 +110,122 @@ public final class Progress {
     if (membership.isTrustedForwarder(peer) && storedPosition > record.getVouchedPosition()) {
       updateRecord(record.toBuilder().setVouchedPosition(storedPosition));
     }
-    if (replicatedPosition > record.getReplicatedPosition()) {
+    if (replicatedPosition > record.getReplicatedPosition()
+        && (caughtUp || state.getLastOwnPosition(true) <= record.getReplicatedPosition())) {
       updateRecord(record.toBuilder().setReplicatedPosition(replicatedPosition));
     }
+    if (!record.equals(previousRecord)) {
+      unsavedRecords.put(createCursorKey(peer), getCursor(peer));
+    }
+  }
+
+  /**
+   * Records that {@code peer} lacks the item after {@code position}, and returns whether that
+   * withdraws a confirmation to this device.
+   */
+  boolean limitConfirmation(MachineId peer, long position) {
+    if (state.isHost() || !state.hasFounding() || position >= getHeldPosition(peer)) {
+      return false;
+    }
+    CursorRecord cursor = getCursor(peer);
+    cursors.put(
+        peer,
+        cursor.toBuilder()
+            .setStoredPosition(position)
+            .setConfirmedPosition(Math.min(position, cursor.getConfirmedPosition()))
+            .build());
+    unsavedRecords.put(createCursorKey(peer), getCursor(peer));
+    reviewConfirmations();
+    return true;
+  }
+
+  /**
+   * On a device: lowers each position to what peers with the required present role have confirmed.
+   * The next store commit includes the change.
+   */
+  public void reviewConfirmations() {
+    Membership membership = state.getMembership();
+    long hostPosition = 0;
+    for (Endpoint host : membership.getHosts()) {
+      hostPosition = Math.max(hostPosition, getHeldPosition(host.id()));
+    }
+    long vouchedPosition = hostPosition;
+    long storedPosition = hostPosition;
+    for (Endpoint device : membership.getDevices()) {
+      if (vouchedPosition < record.getStoredPosition()) {
+        long position = getHeldPosition(device.id());
+        storedPosition = Math.max(storedPosition, position);
+        if (membership.isWriter(device.id())) {
+          vouchedPosition = Math.max(vouchedPosition, position);
+        }
+      }
+    }
+    long replicatedPosition = membership.getHosts().isEmpty() ? vouchedPosition : hostPosition;
+    ProgressRecord.Builder lowered =
+        record.toBuilder()
+            .setStoredPosition(Math.min(record.getStoredPosition(), storedPosition))
+            .setVouchedPosition(Math.min(record.getVouchedPosition(), vouchedPosition))
+            .setReplicatedPosition(Math.min(record.getReplicatedPosition(), replicatedPosition));
+    if (!lowered.build().equals(record)) {
+      unreplicatedCommitCount = -1;
+      updateRecord(lowered);
+      saveRecords();
+    }
+  }
+
+  /** Returns whether the other members can get and read all that this device has to send. */
+  public boolean isReplicated() {
+    return state.hasFounding()
+        && state.getDetachedItems().countOwnCommits() == 0
+        && getUnreplicatedEnd() == 0
+        && !areHostsAwaitingSnapshot()
+        && !isKeyGrantOwed();
+  }
+
+  /** Returns whether a member or an open invitation lacks a key that this device can grant. */
+  public boolean isKeyGrantOwed() {
+    return !state.isHost()
+        && state.getGate().isSynced()
+        && !state.getMembership().isDeleted()
+        && state.getKeyRing().isGrantNeeded();
+  }
+
+  /**
+   * Returns whether this writer of a group without hosts may hold the last copy of another device's
+   * commit that a third device needs. An author that is not connected does not count as a holder,
+   * because this device's confirmation allowed it to forget the group.
+   */
+  public boolean mayHoldLastCopy(Set<MachineId> connectedPeers) {
+    if (!state.getGate().isSynced()) {
+      return false;
+    }
+    Membership membership = state.getMembership();
+    if (!membership.getHosts().isEmpty() || !membership.isWriter(self) || membership.isDeleted()) {
+      return false;
+    }
+    List<Endpoint> peers = new ArrayList<>(membership.getDevices());
+    peers.removeIf(peer -> peer.id().equals(self) || state.getMachine().hasKey(peer.id()));
+    for (MachineId author : membership.listAdmittedDevices()) {
+      long position = state.getAncestry().getLastPosition(new ChainId(author, false));
+      boolean needed = false;
+      boolean held = membership.isWriter(author) && connectedPeers.contains(author);
+      for (Endpoint peer : peers) {
+        if (!peer.id().equals(author)) {
+          boolean confirmed = getHeldPosition(peer.id()) >= position;
+          needed |= !confirmed;
+          held |= confirmed && membership.isWriter(peer.id());
+        }
+      }
+      if (needed && !held) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private long getHeldPosition(MachineId peer) {
+    CursorRecord cursor = getCursor(peer);
+    return Math.max(cursor.getStoredPosition(), cursor.getConfirmedPosition());
   }
 
   /** On a device: records that the last item of the log came from {@code peer}. */

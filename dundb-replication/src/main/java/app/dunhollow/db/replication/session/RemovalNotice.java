@@ -75,7 +75,8 @@ public final class RemovalNotice {
     ChainId commits = new ChainId(state.getSelf(), false);
     if (EntryId.fromMessages(request.getHeldCommitsList())
         .containsAll(state.getAncestry().getTips(commits))) {
-      progress.recordConfirmation(peer, state.getAncestry().getLastPosition(commits), 0);
+      progress.recordConfirmation(
+          peer, state.getAncestry().getLastPosition(commits), 0, /* caughtUp= */ true);
     }
     return true;
   }

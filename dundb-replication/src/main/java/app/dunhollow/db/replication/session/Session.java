@@ -405,6 +405,9 @@ public final class Session implements ChannelHandler {
     boolean wasCaughtUp = isCaughtUp();
 
     receiver.handleBatch(batch);
+    if (receiver.isCaughtUp()) {
+      confirmations.recordCaughtUp(batch);
+    }
     sources.recordBatch(this, batch);
     loop.markTopologyChangedIf(isCaughtUp() != wasCaughtUp);
     if (isCaughtUp()
