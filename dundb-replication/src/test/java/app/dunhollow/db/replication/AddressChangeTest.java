@@ -6,6 +6,7 @@ import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Endpoint;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Members find each other after their addresses have changed. */
 class AddressChangeTest {
@@ -50,6 +51,31 @@ class AddressChangeTest {
     group.waitUntilQuiet();
 
     assertThat(founder.disk.commitCount).isEqualTo(commitCount);
+  }
+
+  @Test
+  void membersMeetAtTheRelayThatReplacedTheirs() {
+    List<Address> newRelay = List.of(Address.parse("relay+tcp://new-relay:1"));
+    member.powerOff();
+    founder.transport.setAddresses(newRelay);
+    restartMachine(founder);
+    member.transport.setAddresses(newRelay);
+    member.start();
+
+    assertConvergenceAfterRestart();
+  }
+
+  @Test
+  @ExpectedToFail("A member ignores the addresses in an invitation")
+  void newInvitationReconnectsMembersThatMovedAtOnce() {
+    member.powerOff();
+    moveMachine(founder, "moved-founder:1");
+    member.transport.setAddresses(List.of(Address.parse("moved-member:1")));
+    member.start();
+
+    member.replica.join(founder.createInvitation());
+
+    assertConvergenceAfterRestart();
   }
 
   private void moveMachine(TestMachine machine, String address) {

@@ -153,22 +153,32 @@ public final class HostList {
 
   /** Returns the hosts of {@code groupId} by rendezvous hashing, best rank first. */
   public List<Endpoint> selectHosts(GroupId groupId) {
-    return rankHosts(groupId).stream().map(host -> decodeHost(host).endpoint()).collect(toList());
+    return rankHosts(groupId, HOSTS_PER_GROUP).stream()
+        .map(host -> decodeHost(host).endpoint())
+        .collect(toList());
   }
 
   /** Returns the ids of {@link #selectHosts} without parsing any address. */
   public List<MachineId> selectHostIds(GroupId groupId) {
-    return rankHosts(groupId).stream()
+    return rankHosts(groupId, HOSTS_PER_GROUP).stream()
         .map(host -> new MachineId(host.getMachineId()))
         .collect(toList());
   }
 
-  private Collection<ListedHost> rankHosts(GroupId groupId) {
+  /** Returns the hosts that take over the group when those of {@link #selectHosts} are drained. */
+  public List<Endpoint> selectSuccessors(GroupId groupId) {
+    return rankHosts(groupId, 2 * HOSTS_PER_GROUP).stream()
+        .skip(HOSTS_PER_GROUP)
+        .map(host -> decodeHost(host).endpoint())
+        .collect(toList());
+  }
+
+  private Collection<ListedHost> rankHosts(GroupId groupId, int hostCount) {
     NavigableMap<ByteString, ListedHost> hostsByScore = new TreeMap<>(Bytes.ORDER);
     for (ListedHost host : body.getHostsList()) {
       hostsByScore.put(
           Hashes.computeHash("dundb/host-rank", groupId.bytes(), host.getStableIdBytes()), host);
-      if (hostsByScore.size() > HOSTS_PER_GROUP) {
+      if (hostsByScore.size() > hostCount) {
         hostsByScore.pollLastEntry();
       }
     }

@@ -37,6 +37,9 @@ public final class BacklogSources {
   /** A source that delivers no batch for a round trip and a margin no longer excludes others. */
   private static final long STALL_TIMEOUT_MILLIS = 3_000;
 
+  /** A peer without a known backlog waits at most this long, because its entries may be new. */
+  private static final long MAX_SUSPENSION_MILLIS = 6_000;
+
   private static final long UPSTREAM_WAIT_MILLIS = 1_000;
 
   private static final int MIN_SOLE_AUTHOR_COUNT = 3;
@@ -81,6 +84,8 @@ public final class BacklogSources {
 
   /** Whether so much is on its way that peers without a known backlog wait too. */
   private boolean suspending;
+
+  private long suspensionEndMillis = Long.MAX_VALUE;
 
   public BacklogSources(
       ReplicaState state, EventLoop loop, SessionTable sessions, DialTable dials) {
@@ -156,6 +161,10 @@ public final class BacklogSources {
         (expectedBytes >= getDuplicateAllowanceBytes() || (suspending && isAwaitingAuthors()))
             && !state.isHost()
             && sessions.size() <= MAX_SUSPENDED_SESSION_COUNT;
+    suspensionEndMillis =
+        suspending
+            ? Math.min(suspensionEndMillis, loop.getNowMillis() + MAX_SUSPENSION_MILLIS)
+            : Long.MAX_VALUE;
     for (Session session : sessions) {
       session.getExchange().setReceiveLimit(computeLimit(session));
     }
@@ -270,7 +279,8 @@ public final class BacklogSources {
   /** A host's uplink is fast, so it never waits for a member. */
   private long computeLimit(Session session) {
     Backlog backlog = backlogs.get(session);
-    if ((backlog == null && !suspending) || state.getMembership().isHost(session.getPeer())) {
+    if ((backlog == null && (!suspending || loop.isDue(suspensionEndMillis)))
+        || state.getMembership().isHost(session.getPeer())) {
       return SendPolicy.NO_LIMIT;
     }
     if (backlog == null || !backlog.selected) {

@@ -41,6 +41,7 @@ public final class OutgoingHandshake implements ChannelHandler {
   private final long startMillis;
 
   private volatile SyncMessage openingMessage;
+
   private long describedLogEnd;
   private long refreshMillis;
 
@@ -113,6 +114,7 @@ public final class OutgoingHandshake implements ChannelHandler {
       session.getExchange().recordOpeningState(openingMessage.getState());
       session.handleMessage(message);
     } else if (message.hasProofRequest()) {
+
       handleProofRequest(message.getProofRequest());
     }
   }
@@ -132,6 +134,13 @@ public final class OutgoingHandshake implements ChannelHandler {
 
   private void handleProofRequest(ProofRequest request) {
     if (RemovalNotice.applyEvidence(request, state, progress, peer.id())) {
+      return;
+    }
+    // Anyone can name a machine in an invitation, and a host of other groups must not store this
+    // one.
+    if (!state.isTrusted(peer.id())) {
+      backoff.recordUnansweredStream(peer.id());
+      channel.close();
       return;
     }
     MembershipProof last =

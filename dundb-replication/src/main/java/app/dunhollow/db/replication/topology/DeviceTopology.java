@@ -64,6 +64,7 @@ public final class DeviceTopology {
   private final Map<Session, Long> bridgeDeadlines = new HashMap<>();
   private final long startMillis;
   private final FleetHandover handover;
+  private final AddressHints hints;
   private final MemberTree tree;
   private final UpstreamHistory history;
 
@@ -104,6 +105,7 @@ public final class DeviceTopology {
     this.relief = relief;
     this.dialer = dialer;
     handover = new FleetHandover(state, loop, progress);
+    hints = new AddressHints(state, loop, sessions);
     tree = new MemberTree(state, loop);
 
     history = new UpstreamHistory(state, loop);
@@ -131,8 +133,9 @@ public final class DeviceTopology {
     List<Endpoint> uninformedHosts = handover.listUninformedHosts();
     searchStartMillis = settled ? loop.getNowMillis() : searchStartMillis;
     settled = isSettled();
-    List<Candidate> candidates = new ArrayList<>(settled ? List.of() : listCandidates());
-    candidates.addAll(Candidate.listOf(uninformedHosts, DialPriority.NORMAL));
+    List<Candidate> recorded = new ArrayList<>(settled ? List.of() : listCandidates());
+    recorded.addAll(Candidate.listOf(uninformedHosts, DialPriority.NORMAL));
+    List<Candidate> candidates = hints.extendCandidates(recorded);
     dialer.updateDials(
         candidates,
         sessions.findResponsivePeers(),

@@ -34,6 +34,9 @@ final class MemberSample {
 
   private static final long START_DELAY_MILLIS = 1_500;
 
+  /** Another host or a member of the first sample answers within this time, if it is reachable. */
+  private static final long ISOLATION_DELAY_MILLIS = 3_000;
+
   private final ReplicaState state;
   private final EventLoop loop;
   private final SessionTable sessions;
@@ -43,6 +46,10 @@ final class MemberSample {
   private boolean root = true;
   private boolean belowMember;
   private final long startMillis;
+
+  /** From when this device is alone below a host that reaches no majority of the hosts. */
+  private long isolationMillis = Long.MAX_VALUE;
+
   private long endMillis;
   private long nextMillis;
 
@@ -63,6 +70,10 @@ final class MemberSample {
 
   void recordUpstream(@Nullable Session upstream) {
     belowMember = upstream != null && !upstream.isPeerHost();
+    isolationMillis =
+        upstream != null && isIsolatedBelow(upstream)
+            ? Math.min(isolationMillis, loop.getNowMillis() + ISOLATION_DELAY_MILLIS)
+            : Long.MAX_VALUE;
     if (root != (upstream == null)) {
       root = upstream == null;
       sample = List.of();
@@ -87,6 +98,11 @@ final class MemberSample {
         && !loop.isDue(summarizer.getIdleMillis())) {
       return absent;
     }
+    if (isolationMillis != Long.MAX_VALUE
+        && members.size() <= ROOT_SAMPLE_COUNT
+        && loop.isDue(isolationMillis)) {
+      return List.copyOf(members);
+    }
     if (!absent.isEmpty() && loop.isDue(nextMillis)) {
       if (root && absent.size() <= ROOT_SAMPLE_COUNT) {
         return absent;
@@ -99,6 +115,24 @@ final class MemberSample {
       nextMillis = loop.getNowMillis() + (root ? DURATION_MILLIS : PERIOD_MILLIS);
     }
     return sample.isEmpty() || loop.isDue(endMillis) ? List.of() : sample;
+  }
+
+  /**
+   * Returns whether {@code upstream} is a host without a majority, and no session leads elsewhere.
+   * Of the devices below that host that have met, only the one with the smallest id goes on
+   * searching.
+   */
+  private boolean isIsolatedBelow(Session upstream) {
+    return upstream.isPeerHost()
+        && 2 * upstream.getPeerRoute().getUnreachableHostsCount()
+            >= state.getMembership().getHosts().size()
+        && sessions.stream()
+            .filter(
+                session -> session.isResponsive() && !session.getPeer().equals(upstream.getPeer()))
+            .allMatch(
+                session ->
+                    session.getPeerHub().id().equals(upstream.getPeer())
+                        && session.getPeer().compareTo(state.getSelf()) > 0);
   }
 
   private List<MachineId> listAbsentMembers(Collection<MachineId> members) {

@@ -45,6 +45,8 @@ public final class ReliableSender {
   private final LossDetector losses;
   private final RepairPolicy repairPolicy = new RepairPolicy();
   private final OutageDetector outages = new OutageDetector();
+  private final BlackHoleDetector blackHoles = new BlackHoleDetector();
+  private final int maxDatagramBytes;
   private CongestionController congestion;
   private ConnectionPacer pacer;
   private @Nullable NetworkPath dataPath;
@@ -69,6 +71,7 @@ public final class ReliableSender {
     this.bottlenecks = bottlenecks;
     segments = new SegmentSender(source, this::countRepairs);
     losses = new LossDetector(rtt);
+    maxDatagramBytes = bottlenecks.getDatagramLimits().getMaxDatagramBytes(peer, nowMicros);
     congestion = new CongestionController(peer, rtt, bottlenecks, nowMicros);
     pacer = new ConnectionPacer(rtt);
     lastDataMicros = nowMicros;
@@ -76,6 +79,15 @@ public final class ReliableSender {
 
   public long getRoundTripMicros() {
     return rtt.getSmoothedMicros();
+  }
+
+  public int getMaxDatagramBytes() {
+    return maxDatagramBytes;
+  }
+
+  /** Returns whether the path loses all large segments. The next session sends smaller ones. */
+  public boolean hasBlackHole() {
+    return blackHoles.isBlackHole();
   }
 
   public boolean hasPayload() {
@@ -212,6 +224,9 @@ public final class ReliableSender {
     List<SentPacket> acknowledged = losses.removeAcknowledged(ack, sentCount, nowMicros);
     int undeliveredCount = segments.countUndelivered();
     segments.markDelivered(ack.getNextSegment());
+    if (segments.countUndelivered() < undeliveredCount) {
+      blackHoles.recordDelivery();
+    }
     // On a very slow link, a segment arrives long after its packet was declared lost.
     if (acknowledged.isEmpty() && segments.countUndelivered() == undeliveredCount) {
       return false;
@@ -223,6 +238,7 @@ public final class ReliableSender {
         bottlenecks.recordDelivery(peer, packet.byteCount(), rtt.getQueueDelayMicros(), nowMicros);
       }
       outages.recordAcknowledged(packet);
+      blackHoles.recordAcknowledged(packet);
       if (isRateSample(packet)) {
         congestion.recordAcknowledged(packet, acknowledgedBytes, nowMicros);
         repairPolicy.recordPacket(false);
@@ -312,6 +328,10 @@ public final class ReliableSender {
       if (isRateSample(packet)) {
         recordLoss(packet, nowMicros);
       }
+      blackHoles.recordLost(packet, nowMicros);
+    }
+    if (hasBlackHole()) {
+      bottlenecks.getDatagramLimits().recordBlackHole(peer, nowMicros);
     }
   }
 

@@ -21,6 +21,7 @@ public final class SharedBottlenecks {
   private final AtomicInteger totalCount = new AtomicInteger();
   private final UplinkMeter uplinkMeter = new UplinkMeter();
   private final RateHistory rateHistory = new RateHistory();
+  private final DatagramLimits datagramLimits = new DatagramLimits();
   private final RepairBudget repairBudget = new RepairBudget();
   private final UplinkPacer uplinkPacer = new UplinkPacer();
   private volatile boolean fastUplink;
@@ -67,6 +68,10 @@ public final class SharedBottlenecks {
 
   UplinkPacer getUplinkPacer() {
     return uplinkPacer;
+  }
+
+  DatagramLimits getDatagramLimits() {
+    return datagramLimits;
   }
 
   RateHistory getRateHistory() {

@@ -143,7 +143,10 @@ final class PacketExchange {
         return sender.getSendMicros();
       }
       streams.setLookaheadBytes(2 * sender.getWindowBytes());
-      int maxSegmentBytes = codec.getMaxPlaintextBytes() - PAYLOAD_OVERHEAD_BYTES;
+      int maxSegmentBytes =
+          codec.getMaxPlaintextBytes()
+              - PAYLOAD_OVERHEAD_BYTES
+              - (PacketChannel.MAX_DATAGRAM_BYTES - sender.getMaxDatagramBytes());
       Packet.Builder packet = sender.pollPayload(path, maxSegmentBytes, followsPayload, nowMicros);
       if (acks.isAckPending()
           && packet.getSegmentsCount() == 1

@@ -270,6 +270,9 @@ final class Session implements PathFinder.Listener {
     } else {
       dueMicros = Math.min(dueMicros, lastUsedMicros + IDLE_TIMEOUT_MICROS);
     }
+    if (sender.hasBlackHole()) {
+      close("The path drops datagrams of " + sender.getMaxDatagramBytes() + " bytes");
+    }
     if (closed) {
       return;
     }

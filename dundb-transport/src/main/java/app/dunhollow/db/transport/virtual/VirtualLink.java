@@ -12,8 +12,6 @@ public final class VirtualLink {
   /** The IPv4 and UDP headers. */
   private static final int DATAGRAM_OVERHEAD_BYTES = 28;
 
-  private static final int MAX_REORDERING_MILLIS = 20;
-
   /** An idle time that ends a burst of loss. */
   private static final long BURST_GAP_MILLIS = 100;
 
@@ -28,6 +26,8 @@ public final class VirtualLink {
   private long bytesUntilStall = Long.MAX_VALUE;
   private long remainingDatagramCount = Long.MAX_VALUE;
   private long lastLossMillis = Long.MIN_VALUE;
+  private int maxDatagramBytes = Integer.MAX_VALUE;
+  private int maxReorderingMillis = 20;
   private long lastArrivalMillis;
   private long byteCount;
   private long packetCount;
@@ -77,6 +77,16 @@ public final class VirtualLink {
     cut = true;
   }
 
+  /** Silently discards larger datagrams, as a small MTU does where ICMP is filtered. */
+  public void setMaxDatagramBytes(int byteCount) {
+    maxDatagramBytes = byteCount;
+  }
+
+  /** Sets the limit of the additional delay of a reordered datagram. */
+  public void setMaxReorderingMillis(int millis) {
+    maxReorderingMillis = millis;
+  }
+
   public boolean isCut() {
     return cut;
   }
@@ -106,7 +116,10 @@ public final class VirtualLink {
 
   /** Runs {@code delivery} when a datagram of {@code payloadBytes} arrives, if it does. */
   void sendDatagram(int payloadBytes, Runnable delivery) {
-    if (!admitPacket(payloadBytes) || cut || remainingDatagramCount == 0) {
+    if (!admitPacket(payloadBytes)
+        || cut
+        || remainingDatagramCount == 0
+        || payloadBytes > maxDatagramBytes) {
       return;
     }
     remainingDatagramCount--;
@@ -128,7 +141,7 @@ public final class VirtualLink {
     long transitMillis = lastArrivalMillis - nowMillis;
     boolean late = draw(2 * impairments.reorderingRate());
     if (late) {
-      scheduleArrival(transitMillis + 1 + random.nextInt(MAX_REORDERING_MILLIS), delivery);
+      scheduleArrival(transitMillis + 1 + random.nextInt(maxReorderingMillis), delivery);
     }
     if (!late || random.nextBoolean()) {
       scheduleArrival(transitMillis, delivery);

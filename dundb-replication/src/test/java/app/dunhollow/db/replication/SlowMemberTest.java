@@ -1,0 +1,126 @@
+package app.dunhollow.db.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.transport.virtual.Bottleneck;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A slow link delays only its own backlog, and only by the transfer time. */
+class SlowMemberTest {
+  private final TestGroup group = new TestGroup(0, 50);
+  private final TestMachine founder = group.founder;
+
+  @Test
+  void backlogOfASlowMemberDoesNotDelayTheWritesOfOthers() {
+    TestMachine slowMember = group.addMember();
+    TestMachine fastMember = group.addMember();
+    slowMember.transport.getUplink().setBytesPerSecond(62_500);
+    writeOffline(slowMember, 500, 8_000);
+    group.scheduler.advanceTime(12_000);
+
+    fastMember.writeRows("large", 1, 20_000);
+    fastMember.writeRow("small");
+
+    group.assertWithin(10_000, () -> founder.disk.getRows().contains("small"));
+  }
+
+  @Test
+  @ExpectedToFail("The author sends its backlog to every member at once")
+  void offlineWritesCrossASlowUplinkInTime() {
+    group.useRelay();
+    List<TestMachine> members = group.addMembers(17);
+    members.get(0).transport.getUplink().setBytesPerSecond(64_000);
+
+    writeOffline(members.get(0), 48, 2_000);
+
+    group.assertConvergence(10_000, members);
+  }
+
+  @Test
+  @ExpectedToFail("All peers send the backlog at once, and the link collapses")
+  void slowDownlinkReceivesABacklogThatManyPeersHold() {
+    group.useRelay();
+    List<TestMachine> peers = group.addMembers(7);
+    peers.add(founder);
+    TestMachine slowMember = group.addMember();
+    Bottleneck downlink = new Bottleneck();
+    downlink.setBytesPerSecond(8_000);
+    downlink.setQueueMillis(2_000);
+    peers.forEach(peer -> group.getLink(peer, slowMember).addBottleneck(downlink));
+    slowMember.transport.getUplink().setBytesPerSecond(8_000);
+    slowMember.transport.getUplink().setQueueMillis(2_000);
+    group.network.isolateMachine(slowMember.transport);
+    founder.writeRows("row", 50, 2_000);
+    group.waitUntilQuiet();
+
+    group.network.healAllLinks();
+
+    group.assertConvergence(10_000 + 12_500, List.of(founder, slowMember));
+  }
+
+  @Test
+  @ExpectedToFail("Any three long transfers count as a full uplink")
+  void slowJoinersDoNotBlockAFastOne() {
+    founder.writeRows("row", 100, 50_000);
+    Invitation invitation = founder.createInvitation();
+    group.waitUntilQuiet();
+    for (int index = 0; index < 3; index++) {
+      group.getLink(founder, group.startJoin(invitation)).getBottleneck().setBytesPerSecond(62_500);
+    }
+    group.scheduler.advanceTime(5_000);
+
+    group.assertWithin(20_000, group.startJoin(invitation)::isWritable);
+  }
+
+  @Test
+  @ExpectedToFail("A peer that holds a commit only in its snapshot sends the whole snapshot")
+  void memberThatLacksOneCommitOfASnapshotCatchesUpInTime() {
+    TestMachine member = group.addMember();
+    founder.writeRows("row", 100, 50_000);
+    group.waitUntilQuiet();
+    member.powerOff();
+    founder.writeRow(TestDisk.DELETE_PREFIX + "row99");
+    TestMachine joiner = group.addMember();
+    founder.powerOff();
+    group.getLink(joiner, member).getBottleneck().setBytesPerSecond(250_000);
+
+    member.start();
+
+    group.assertWithin(
+        10_000, () -> member.disk.getRows().contains(TestDisk.DELETE_PREFIX + "row99"));
+  }
+
+  @Test
+  @ExpectedToFail("The donor deletes the snapshot of the interrupted join")
+  void joinInShortRunsEndsAlthoughTheSnapshotIsReplaced() {
+    founder.writeRows("row", 60, 50_000);
+    Invitation invitation = founder.createInvitation();
+    group.waitUntilQuiet();
+    TestMachine joiner = group.startJoin(invitation);
+    group.getLink(founder, joiner).getBottleneck().setBytesPerSecond(250_000);
+
+    for (int runIndex = 0;
+        runIndex < 5 && !group.scheduler.runUntil(joiner::isWritable, 8_000);
+        runIndex++) {
+      joiner.powerOff();
+      founder.powerOff();
+      founder.start();
+      founder.writeRows("run" + runIndex, 6, 50_000);
+      group.waitUntilQuiet();
+      joiner.start();
+    }
+
+    assertThat(joiner.isWritable()).isTrue();
+  }
+
+  private void writeOffline(TestMachine author, int rowCount, int rowBytes) {
+    group.network.isolateMachine(author.transport);
+    group.waitUntilQuiet();
+    author.writeRows("offline", rowCount, rowBytes);
+    group.scheduler.advanceTime(1_000);
+    group.network.healAllLinks();
+  }
+}

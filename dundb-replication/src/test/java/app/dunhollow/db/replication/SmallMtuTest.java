@@ -1,0 +1,21 @@
+package app.dunhollow.db.replication;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A path that passes pings, and silently drops full-sized datagrams. */
+class SmallMtuTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largeRowCrossesThePath(boolean fromFounder) {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine member = group.addMember();
+    group.getLink(group.founder, member).setMaxDatagramBytes(1_000);
+    group.getLink(member, group.founder).setMaxDatagramBytes(1_000);
+
+    (fromFounder ? group.founder : member).writeRows("row", 1, 3_000);
+
+    group.assertConvergence(10_000, List.of(group.founder, member));
+  }
+}
