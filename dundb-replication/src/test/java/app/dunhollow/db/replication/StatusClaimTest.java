@@ -1,0 +1,178 @@
+package app.dunhollow.db.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.replication.fleet.FleetCredential;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.invitation.InvitationOptions;
+import app.dunhollow.db.replication.membership.MembershipEditor;
+import app.dunhollow.db.replication.membership.Role;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A confirmed write reaches the remaining members, and a caught-up device lacks none. */
+class StatusClaimTest {
+  private static final long TIMEOUT_MILLIS = 60_000;
+
+  @Test
+  @ExpectedToFail("A demoted holder discards a removed author's write that it had confirmed")
+  void writeSurvivesTheDemotionOfItsOnlyHolder() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine author = group.addMember();
+    TestMachine holder = group.addMember();
+    group.separateFromFounderAndHosts(List.of(author, holder));
+    writeReplicatedRow(group, author);
+    author.powerOff();
+    group.founder.removeDevice(author);
+    group.founder.changeRole(holder, Role.READER);
+    group.healAfterQuietPeriod();
+    group.founder.changeRole(holder, Role.WRITER);
+    group.waitUntilQuiet();
+
+    assertThat(group.founder.disk.getRows()).contains("row");
+  }
+
+  @Test
+  @ExpectedToFail("The hosts of a former fleet cannot vouch for a removed author's write")
+  void removedAuthorsWriteSurvivesAFleetChange() {
+    TestGroup group = new TestGroup(3, 50);
+    TestMachine author = group.addMember();
+    group.partition(List.of(group.founder), group.hosts);
+    group.partition(List.of(group.founder), List.of(author));
+    writeReplicatedRow(group, author);
+    author.powerOff();
+    group.founder.removeDevice(author);
+    FleetCredential fleet = group.startSecondFleet();
+    group.founder.applyEdit(editor -> editor.createFleetChange(fleet));
+    group.healAfterQuietPeriod();
+
+    assertThat(group.founder.disk.getRows()).contains("row");
+  }
+
+  @Test
+  @ExpectedToFail("A replaced host cannot vouch for a removed author's write")
+  void removedAuthorsWriteSurvivesTheReplacementOfItsHost() {
+    TestGroup group = new TestGroup(3, 50);
+    TestMachine author = group.addMember();
+    List<TestMachine> minority = List.of(author, group.hosts.get(0));
+    group.partition(minority, List.of(group.founder, group.hosts.get(1), group.hosts.get(2)));
+    author.writeRow("row");
+    group.founder.removeDevice(author);
+    group.waitUntilQuiet();
+    group.partition(minority, group.replaceHosts(1, 1));
+    group.healAfterQuietPeriod();
+
+    assertThat(group.founder.disk.getRows()).contains("row");
+  }
+
+  @Test
+  @ExpectedToFail("A writer that has left grants its key to no device that joined meanwhile")
+  void writeBeforeAnOfflineDepartureIsReadableByANewAdmin() {
+    TestGroup group = new TestGroup(1, 50);
+    TestMachine author = group.addMember();
+    group.addMember().applyEdit(MembershipEditor::createLeave);
+    group.waitUntilQuiet();
+    group.network.isolateMachine(author.transport);
+    author.writeRow("row");
+    author.applyEdit(MembershipEditor::createLeave);
+    author.powerOff();
+    TestMachine admin = group.addMember(group.founder, Role.ADMIN);
+    group.founder.applyEdit(MembershipEditor::createLeave);
+    group.healAfterQuietPeriod();
+    author.start();
+    group.waitUntilQuiet();
+
+    assertThat(admin.disk.getRows()).contains("row");
+  }
+
+  @Test
+  @ExpectedToFail("A rotation omits a member that only a partitioned host has admitted")
+  void writeIsReadableByAMemberThatAPartitionedHostAdmitted() {
+    TestGroup group = new TestGroup(3, 50);
+    Invitation invitation =
+        group.founder.createInvitation(new InvitationOptions(Role.WRITER, 100_000, 0, false));
+    group.waitUntilQuiet();
+    List<TestMachine> majority = List.of(group.founder, group.hosts.get(1), group.hosts.get(2));
+    TestMachine joiner = group.startJoin(invitation);
+    group.partition(majority, List.of(joiner, group.hosts.get(0)));
+    group.assertWithin(TIMEOUT_MILLIS, joiner::isWritable);
+    group.scheduler.advanceTime(120_000);
+    group.founder.writeRow("row");
+    group.waitUntilQuiet();
+    if (group.founder.getStatus().replicated()) {
+      group.founder.powerOff();
+    }
+    group.healAfterQuietPeriod();
+
+    assertThat(joiner.disk.getRows()).contains("row");
+  }
+
+  @Test
+  @ExpectedToFail("A device whose commits exceed the quota dials no member")
+  void membersConvergePastTheQuota() {
+    TestGroup group = new TestGroup(1, 50);
+    TestMachine member = group.addMember();
+    group.quotaBytes = 10_000;
+    group.founder.writeRows("large", 3, 10_000);
+    group.waitUntilQuiet();
+
+    assertThat(member.disk.getRows()).hasSize(4);
+  }
+
+  @Test
+  @ExpectedToFail("A joiner is caught up with a host that is cut off from the majority")
+  void caughtUpJoinerHasEveryReplicatedWrite() {
+    TestGroup group = new TestGroup(3, 50);
+    Invitation invitation = group.founder.createInvitation();
+    group.waitUntilQuiet();
+    group.partition(
+        group.hosts.subList(0, 1), List.of(group.founder, group.hosts.get(1), group.hosts.get(2)));
+    writeReplicatedRow(group, group.founder);
+    group.founder.powerOff();
+    TestMachine joiner = group.startJoin(invitation);
+    group.assertWithin(TIMEOUT_MILLIS, () -> joiner.getStatus().caughtUp());
+
+    assertThat(joiner.disk.getRows()).contains("row");
+  }
+
+  @Test
+  @ExpectedToFail("A reader does not forward a writer's confirmation")
+  void writersThatOnlyAReaderConnectsReportReplicated() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine author = group.addMember();
+    group.addMember(group.founder, Role.READER);
+    group.separateFromFounderAndHosts(List.of(author));
+    author.writeRow("row");
+    group.assertConvergence(TIMEOUT_MILLIS, List.of(author, group.founder));
+    group.waitUntilQuiet();
+
+    assertThat(author.getStatus().replicated()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("An author may forget the group after its only holder has done so")
+  void authorAndOnlyHolderCannotBothForget() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine author = group.addMember();
+    TestMachine holder = group.addMember();
+    group.founder.powerOff();
+    writeReplicatedRow(group, author);
+    group.waitUntilQuiet();
+    boolean holderRefuses = holder.replica.mayHoldLastCopy();
+    holder.powerOff();
+    group.waitUntilQuiet();
+
+    assertThat(
+            List.of(
+                holderRefuses,
+                author.replica.hasUnvouchedCommit(),
+                author.replica.mayHoldLastCopy()))
+        .contains(true);
+  }
+
+  private static void writeReplicatedRow(TestGroup group, TestMachine author) {
+    author.writeRow("row");
+    group.assertWithin(TIMEOUT_MILLIS, () -> author.getStatus().replicated());
+  }
+}
