@@ -3,6 +3,8 @@ package app.dunhollow.db.tables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import app.dunhollow.db.tables.schema.SchemaOverride;
+import app.dunhollow.db.tables.storage.TableStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -123,6 +125,92 @@ class AppVersionTest extends TwoDeviceFixture {
     first.execute("ALTER TABLE tasks RENAME color TO shade");
     ensureSchema(second);
     assertSyncedRows("SELECT shade FROM tasks INDEXED BY by_title", "[[blue]]");
+  }
+
+  @Test
+  void replacementKeepsItsFormerNameBesideTheReplacedTable() {
+    declareOnBoth(TASKS, TASKS.replace("tasks", "jobs"));
+    migrateFirst("DROP TABLE jobs; ALTER TABLE tasks RENAME TO jobs");
+    ensureSchema(second, TASKS, TASKS.replace("tasks", "jobs"));
+    second.execute("INSERT INTO tasks (id) VALUES ('b')");
+    first.receiveFrom(second);
+    assertThat(first.query("SELECT id FROM jobs ORDER BY id")).isEqualTo("[[a], [b]]");
+  }
+
+  @Test
+  void replacementKeepsItsFormerNameBesideTheReplacedColumn() {
+    declareOnBoth(TASKS);
+    migrateFirst(DROP_COLOR + "; ALTER TABLE tasks RENAME title TO color");
+    ensureSchema(second, TASKS);
+    second.execute("UPDATE tasks SET title = title || color");
+    first.receiveFrom(second);
+    assertThat(first.query("SELECT * FROM tasks")).isEqualTo("[[a, Cookred]]");
+  }
+
+  @Test
+  void droppedNameDoesNotReachItsEarlierTable() {
+    declareOnBoth(TASKS);
+    migrateFirst("ALTER TABLE tasks RENAME TO archive;" + TASKS);
+    migrateFirst("DROP TABLE tasks");
+    assertThatThrownBy(() -> second.execute("DELETE FROM tasks"))
+        .hasMessage("no such table: tasks");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        DROP_COLOR,
+        "CREATE TABLE copy (id TEXT PRIMARY KEY, title TEXT, color TEXT); INSERT INTO copy SELECT id, title, color FROM tasks"
+            + REPLACE_TASKS
+      })
+  void oldVersionKeepsItsColumnOrder(String script) {
+    declareOnBoth(TASKS);
+    migrateFirst(script);
+    second.execute("INSERT INTO tasks VALUES ('b', 'blue', 'Wash')");
+    assertSyncedRows("SELECT title FROM tasks ORDER BY id", "[[Cook], [Wash]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void triggerOnADroppedColumnBlocksNoNewerVersion(boolean concurrent) {
+    declareOnBoth(TASKS);
+    first.execute(DROP_COLOR);
+    if (!concurrent) {
+      second.receiveFrom(first);
+    }
+    ensureSchema(
+        second,
+        TASKS,
+        "CREATE TRIGGER paint AFTER INSERT ON tasks BEGIN UPDATE tasks SET color = 'blue'; END");
+    second.execute("INSERT INTO tasks (id) VALUES ('b')");
+    assertThat(second.query("SELECT DISTINCT color FROM tasks")).isEqualTo("[[blue]]");
+    first.receiveFrom(second);
+    first.execute("INSERT INTO tasks (id) VALUES ('c')");
+    assertSyncedRows("SELECT count(*) FROM tasks", "[[3]]");
+  }
+
+  @Test
+  void tableCanTakeTheNameOfADroppedView() {
+    first.execute("CREATE VIEW tasks AS SELECT 1", "DROP VIEW tasks");
+    ensureSchema(first, TASKS);
+    assertSyncedRows("SELECT * FROM tasks", "[]");
+  }
+
+  @Test
+  void fileWithTheInitialLayoutMigratesAtTheNextDeclaration() {
+    declareOnBoth(TASKS);
+    TableStore store = second.database.getTableStore();
+    second.runTransaction(
+        transaction ->
+            store.setOverride(
+                new SchemaOverride(store.getCatalog().getOverride().definitions(), true)));
+    migrateFirst(DROP_COLOR + "; ALTER TABLE tasks RENAME title TO color");
+    // A rollback reloads the catalog from the file, as a restart does.
+    second.database.rollback();
+
+    assertThat(second.query("SELECT * FROM tasks")).isEqualTo("[[a, Cook, null]]");
+    ensureSchema(second, TASKS);
+    assertThat(second.query("SELECT * FROM tasks")).isEqualTo("[[a, red, Cook]]");
   }
 
   private void declareOnBoth(String... schema) {

@@ -9,6 +9,9 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rename must not change what a view, a trigger or a constraint does. */
 class RenameReferenceTest extends TwoDeviceFixture {
@@ -131,6 +134,52 @@ class RenameReferenceTest extends TwoDeviceFixture {
     first.execute("ALTER TABLE other ADD end", "ALTER TABLE other RENAME end TO finish");
     second.execute("ALTER TABLE other ADD match CHECK (CASE WHEN 1 THEN match END)");
     assertSyncedRows("SELECT a, match, finish FROM other", "[[50, null, null]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT -a a FROM t ORDER BY a LIMIT 1",
+        "SELECT id FROM t WHERE EXISTS (SELECT 1 FROM json_each('[6]') WHERE value = \"a\")"
+      })
+  void viewAndTriggerResolveNamesAsSqliteDoes(String query) {
+    String expectedRows = first.query(query);
+    first.execute(
+        "CREATE VIEW result AS " + query,
+        "CREATE TRIGGER on_other AFTER DELETE ON other BEGIN UPDATE third SET n = ("
+            + query
+            + "); END",
+        "ALTER TABLE t RENAME a TO b",
+        "DELETE FROM other");
+    assertSyncedRows("SELECT * FROM result", expectedRows);
+    assertSyncedRows("SELECT n FROM third", expectedRows);
+  }
+
+  @Test
+  void renameThatInvalidatesATriggerIsRefused() {
+    first.execute(
+        "CREATE TRIGGER on_third AFTER INSERT ON third BEGIN SELECT a FROM (SELECT * FROM t); END");
+    assertThatThrownBy(() -> first.execute("ALTER TABLE t RENAME a TO b"))
+        .hasMessageContaining("invalidate trigger on_third");
+  }
+
+  @Test
+  @ExpectedToFail("The merge renames a reference to an alias without AS")
+  void concurrentViewKeepsItsOrderByAnAlias() {
+    second.receiveFrom(first);
+    second.execute("CREATE VIEW result AS SELECT -a a FROM t ORDER BY a LIMIT 1");
+    first.execute("ALTER TABLE t RENAME a TO b");
+    assertSyncedRows("SELECT * FROM result", "[[-6]]");
+  }
+
+  @Test
+  @ExpectedToFail("The local view keeps the former name")
+  void localViewFollowsTheRenameOfAReplicatedTable() {
+    second.receiveFrom(first);
+    second.execute("CREATE LOCAL VIEW result AS SELECT n FROM third");
+    first.execute("ALTER TABLE third RENAME TO fourth");
+    second.receiveFrom(first);
+    assertThat(second.query("SELECT * FROM result")).isEqualTo("[[100]]");
   }
 
   private static void renameEverything(TestDevice device) {

@@ -104,11 +104,21 @@ final class AppTrigger {
           + "(0);";
     } catch (InvalidSqlException | LimitExceededException | UnsupportedSchemaException e) {
       writes.clear();
+      if (e instanceof InvalidSqlException && belongsToOlderVersion()) {
+        return "";
+      }
       return "SELECT RAISE(ABORT, "
           + Names.quoteText("Trigger " + definition.name() + ": " + e.getMessage())
           + ")"
           + condition;
     }
+  }
+
+  /** An app version that still has a dropped column can have published a trigger on it. */
+  private boolean belongsToOlderVersion() {
+    return !catalog.isLocal(definition.name())
+        && !catalog.getOverride().definitions().containsKey(Names.normalize(definition.name()))
+        && catalog.usesDroppedColumn(definition);
   }
 
   private String toStepSql(String sql, Consumer<ParsedStatement> checkWrite) {

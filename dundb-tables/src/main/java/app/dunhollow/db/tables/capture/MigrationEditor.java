@@ -2,7 +2,9 @@ package app.dunhollow.db.tables.capture;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.error.InvalidSqlException;
+import app.dunhollow.db.tables.guard.SqlGuard;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
@@ -12,11 +14,14 @@ import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.schema.SchemaOverride;
 import app.dunhollow.db.tables.schema.SchemaStatement;
 import app.dunhollow.db.tables.sql.Names;
+import app.dunhollow.db.tables.sql.StatementNames;
 import app.dunhollow.db.tables.storage.TableStore;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a local RENAME or DROP COLUMN, and returns its changes. The caller undoes a failed call.
@@ -64,10 +69,12 @@ final class MigrationEditor {
         SchemaChange.Action.RENAME_TABLE,
         createDefinition(name, "_"),
         Names.normalize(table.getName()),
-        catalog.getOverride().withRenaming(Renaming.forTable(table.getName(), name)));
+        () ->
+            store.setOverride(
+                catalog.getOverride().withRenaming(Renaming.forTable(table.getName(), name))));
   }
 
-  List<SchemaChange> renameColumn(String columnName, String name) {
+  List<SchemaChange> renameColumn(String columnName, String name, Environment environment) {
     Column column = new ColumnRules(catalog, table).getRenamedColumn(columnName, name);
     Column replicated = getReplicatedTable().findStoredColumn(table.getStoredId(column));
     if (replicated == null) {
@@ -75,11 +82,57 @@ final class MigrationEditor {
     } else {
       checkNotRenamed(column.name(), replicated.name(), name);
     }
-    return applyChange(
-        SchemaChange.Action.RENAME_COLUMN,
-        createDefinition(table.getDefinition().name(), name),
-        table.getStoredId(column),
-        catalog.getOverride().withRenaming(createRenaming(column, name)));
+    try (ColumnRenameProbe probe = new ColumnRenameProbe(store, table.getName(), environment)) {
+      Map<Definition, @Nullable Definition> expected = new LinkedHashMap<>();
+      for (Definition dependent : catalog.getIndexesAndViews()) {
+        if ((dependent instanceof Definition.View || dependent instanceof Definition.Trigger)
+            && !catalog.isLocal(dependent.name())
+            && StatementNames.listNames(dependent.toSql()).contains(column.id())
+            && new SqlGuard(catalog).isSafe(dependent)
+            && probe.renameColumn(dependent, column.name(), column.name()) != null) {
+          expected.put(dependent, probe.renameColumn(dependent, column.name(), name));
+        }
+      }
+      applyChange(
+          SchemaChange.Action.RENAME_COLUMN,
+          createDefinition(table.getDefinition().name(), name),
+          table.getStoredId(column),
+          () -> {
+            store.setOverride(catalog.getOverride().withRenaming(createRenaming(column, name)));
+            expected.forEach(
+                (dependent, exact) -> {
+                  Definition renamed =
+                      requireNonNull(store.getCatalog().findDefinition(dependent.name()));
+                  if (exact != null
+                      && !ColumnRenameProbe.areEquivalent(exact, renamed, column.id())) {
+                    replaceDependent(dependent, exact);
+                  } else if (exact == null && probe.renameColumn(renamed, name, name) == null) {
+                    throw createInvalidation(dependent);
+                  }
+                });
+          });
+    }
+    return changes;
+  }
+
+  /**
+   * Replaces {@code dependent} in the override and in the group, where they had that definition.
+   */
+  private void replaceDependent(Definition dependent, Definition replacement) {
+    SchemaOverride override = store.getCatalog().getOverride();
+    boolean isDeclared = override.definitions().containsKey(Names.normalize(dependent.name()));
+    Definition shared = catalog.getReplicated().findDefinition(dependent.name());
+    if (shared != null
+        && (!isDeclared
+            || ColumnRenameProbe.areEquivalent(shared, catalog.toReplicatedNames(dependent), ""))) {
+      changes.add(
+          factory.createChange(
+              store.getCatalog().toReplicatedNames(replacement), SchemaChange.Action.DEFINE));
+      store.mergeSchema(changes);
+    }
+    if (isDeclared) {
+      store.setOverride(override.withObject(replacement));
+    }
   }
 
   List<SchemaChange> dropColumn(String columnName) {
@@ -92,10 +145,13 @@ final class MigrationEditor {
         SchemaChange.Action.DROP_COLUMN,
         createDefinition(table.getDefinition().name(), column.name()),
         table.getStoredId(column),
-        catalog
-            .getOverride()
-            .withChangedTable(
-                table.getName(), declared -> declared.withoutColumns(Set.of(column.id()))));
+        () ->
+            store.setOverride(
+                catalog
+                    .getOverride()
+                    .withChangedTable(
+                        table.getName(),
+                        declared -> declared.withoutColumns(Set.of(column.id())))));
   }
 
   private CatalogTable getReplicatedTable() {
@@ -131,27 +187,31 @@ final class MigrationEditor {
       SchemaChange.Action action,
       Definition.Table definition,
       String storedId,
-      SchemaOverride override) {
+      Runnable updateDefinitions) {
     List<Definition> validObjects = new ArrayList<>(catalog.getIndexesAndViews());
     validObjects.removeIf(dependent -> !isValid(dependent));
     changes.add(factory.createChange(table, definition, action, List.of(storedId)));
     store.mergeSchema(changes);
-    store.setOverride(override);
+    updateDefinitions.run();
     store
         .getConnection()
         .checkCompiles(
             requireNonNull(store.getCatalog().findTableById(table.getId())).toProbeSql());
     for (Definition dependent : validObjects) {
       if (!isValid(dependent)) {
-        throw new InvalidSqlException(
-            "The statement would invalidate "
-                + Names.normalize(dependent.kind().name())
-                + " "
-                + dependent.name()
-                + "; drop that first");
+        throw createInvalidation(dependent);
       }
     }
     return changes;
+  }
+
+  private static InvalidSqlException createInvalidation(Definition dependent) {
+    return new InvalidSqlException(
+        "The statement would invalidate "
+            + Names.normalize(dependent.kind().name())
+            + " "
+            + dependent.name()
+            + "; drop that first");
   }
 
   private boolean isValid(Definition dependent) {

@@ -75,7 +75,7 @@ final class SchemaEditor {
     } else if (statement instanceof SchemaStatement.RenameColumn rename) {
       changes.addAll(
           new MigrationEditor(store, factory, rename.table())
-              .renameColumn(rename.column(), rename.newName()));
+              .renameColumn(rename.column(), rename.newName(), versions.getEnvironment()));
     } else if (statement instanceof SchemaStatement.DropColumn drop) {
       changes.addAll(new MigrationEditor(store, factory, drop.table()).dropColumn(drop.column()));
     } else if (statement instanceof SchemaStatement.Drop drop) {
@@ -140,15 +140,16 @@ final class SchemaEditor {
   void ensureSchema(List<Definition> definitions, SchemaScope scope) {
     SchemaOverride present = store.getCatalog().getOverride();
     SchemaOverride override = SchemaOverride.fromDefinitions(definitions);
+    boolean isChanged = !override.definitions().equals(present.definitions());
     addMissingObjects(definitions, override);
-    if (!override.equals(present)) {
+    if (isChanged) {
       definitions.forEach(validator::checkDefinition);
     }
     if (scope == SchemaScope.DEVICE) {
       changes.clear();
     }
     applyWithinLimit(scope == SchemaScope.GROUP ? present : override);
-    if (!override.equals(present)) {
+    if (isChanged) {
       definitions.forEach(this::checkCreated);
     }
   }
@@ -191,7 +192,7 @@ final class SchemaEditor {
         throw createNameCollision(existing == null ? definition : existing);
       }
       if (existing == null
-          && !catalog.wasDropped(definition.name())
+          && !catalog.wasDropped(definition)
           && !(definition.table() != null
               && catalog.findTable(definition.table()) == null
               && catalog.wasDropped(definition.table()))) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class VersionSource {
   private MachineId self;
+  private final Environment environment;
   private final Clock clock;
   private final Random random;
   private @Nullable Long sessionId;
@@ -22,6 +23,7 @@ public final class VersionSource {
 
   public VersionSource(MachineId self, Environment environment) {
     this.self = self;
+    this.environment = environment;
     this.clock = environment.clock();
     this.random = environment.random();
     this.salt = Integer.toUnsignedLong(environment.random().nextInt());
@@ -47,6 +49,10 @@ public final class VersionSource {
       sessionId = random.nextLong();
     }
     return sessionId;
+  }
+
+  Environment getEnvironment() {
+    return environment;
   }
 
   MachineId getAuthor() {

@@ -6,6 +6,7 @@ import app.dunhollow.db.tables.row.DropMarks;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
+import app.dunhollow.db.tables.sql.StatementNames;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -116,7 +118,9 @@ public final class Catalog {
     tablesById = objects.getTables();
     indexesAndViews = objects.getDependents();
     renamings =
-        getRevision() == 0 ? new ArrayList<>() : DeclaredNames.restoreNames(objects, override);
+        getRevision() == 0
+            ? new ArrayList<>()
+            : DeclaredNames.restoreNames(objects, history, override);
     for (CatalogTable shared : replicated.getVisibleTables()) {
       CatalogTable table = objects.getTable(shared.getId());
       visibleTables.put(Names.normalize(table.getName()), table);
@@ -136,7 +140,7 @@ public final class Catalog {
 
   private void overrideTable(GroupId groupId, Definition.Table declared) {
     CatalogTable table = findTable(declared.name());
-    if (table == null && !wasDropped(declared.name())) {
+    if (table == null && !wasDropped(declared)) {
       int generation = getReplicated().getNextGeneration(declared.name());
       table =
           new CatalogTable(
@@ -144,7 +148,12 @@ public final class Catalog {
       tablesWithLocalColumns.add(table.getId());
     }
     if (table != null && table.hasKeyOf(alignKey(table, declared))) {
+      boolean wasMigrated =
+          !table.getColumnHistory().formerColumns().isEmpty() || wasRebuilt(table);
       CatalogTable overridden = table.withOverride(declared);
+      if (wasMigrated && !override.hasInitialLayout()) {
+        overridden = overridden.withDefinition(overridden.getDefinition().withOrderOf(declared));
+      }
       if (overridden.getValueColumns().size() > table.getValueColumns().size()) {
         tablesWithLocalColumns.add(table.getId());
       }
@@ -379,6 +388,38 @@ public final class Catalog {
   /** Returns whether an object named {@code name} was ever dropped. */
   public boolean wasDropped(String name) {
     return droppedNames.contains(Names.normalize(name));
+  }
+
+  /**
+   * Like {@link #wasDropped(String)}, but a table can take the name of any other dropped object.
+   */
+  public boolean wasDropped(Definition definition) {
+    String name = Names.normalize(definition.name());
+    return wasDropped(name)
+        && (override.hasInitialLayout()
+            || !(definition instanceof Definition.Table)
+            || droppedTables.stream()
+                .anyMatch(table -> Names.normalize(table.getDefinition().name()).equals(name))
+            || history.releasedNames.stream().anyMatch(former -> former.name().equals(name)));
+  }
+
+  /**
+   * Returns whether {@code definition} names a column that was dropped, and that this catalog
+   * lacks.
+   */
+  public boolean usesDroppedColumn(Definition definition) {
+    Set<String> names = StatementNames.listNames(definition.toSql());
+    return names.stream()
+        .map(visibleTables::get)
+        .filter(Objects::nonNull)
+        .anyMatch(
+            table ->
+                table.getColumnHistory().formerColumns().stream()
+                    .anyMatch(
+                        former ->
+                            names.contains(former.column().id())
+                                && table.getDefinition().findColumn(former.column().id()) == null
+                                && table.findStoredColumn(former.storedId()) == null));
   }
 
   /** Returns whether an index or view ever had the kind and the name of {@code definition}. */

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -102,6 +103,17 @@ public sealed interface Definition {
 
     public Table withName(String newName) {
       return new Table(newName, columns, keyIds, foreignKeys, constraints);
+    }
+
+    /** Puts the columns that {@code other} has first, in its order. */
+    Table withOrderOf(Table other) {
+      Set<Column> ordered = new LinkedHashSet<>();
+      other.columns.stream()
+          .map(column -> findColumn(column.id()))
+          .filter(Objects::nonNull)
+          .forEach(ordered::add);
+      ordered.addAll(columns);
+      return new Table(name, new ArrayList<>(ordered), keyIds, foreignKeys, constraints);
     }
 
     public Table withKey(List<String> newKeyIds) {

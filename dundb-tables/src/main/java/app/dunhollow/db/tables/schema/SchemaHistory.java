@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,10 +34,15 @@ final class SchemaHistory {
   final SchemaObjects objects;
   final Map<ByteString, List<SchemaChange>> changesByTable = new HashMap<>();
   final Set<String> droppedNames = new HashSet<>();
+
+  /** The names that tables have lost by a migration or a drop, the latest first. */
+  final List<SchemaObjects.FormerName> releasedNames = new ArrayList<>();
+
   final List<ByteString> dropIds = new ArrayList<>();
   final Map<ByteString, DropMarks> dropMarks = new HashMap<>();
   private final Set<SchemaChange> migrations = new HashSet<>();
   private final Set<ByteString> voidDropIds;
+  private final GroupId groupId;
 
   /** Applies {@code allChanges}, or only those after {@code previous} if that is their prefix. */
   SchemaHistory(
@@ -44,6 +50,7 @@ final class SchemaHistory {
       Collection<SchemaChange> allChanges,
       Set<ByteString> voidDropIds,
       @Nullable SchemaHistory previous) {
+    this.groupId = groupId;
     this.voidDropIds = new HashSet<>(voidDropIds);
     changes = new ArrayList<>(allChanges);
     changes.sort(CHANGE_ORDER);
@@ -53,6 +60,7 @@ final class SchemaHistory {
       objects = previous.objects.createCopy();
       changesByTable.putAll(previous.changesByTable);
       droppedNames.addAll(previous.droppedNames);
+      releasedNames.addAll(previous.releasedNames);
       dropIds.addAll(previous.dropIds);
       dropMarks.putAll(previous.dropMarks);
       migrations.addAll(previous.migrations);
@@ -60,8 +68,42 @@ final class SchemaHistory {
       objects = new SchemaObjects();
     }
     for (SchemaChange change : changes.subList(appliedCount, changes.size())) {
-      applyChange(groupId, change);
+      applyChange(change);
     }
+  }
+
+  /** Returns whether {@code successorId} was defined before the last change of {@code tableId}. */
+  boolean coexisted(ByteString tableId, ByteString successorId) {
+    List<SchemaChange> successorChanges = changesByTable.getOrDefault(successorId, List.of());
+    return precedes(
+        changes,
+        change -> change.tableId().isEmpty() && successorChanges.contains(change),
+        change -> change.resolveTableId(groupId).equals(tableId));
+  }
+
+  /** Like the other overload, for the stored ids of two columns of the table {@code tableId}. */
+  boolean coexisted(ByteString tableId, String columnId, String successorId) {
+    List<SchemaChange> tableChanges =
+        new ArrayList<>(changesByTable.getOrDefault(tableId, List.of()));
+    tableChanges.removeIf(change -> change.action() == SchemaChange.Action.RENAME_TABLE);
+    return precedes(
+        tableChanges,
+        change -> change.listStoredIds().contains(successorId),
+        change -> change.storedIds().contains(columnId));
+  }
+
+  private static boolean precedes(
+      List<SchemaChange> changes,
+      Predicate<SchemaChange> defines,
+      Predicate<SchemaChange> removes) {
+    boolean defined = false;
+    for (SchemaChange change : changes) {
+      if (defined && change.action() != SchemaChange.Action.DEFINE && removes.test(change)) {
+        return true;
+      }
+      defined |= defines.test(change);
+    }
+    return false;
   }
 
   private boolean startsWith(SchemaHistory other) {
@@ -71,7 +113,7 @@ final class SchemaHistory {
   }
 
   /** Replaces the values of the maps instead of modifying them, because a prefix shares them. */
-  private void applyChange(GroupId groupId, SchemaChange change) {
+  private void applyChange(SchemaChange change) {
     if (change.action().isMigration()
         && change.revision() < SchemaChange.MAX_REVISION
         && !migrations.add(change.withoutVersion())) {
@@ -93,7 +135,18 @@ final class SchemaHistory {
               change.action() == SchemaChange.Action.REBUILD
                   ? objects.getDependents().keySet()
                   : Set.of());
+      CatalogTable before = objects.getTables().get(id);
       objects.applyChange(id, change);
+      if (before != null
+          && !before.isDropped()
+          && (dropped
+              || !before
+                  .getDefinition()
+                  .name()
+                  .equals(objects.getTable(id).getDefinition().name()))) {
+        releasedNames.add(
+            0, new SchemaObjects.FormerName(Names.normalize(before.getDefinition().name()), id));
+      }
       dependentNames.removeIf(objects.getDependents()::containsKey);
       droppedNames.addAll(dependentNames);
       if (!change.dropped()) {

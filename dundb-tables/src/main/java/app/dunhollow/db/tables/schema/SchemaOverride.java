@@ -15,9 +15,17 @@ import java.util.function.UnaryOperator;
  * definitions on this device only, and never affects a row's state. See journal/schema-override.md.
  *
  * @param definitions by lower-case name
+ * @param hasInitialLayout whether it was stored without {@link #LAYOUT_MARKER}. The file's tables
+ *     then have the names and the column order of that time, until another override migrates them.
  */
-public record SchemaOverride(Map<String, Definition> definitions) {
+public record SchemaOverride(Map<String, Definition> definitions, boolean hasInitialLayout) {
+
+  private static final String LAYOUT_MARKER = "/*2*/";
   public static final SchemaOverride NONE = new SchemaOverride(Map.of());
+
+  public SchemaOverride(Map<String, Definition> definitions) {
+    this(definitions, false);
+  }
 
   public static SchemaOverride fromDefinitions(List<Definition> definitions) {
     Map<String, Definition> byName = new LinkedHashMap<>();
@@ -28,15 +36,19 @@ public record SchemaOverride(Map<String, Definition> definitions) {
   /** Reverses {@link #toByteString}. */
   public static SchemaOverride parse(ByteString bytes) {
     List<Definition> definitions = new ArrayList<>();
+    boolean lacksMarker = false;
     for (BinaryReader reader = new BinaryReader(bytes); reader.hasRemaining(); ) {
-      definitions.add(SchemaStatement.parseMergedDefinition(reader.readText()));
+      String sql = reader.readText();
+      lacksMarker = !sql.startsWith(LAYOUT_MARKER);
+      definitions.add(SchemaStatement.parseMergedDefinition(sql));
     }
-    return fromDefinitions(definitions);
+    return new SchemaOverride(fromDefinitions(definitions).definitions, lacksMarker);
   }
 
   public ByteString toByteString() {
     BinaryWriter writer = new BinaryWriter();
-    definitions.values().forEach(definition -> writer.writeText(definition.toSql()));
+    String prefix = hasInitialLayout ? "" : LAYOUT_MARKER;
+    definitions.values().forEach(definition -> writer.writeText(prefix + definition.toSql()));
     return writer.toByteString();
   }
 
