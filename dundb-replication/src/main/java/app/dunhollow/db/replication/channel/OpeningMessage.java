@@ -10,7 +10,7 @@ import com.google.protobuf.ByteString;
  * {@link SyncMessage}, which may be empty.
  */
 public record OpeningMessage(int version, GroupId groupId, ByteString message) {
-  public static final int PROTOCOL_VERSION = 1;
+  public static final int PROTOCOL_VERSION = 2;
 
   private static final byte GROUP_STREAM_TYPE = 1;
   private static final int GROUP_ID_OFFSET = 2;

@@ -217,7 +217,7 @@ public final class Replica {
     if (recoveryKey.isRecoveryKeyOf(getMembership())) {
       switchToLinkedKey();
     }
-    appendControl(recoveryKey.createRecoveryRecord(getMembership(), getId()));
+    recoveryKey.createRecoveryRecords(getMembership(), getId()).forEach(this::appendControl);
     flush();
   }
 

@@ -134,6 +134,11 @@ public final class Invitation {
     return new RecoveryEditor(membership, self).createRecovery(key);
   }
 
+  /** See {@link RecoveryEditor#createRecoveryRecords}. */
+  public List<ByteString> createRecoveryRecords(Membership membership, MachineId self) {
+    return new RecoveryEditor(membership, self).createRecoveryRecords(key);
+  }
+
   public boolean isRecoveryKeyOf(Membership membership) {
     return key.getId().equals(membership.getRecoveryKey());
   }

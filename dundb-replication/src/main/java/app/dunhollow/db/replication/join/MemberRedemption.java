@@ -82,7 +82,7 @@ public final class MemberRedemption {
     if (!invitation.isRecoveryKeyOf(membership)) {
       return false;
     }
-    state.appendControl(invitation.createRecoveryRecord(membership, state.getSelf()));
+    invitation.createRecoveryRecords(membership, state.getSelf()).forEach(state::appendControl);
     return true;
   }
 }

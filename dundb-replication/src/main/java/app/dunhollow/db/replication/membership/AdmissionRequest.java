@@ -129,7 +129,8 @@ public final class AdmissionRequest {
       return new AdmissionDecision.Reject(
           "INVALID_INVITATION", "The join proof is not valid for device " + joiner.id());
     }
-    if (membership.getResolution().isRevoked(invitation)) {
+    if (membership.getResolution().isRevoked(invitation)
+        || new MissedInvitations(membership).containsInvitation(invitation)) {
       return new AdmissionDecision.Reject(
           "INVITATION_REVOKED",
           "The invitation was revoked, directly or by the removal of a device");
@@ -176,6 +177,11 @@ public final class AdmissionRequest {
 
   /** A member that presents another invitation has lost the one to which its keys are sealed. */
   private AdmissionDecision decideForMember() {
+    String refusal =
+        MemberInvitations.findRefusal(membership, joiner.id(), proof.getInvitationId());
+    if (refusal != null && findInvitation() != membership.getResolution().findRecoveryKey()) {
+      return new AdmissionDecision.Reject("INVALID_REQUEST", refusal);
+    }
     InvitationGrant held = membership.getGraph().findHeldInvitation(joiner.id());
     if (held == null || held.getInvitationId().equals(proof.getInvitationId())) {
       return new AdmissionDecision.AlreadyAdmitted();

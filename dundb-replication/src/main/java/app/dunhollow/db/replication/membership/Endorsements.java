@@ -3,6 +3,7 @@ package app.dunhollow.db.replication.membership;
 import static java.util.stream.Collectors.toSet;
 
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.membership.wire.ControlRecord;
 import app.dunhollow.db.replication.membership.wire.EndorsementRecord;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -42,6 +43,30 @@ public final class Endorsements {
       }
     }
     return records;
+  }
+
+  /** Returns a copy of a pending proposal of {@code self} whose last witness has gone, or null. */
+  @Nullable ByteString createUnwitnessedCopy(MachineId self) {
+    for (Proposal proposal : graph.proposals) {
+      if (!proposal.source().author.equals(self)
+          || !isPending(proposal)
+          || hasWitness(proposal.author())) {
+        continue;
+      }
+      ControlRecord content = proposal.source().content;
+      ControlRecord copy =
+          (content.hasRecoveryKey()
+                  ? content.toBuilder()
+                      .setRecoveryKey(content.getRecoveryKey().toBuilder().setUnwitnessed(true))
+                  : content.toBuilder()
+                      .setSeniorRemoval(
+                          content.getSeniorRemoval().toBuilder().setUnwitnessed(true)))
+              .build();
+      if (graph.proposals.stream().noneMatch(other -> other.source().content.equals(copy))) {
+        return copy.toByteString();
+      }
+    }
+    return null;
   }
 
   /** Returns whether any machine could endorse a proposal of {@code author}. */

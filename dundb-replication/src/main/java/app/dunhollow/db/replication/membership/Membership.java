@@ -62,7 +62,7 @@ public final class Membership {
     other
         .records
         .values()
-        .forEach(record -> addNode(new RecordNode(record.id, record.author, record.content)));
+        .forEach(record -> addNode(new RecordNode(record.id, record.author, record.storedContent)));
   }
 
   /**
@@ -70,7 +70,7 @@ public final class Membership {
    * Verifies no signature. A malformed, unknown or unauthorized record has no effect.
    */
   public void addRecord(ByteString entryHash, MachineId author, ByteString payload) {
-    ControlRecord content = parseRecord(payload);
+    ControlRecord content = parseStoredRecord(payload);
     if (content != null) {
       addNode(new RecordNode(RecordOrder.toId(entryHash), author, content));
     }
@@ -493,6 +493,11 @@ public final class Membership {
   }
 
   static @Nullable ControlRecord parseRecord(ByteString payload) {
+    ControlRecord content = parseStoredRecord(payload);
+    return content == null ? null : RecordNode.convertLegacyAction(content);
+  }
+
+  private static @Nullable ControlRecord parseStoredRecord(ByteString payload) {
     try {
       return ControlRecord.parseFrom(payload);
     } catch (InvalidProtocolBufferException e) {

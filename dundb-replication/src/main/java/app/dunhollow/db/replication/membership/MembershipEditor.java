@@ -118,8 +118,21 @@ public final class MembershipEditor {
         member.roles.stream().filter(membership.getResolution()::isActive).collect(toList());
     // Granting the present role again revokes nothing, so that it cannot lower seniority.
     if (active.stream().anyMatch(grant -> grant.role != role)) {
-      for (RoleGrant grant : active) {
-        addSeenRecords(revocation.addRoleGrants(grant.id), grant);
+      for (RoleGrant grant : member.roles) {
+        if (active.contains(grant)) {
+          revocation.addRoleGrants(grant.id);
+        } else {
+          revocation.addSeen(grant.id);
+        }
+        // An admin keeps every record, and the list must omit those of its removed devices.
+        if (role != Role.ADMIN) {
+          addSeenRecords(revocation, grant);
+        }
+      }
+      if (role == Role.ADMIN) {
+        repeatRemovals(revocation, member);
+      } else if (member != authority.device().member) {
+        addDuplicateGrants(revocation, member);
       }
       addOpenInvitations(
           revocation,
@@ -219,7 +232,47 @@ public final class MembershipEditor {
         .toByteString();
   }
 
-  private ByteString createRemoval(MemberGrants member, Set<MachineId> devices) {
+  /** Revokes {@code invitations}. Needs an admin, unless the caller's member wrote all of them. */
+  ByteString createInvitationsRevocation(List<InvitationGrant> invitations) {
+    RevocationRecord.Builder revocation = RevocationRecord.newBuilder();
+    invitations.forEach(invitation -> addInvitation(revocation, invitation));
+    return buildRevocation(getAuthority(Role.READER, "Revoking an invitation"), revocation);
+  }
+
+  /**
+   * Repeats in {@code revocation} what earlier revocations did to the devices of {@code member},
+   * whose new role may outrank their authors.
+   */
+  void repeatRemovals(RevocationRecord.Builder revocation, MemberGrants member) {
+    Resolution resolution = membership.getResolution();
+    for (DeviceGrant grant : member.devices) {
+      if (resolution.revokedGrants.contains(grant) || resolution.excludedNodes.contains(grant)) {
+        revocation.addDeviceGrants(grant.id);
+        for (Node dependent : grant.dependents) {
+          if (dependent instanceof RecordNode record && resolution.isValid(record)) {
+            revocation.addSeen(record.id);
+          }
+        }
+      } else if (grant.linkDepth > 0 && resolution.unconfirmedGrants.contains(grant)) {
+        InvitationGrant link = requireNonNull(grant.invitation);
+        revocation.addInvitationRecords(link.source.id);
+        link.admitted.stream()
+            .filter(admitted -> !resolution.unconfirmedGrants.contains(admitted))
+            .forEach(admitted -> revocation.addSeen(admitted.id));
+      }
+    }
+  }
+
+  /** A device that two donors admitted with different invitations would keep its other role. */
+  private void addDuplicateGrants(RevocationRecord.Builder revocation, MemberGrants member) {
+    member.devices.stream()
+        .filter(grant -> belongsTo(grant.device, member.getMemberId()))
+        .flatMap(grant -> graph.getGrants(grant.device).stream())
+        .filter(grant -> grant.member != member && membership.getResolution().isActive(grant))
+        .forEach(grant -> addSeenRecords(revocation.addDeviceGrants(grant.id), grant));
+  }
+
+  ByteString createRemoval(MemberGrants member, Set<MachineId> devices) {
     Authority authority = getAuthorityOver(member, "Removing another member's device");
     List<DeviceGrant> grants =
         devices.stream()
@@ -239,6 +292,11 @@ public final class MembershipEditor {
     boolean revokesAll = authority.isAdmin() && !devices.contains(self);
     addOpenInvitations(
         revocation, invitation -> revokesAll || isWrittenBy(invitation, member.devices));
+    // The earlier revocation of such a link leaves a concurrent joiner an unconfirmed member.
+    graph.invitationsByRecord.values().stream()
+        .filter(membership.getResolution().revokedInvitations::contains)
+        .filter(invitation -> invitation.terms.getLinkDevice() && isWrittenBy(invitation, grants))
+        .forEach(link -> addInvitation(revocation, link));
     if (!needsWitnesses) {
       return buildRevocation(authority, revocation);
     }

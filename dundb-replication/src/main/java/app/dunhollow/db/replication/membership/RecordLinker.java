@@ -94,8 +94,9 @@ final class RecordLinker {
       case ADDRESSES ->
           graph.addresses.addAddresses(
               record.author, true, record.getOrder(), content.getAddresses().getAddressesList());
-      case REVOCATION -> linkRevocation(record, content.getRevocation());
-      case SENIOR_REMOVAL -> linkSeniorRemoval(record, content.getSeniorRemoval());
+      case REVOCATION, LEGACY_REVOCATION -> linkRevocation(record, content.getRevocation());
+      case SENIOR_REMOVAL, LEGACY_SENIOR_REMOVAL ->
+          linkSeniorRemoval(record, content.getSeniorRemoval());
       case RECOVERY_KEY -> linkRecoveryKey(record, content.getRecoveryKey());
       case RECOVERY ->
           resumeWaiting(
@@ -132,6 +133,8 @@ final class RecordLinker {
               .add(new MachineId(content.getInvalidShare().getDistributor()));
       case KEYS -> {
         attachRecord(record, findAuthority(record, Role.READER));
+        // Other devices rely on a valid key record that names a writer's role.
+        record.requiredRole = Role.WRITER;
         addKeys(record, content.getKeys().getKeysList());
       }
       case FLEET_CHANGE -> {
@@ -316,6 +319,7 @@ final class RecordLinker {
               author.role().depth + 1));
     }
     attachRecord(record, author);
+    record.requiredRole = author.isAdmin() ? Role.ADMIN : Role.READER;
     Revocation revocation =
         new Revocation(
             record, author, devices, roles, invitations, new HashSet<>(content.getSeenList()));
@@ -377,6 +381,7 @@ final class RecordLinker {
         device.device.equals(record.author) && device.member == role.member,
         "grant of another device");
     checkRule(role.role.compareTo(requiredRole) <= 0, "insufficient role");
+    record.requiredRole = requiredRole;
     return new Authority(device, role);
   }
 

@@ -11,7 +11,13 @@ import org.jspecify.annotations.Nullable;
 final class RecordNode extends Node {
   final ByteString id;
   final MachineId author;
+  final ControlRecord storedContent;
+
+  /** {@link #storedContent}, with a legacy action in the field of its successor. */
   final ControlRecord content;
+
+  /** The least role that a member must retain for this record to outlast a role change. */
+  Role requiredRole = Role.ADMIN;
 
   /** The order in which this machine stored the record. No resolution depends on it. */
   int arrivalIndex;
@@ -22,7 +28,21 @@ final class RecordNode extends Node {
   RecordNode(ByteString id, MachineId author, ControlRecord content) {
     this.id = id;
     this.author = author;
-    this.content = content;
+    storedContent = content;
+    this.content = convertLegacyAction(content);
+  }
+
+  static ControlRecord convertLegacyAction(ControlRecord content) {
+    if (content.hasLegacyRevocation()) {
+      return content.toBuilder().setRevocation(content.getLegacyRevocation()).build();
+    }
+    return content.hasLegacySeniorRemoval()
+        ? content.toBuilder().setSeniorRemoval(content.getLegacySeniorRemoval()).build()
+        : content;
+  }
+
+  boolean hasLegacyAction() {
+    return storedContent.hasLegacyRevocation() || storedContent.hasLegacySeniorRemoval();
   }
 
   RecordOrder getOrder() {

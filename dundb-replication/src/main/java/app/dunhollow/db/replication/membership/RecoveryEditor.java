@@ -9,6 +9,7 @@ import app.dunhollow.db.error.PermissionDeniedException;
 import app.dunhollow.db.replication.membership.wire.KeyShares;
 import app.dunhollow.db.replication.membership.wire.RecoveryKeyRecord;
 import app.dunhollow.db.replication.membership.wire.RecoveryRecord;
+import app.dunhollow.db.replication.membership.wire.RevocationRecord;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +88,36 @@ public final class RecoveryEditor {
                             graph.groupId, key.source.id, self, generation))))
         .build()
         .toByteString();
+  }
+
+  /**
+   * Returns the records of {@link #createRecovery} in log order. A recovery restores a demoted
+   * founder's rank, so it repeats the removals of her devices. That record comes first, because no
+   * machine may hold the recovery without it.
+   */
+  public List<ByteString> createRecoveryRecords(Identity recoveryKey) {
+    ByteString recovery = createRecovery(recoveryKey);
+    MemberGrants founder = graph.getFounderMember();
+    RevocationRecord.Builder removals = RevocationRecord.newBuilder();
+    if (!membership.getResolution().isActive(founder.roles.get(0))) {
+      new MembershipEditor(membership, self).repeatRemovals(removals, founder);
+    }
+    if (removals.getDeviceGrantsCount() + removals.getInvitationRecordsCount() == 0) {
+      return List.of(recovery);
+    }
+    RecoveryRecord content = requireNonNull(Membership.parseRecord(recovery)).getRecovery();
+    ByteString grantId =
+        RecordOrder.toId(
+            RecoveryLinker.computeRecoveryHash(
+                graph.groupId, content.getKeyRecord(), self, content.getGeneration()));
+    return List.of(
+        membership
+            .createRecordBuilder(null)
+            .setDeviceGrant(grantId)
+            .setRevocation(removals)
+            .build()
+            .toByteString(),
+        recovery);
   }
 
   private InvitationGrant getPresentKey(Identity recoveryKey) {

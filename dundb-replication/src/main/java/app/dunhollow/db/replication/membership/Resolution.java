@@ -181,6 +181,10 @@ final class Resolution {
         && seniority.isSeniorAdmin(authority, revoker);
   }
 
+  boolean isAnyProtected(List<DeviceGrant> grants, Authority revoker) {
+    return grants.stream().anyMatch(grant -> isProtected(grant, revoker));
+  }
+
   boolean isAdmin(DeviceGrant grant) {
     Authority authority = findAuthority(grant);
     return authority != null && getRole(authority) == Role.ADMIN;

@@ -1,7 +1,10 @@
 package app.dunhollow.db.replication.membership;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.replication.membership.wire.RevocationRecord;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +22,21 @@ record Revocation(
     Set<ByteString> ids = new HashSet<>(seenIds);
     ids.addAll(addedIds);
     return new Revocation(source, author, devices, roles, invitations, ids);
+  }
+
+  /** Returns the part that needs no role: the devices and invitations of the author's member. */
+  Revocation restrictToOwnMember() {
+    MemberGrants member = author.device().member;
+    List<DeviceGrant> ownDevices = new ArrayList<>(devices);
+    ownDevices.removeIf(device -> device.member != member);
+    List<InvitationGrant> ownInvitations = new ArrayList<>(invitations);
+    ownInvitations.removeIf(
+        invitation -> requireNonNull(invitation.findInviter()).device().member != member);
+    return new Revocation(source, author, ownDevices, List.of(), ownInvitations, seenIds);
+  }
+
+  boolean namesDeviceOf(MemberGrants member) {
+    return devices.stream().anyMatch(device -> device.member == member);
   }
 
   /** Returns whether the author revokes one of the grants under which it acts. */

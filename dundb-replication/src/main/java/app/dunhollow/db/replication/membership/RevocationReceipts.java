@@ -88,21 +88,24 @@ public final class RevocationReceipts {
   }
 
   private boolean needsReceipt(Revocation revocation, MachineId self) {
-    // Only the recovery key and its member's other devices can remove the founder's first device.
-    boolean mostSenior =
-        revocation.author().device().invitation == null
-            && revocation.author().role().source == graph.root
-            && revocation.author().device().member.devices.size() == 1
-            && membership.getRecoveryKey() == null;
     boolean eligible =
-        membership.isHost(self)
-            || (!mostSenior && membership.isWriter(self) && !membership.isUnconfirmed(self));
+        membership.isHost(self) || (membership.isWriter(self) && !membership.isUnconfirmed(self));
     Resolution resolution = membership.getResolution();
     return eligible
         && canSign(revocation, self)
         && resolution.isValid(revocation.source())
+        && !namesSeniorMember(revocation)
         && findSigners(graph, resolution, revocation).stream()
             .noneMatch(signer -> replacesReceipt(signer, self, revocation.author()));
+  }
+
+  /** A receipt also states that the removal arrived before any promotion above its author. */
+  private boolean namesSeniorMember(Revocation revocation) {
+    Authority author = revocation.author();
+    return revocation.devices().stream()
+        .filter(device -> device.member != author.device().member)
+        .anyMatch(
+            device -> membership.getResolution().isAnyProtected(device.member.devices, author));
   }
 
   /** Every host signs. A writer relies on a host, or on an admin that outranks {@code author}. */

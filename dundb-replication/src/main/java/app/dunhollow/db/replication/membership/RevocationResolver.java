@@ -18,9 +18,21 @@ import java.util.Set;
  * Computes the {@link Resolution} of a graph. Revocations apply in the order of their authors'
  * seniority. Each excludes the records of the revoked grants that its author had not seen, which
  * include any revocation that the target wrote in return, unless it has {@link RevocationReceipts}.
- * No revocation affects a more senior admin, so a later step never invalidates an earlier one.
+ * A revocation affects a more senior admin only if it preceded that admin's promotion. It may then
+ * invalidate an earlier step, so resolution starts again with its effects.
  */
 final class RevocationResolver {
+  /** What the revocations that preceded the promotion of their targets have ended and excluded. */
+  private record PriorEffects(Set<Node> revokedGrants, Set<Node> excludedNodes) {
+    PriorEffects() {
+      this(new HashSet<>(), new HashSet<>());
+    }
+
+    boolean addAll(PriorEffects other) {
+      boolean changed = revokedGrants.addAll(other.revokedGrants);
+      return excludedNodes.addAll(other.excludedNodes) || changed;
+    }
+  }
 
   private final AuthorityGraph graph;
 
@@ -31,6 +43,12 @@ final class RevocationResolver {
   private final Map<RecordNode, Set<MachineId>> receiptSigners;
 
   private final Resolution resolution;
+  private final RevocationTargets targets;
+  private final PriorEffects foundEffects = new PriorEffects();
+
+  /** The nodes that are excluded for any reason other than a role change. */
+  private final Set<Node> excludedWithDevice = new HashSet<>();
+
   private final Set<Node> pinnedNodes = new HashSet<>();
   private final List<Revocation> adminResignations = new ArrayList<>();
 
@@ -40,15 +58,20 @@ final class RevocationResolver {
       Set<ByteString> confirmationIds,
       Map<RecordNode, Set<MachineId>> receiptSigners,
       Set<DeviceGrant> surplusGrants,
-      Set<DeviceGrant> confirmedLinks) {
+      Set<DeviceGrant> confirmedLinks,
+      PriorEffects priorEffects) {
     this.graph = graph;
     this.receiptSigners = receiptSigners;
     this.confirmationIds = confirmationIds;
     resolution = new Resolution(graph, acceptedProposals);
+    targets = new RevocationTargets(graph, resolution, receiptSigners);
+    resolution.revokedGrants.addAll(priorEffects.revokedGrants());
+    resolution.excludedNodes.addAll(priorEffects.excludedNodes());
     resolution.surplusGrants.addAll(surplusGrants);
     resolution.excludedNodes.addAll(surplusGrants);
     graph.proposals.forEach(this::applyRecoveryKey);
     confirmedLinks.forEach(this::applyConfirmedLink);
+    excludedWithDevice.addAll(resolution.excludedNodes);
     if (!resolution.excludedNodes.isEmpty()) {
       resolution.recomputeValidity(pinnedNodes);
     }
@@ -65,6 +88,7 @@ final class RevocationResolver {
     Set<DeviceGrant> surplusGrants = new HashSet<>();
     Set<DeviceGrant> confirmedLinks = new HashSet<>();
     Map<RecordNode, Set<MachineId>> receiptSigners = new HashMap<>();
+    PriorEffects priorEffects = new PriorEffects();
     while (true) {
       RevocationResolver pass =
           new RevocationResolver(
@@ -73,11 +97,13 @@ final class RevocationResolver {
               confirmationIds,
               receiptSigners,
               surplusGrants,
-              confirmedLinks);
+              confirmedLinks,
+              priorEffects);
       pass.applyRevocations(revocations);
       if (pass.collectReceipts(revocations)
           || pass.collectConfirmations(confirmedLinks)
           || pass.collectAttestations(revocations)
+          || priorEffects.addAll(pass.foundEffects)
           || surplusGrants.addAll(SurplusAdmissions.findGrants(graph, pass.resolution))) {
         continue;
       }
@@ -90,6 +116,7 @@ final class RevocationResolver {
           Collections.max(
               pass.adminResignations,
               Comparator.comparing(resignation -> resignation.source().getOrder())));
+      priorEffects = new PriorEffects();
     }
   }
 
@@ -144,11 +171,16 @@ final class RevocationResolver {
     return changed;
   }
 
-  /** Returns whether an excluded revocation has a receipt that this pass did not know of. */
+  /**
+   * Returns whether an excluded or ineffective revocation has a receipt that this pass did not know
+   * of.
+   */
   private boolean collectReceipts(List<Revocation> revocations) {
     boolean changed = false;
     for (Revocation revocation : revocations) {
-      if (resolution.excludedNodes.contains(revocation.source())) {
+      if (resolution.excludedNodes.contains(revocation.source())
+          || revocation.devices().stream()
+              .anyMatch(device -> targets.dependsOnReceipts(revocation, device))) {
         for (MachineId signer : RevocationReceipts.findSigners(graph, resolution, revocation)) {
           changed |=
               receiptSigners
@@ -188,55 +220,79 @@ final class RevocationResolver {
           || (revocation.author().isAdmin() && resolution.isValid(revocation.source()))) {
         if (revocation.isResignation()) {
           resignedAdmins.add(revocation.author());
+          adminResignations.add(revocation);
         }
         applyRevocation(revocation);
       }
     }
-    List<Revocation> remaining = new ArrayList<>(revocations);
-    remaining.removeIf(
-        revocation -> revocation.author().isAdmin() || !resolution.isValid(revocation.source()));
+    List<Revocation> remaining = new ArrayList<>();
+    for (Revocation revocation : revocations) {
+      if (lacksOnlyRole(revocation)) {
+        remaining.add(revocation.restrictToOwnMember());
+      } else if (!revocation.author().isAdmin() && resolution.isValid(revocation.source())) {
+        remaining.add(revocation);
+      }
+    }
     remaining.forEach(this::applyRevocation);
+  }
+
+  /** A member removes its own devices in any role, so the loss of a role does not prevent that. */
+  private boolean lacksOnlyRole(Revocation revocation) {
+    DeviceGrant author = revocation.author().device();
+    return !revocation.source().hasLegacyAction()
+        && !resolution.isValid(revocation.source())
+        && resolution.isValid(author)
+        && !excludedWithDevice.contains(revocation.source())
+        && revocation.namesDeviceOf(author.member);
   }
 
   private void applyRevocation(Revocation revocation) {
     Authority author = revocation.author();
-    List<Node> targets = new ArrayList<>();
-    for (DeviceGrant grant : revocation.devices()) {
-      if (!resolution.isProtected(grant, author)) {
-        targets.add(grant);
-      }
-    }
-    for (RoleGrant grant : revocation.roles()) {
-      // A recovery has its own role grant, and undoes no earlier demotion.
-      if (grant.member.devices.stream()
-          .filter(device -> device.recovery == null || device.recovery.grantId().equals(grant.id))
-          .noneMatch(device -> resolution.isProtected(device, author))) {
-        targets.add(grant);
-      }
-    }
-    resolution.revokedGrants.addAll(targets);
+    List<DeviceGrant> devices = new ArrayList<>(revocation.devices());
+    devices.removeIf(device -> targets.isProtected(device, revocation));
+    List<RoleGrant> roles = targets.selectRoles(revocation);
+    boolean precedesPromotion = resolution.isAnyProtected(devices, author);
+    resolution.revokedGrants.addAll(devices);
+    resolution.revokedGrants.addAll(roles);
+
     List<Node> excluded = new ArrayList<>();
-    for (Node target : targets) {
-      // What the target wrote as a more senior admin, before it lost that role, stays valid.
-      findUnseenRecords(target, revocation).stream()
-          .filter(
-              record ->
-                  record.authority == null
-                      || !resolution.seniority.isSeniorAdmin(record.authority, author))
-          .filter(record -> !isKeptByReceipts(record, revocation))
-          .forEach(excluded::add);
-    }
+    devices.forEach(
+        device -> excluded.addAll(findVoidRecords(device, revocation, precedesPromotion)));
     for (InvitationGrant invitation : revocation.invitations()) {
       revokeInvitation(invitation, revocation, excluded);
     }
-    if (author.isAdmin() && revocation.isResignation()) {
-      adminResignations.add(revocation);
+    excludedWithDevice.addAll(excluded);
+    if (precedesPromotion) {
+      foundEffects.revokedGrants().addAll(devices);
+      foundEffects.excludedNodes().addAll(excluded);
+    }
+    for (RoleGrant role : roles) {
+      Role newRole = Role.fromCode(revocation.source().content.getRevocation().getNewRole());
+      findVoidRecords(role, revocation, false).stream()
+          .filter(
+              record ->
+                  revocation.source().hasLegacyAction()
+                      || newRole.compareTo(record.requiredRole) > 0)
+          .forEach(excluded::add);
     }
     resolution.excludedNodes.addAll(excluded);
     if (excluded.stream().anyMatch(resolution::isValid)) {
       pinSeniorGrants(author);
       resolution.recomputeValidity(pinnedNodes);
     }
+  }
+
+  /** What the target wrote as a more senior admin, before it lost that role, stays valid. */
+  private List<RecordNode> findVoidRecords(
+      Node grant, Revocation revocation, boolean precedesPromotion) {
+    List<RecordNode> records = findUnseenRecords(grant, revocation);
+    records.removeIf(
+        record ->
+            isKeptByReceipts(record, revocation)
+                || (!precedesPromotion
+                    && record.authority != null
+                    && resolution.seniority.isSeniorAdmin(record.authority, revocation.author())));
+    return records;
   }
 
   /**
@@ -256,8 +312,7 @@ final class RevocationResolver {
             && resolution.revokedGrants.contains(
                 requireNonNull(invitation.source.authority).device());
     for (DeviceGrant grant : invitation.admitted) {
-      if (revocation.seenIds().contains(grant.id)
-          || resolution.isProtected(grant, revocation.author())) {
+      if (revocation.seenIds().contains(grant.id) || targets.isProtected(grant, revocation)) {
         continue;
       }
       if (linksRemovedDevice) {
@@ -292,7 +347,7 @@ final class RevocationResolver {
    * Keeps the admins from {@code author} upward valid, even if an excluded record admitted them.
    */
   private void pinSeniorGrants(Authority author) {
-    if (author.isAdmin()) {
+    if (author.isAdmin() && resolution.isValid(author.role())) {
       pinnedNodes.add(author.device());
       pinnedNodes.add(author.role());
     }

@@ -4,14 +4,15 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.membership.Attestations;
 import app.dunhollow.db.replication.membership.Endorsements;
+import app.dunhollow.db.replication.membership.FollowUpRevocations;
 import app.dunhollow.db.replication.membership.RevocationReceipts;
 import app.dunhollow.db.replication.proto.GateRecord;
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Appends the receipts, attestations and endorsements that one machine owes for the revocations and
- * proposals that it stores.
+ * Appends the receipts, attestations, endorsements and follow-up revocations that one machine owes
+ * for the revocations and proposals that it stores.
  */
 final class RevocationReviewer {
   private final ReplicaState state;
@@ -38,6 +39,14 @@ final class RevocationReviewer {
     appendUnlessJoining(receipts.createRecord(self));
     attestations.createRecords(self).forEach(this::appendUnlessJoining);
     new Endorsements(state.getMembership()).createRecords(self).forEach(this::appendUnlessJoining);
+    if (state.getGate().isSynced()) {
+      FollowUpRevocations followUps = new FollowUpRevocations(state.getMembership(), self);
+      for (ByteString record = followUps.createNextRecord();
+          record != null;
+          record = followUps.createNextRecord()) {
+        state.appendControl(record);
+      }
+    }
   }
 
   /** A joiner knows only its donor's order of arrival, so it states none. */

@@ -82,4 +82,22 @@ public final class ControlGroup {
   public ControlReplica addMember(ControlReplica inviter, Role role) {
     return admitDevice(inviter.createInvitation(role), inviter);
   }
+
+  public ControlReplica linkDevice(ControlReplica inviter) {
+    return admitDevice(inviter.createLinkInvitation(), inviter);
+  }
+
+  /** The hosts store and review the records of {@code devices} in order, and return all of them. */
+  public void syncThroughHosts(ControlReplica... devices) {
+    for (ControlReplica device : devices) {
+      for (ControlReplica host : hosts) {
+        host.syncFrom(device);
+        host.reviewRevocations();
+      }
+      syncAll(hosts.toArray(ControlReplica[]::new));
+    }
+    for (ControlReplica device : devices) {
+      device.syncFrom(hosts.get(0));
+    }
+  }
 }

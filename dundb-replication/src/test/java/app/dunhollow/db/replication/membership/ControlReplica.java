@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A machine that holds only control records, and copies them from others on request. */
 public final class ControlReplica {
@@ -64,6 +65,22 @@ public final class ControlReplica {
 
   public void applyEdit(Function<MembershipEditor, ByteString> edit) {
     appendRecord(edit.apply(new MembershipEditor(membership, getId())));
+  }
+
+  public void changeRole(ControlReplica target, Role role) {
+    applyEdit(editor -> editor.createRoleChange(membership.getMemberId(target.getId()), role));
+  }
+
+  public void removeDevice(ControlReplica target) {
+    applyEdit(editor -> editor.createDeviceRemoval(target.getId()));
+  }
+
+  public void recoverAdmin(Invitation recoveryKey) {
+    recoveryKey.createRecoveryRecords(membership, getId()).forEach(this::appendRecord);
+  }
+
+  public @Nullable Role getRoleOf(ControlReplica device) {
+    return membership.getRole(device.getId());
   }
 
   public void syncFrom(ControlReplica... sources) {

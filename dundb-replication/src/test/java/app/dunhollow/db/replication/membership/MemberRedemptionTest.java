@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.TestDisk;
 import app.dunhollow.db.replication.TestGroup;
 import app.dunhollow.db.replication.TestMachine;
 import app.dunhollow.db.replication.invitation.Invitation;
@@ -56,6 +57,19 @@ class MemberRedemptionTest {
 
     assertThatThrownBy(() -> writer.replica.join(link))
         .hasMessageContaining("remove it from the group first");
+  }
+
+  @Test
+  void linkToAnotherMemberIsRejectedAfterTheDeviceForgotTheGroup() {
+    TestMachine tablet = group.addMember(group.founder, Role.ADMIN);
+    TestMachine reader = group.addMember(group.founder, Role.READER);
+    tablet.restartWith(new TestDisk());
+
+    tablet.replica.join(reader.createInvitation(OwnDeviceRemovalTest.LINK));
+    group.waitUntilQuiet();
+
+    assertThat(tablet.getStatus().state()).isEqualTo(JoinState.REJECTED);
+    assertThat(tablet.getStatus().lastError().code()).isEqualTo("INVALID_REQUEST");
   }
 
   @Test

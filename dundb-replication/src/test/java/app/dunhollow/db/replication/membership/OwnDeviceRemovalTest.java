@@ -33,6 +33,21 @@ class OwnDeviceRemovalTest {
   }
 
   @Test
+  void pendingRemovalTakesEffectWhenItsLastWitnessIsRemoved() {
+    createGroup(0, Role.ADMIN);
+    List.of(phone, other).forEach(TestMachine::powerOff);
+    tablet.removeDevice(phone);
+
+    tablet.removeDevice(other);
+
+    assertThat(getRole(phone, tablet)).isNull();
+    other = group.addMember(tablet, Role.WRITER);
+    phone.start();
+    group.waitUntilQuiet();
+    assertOutcome(tablet, phone);
+  }
+
+  @Test
   void removalWaitsForAMajorityOfTheHosts() {
     createGroup(3, Role.ADMIN);
     group.hosts.subList(1, 3).forEach(TestMachine::powerOff);

@@ -142,6 +142,25 @@ class RestoredDeviceTest {
   }
 
   @Test
+  void restoredFounderKeepsARemovalThatItsBackupLacks() {
+    group = new TestGroup(0, 50);
+    List<TestMachine> members = group.addMembers(2);
+    backup = group.founder.disk.copy();
+    members.get(1).powerOff();
+    group.founder.removeDevice(members.get(1));
+    group.waitUntilQuiet();
+    group.founder.powerOff();
+
+    TestMachine restored = group.startRestored(group.founder, backup);
+    restored.replica.removeDevice(group.founder.identity.getId());
+    group.waitUntilQuiet();
+
+    Membership membership = members.get(0).replica.getMembership();
+    assertThat(membership.isRemoved(group.founder.identity.getId())).isTrue();
+    assertThat(membership.getRole(members.get(1).identity.getId())).isNull();
+  }
+
+  @Test
   void newInvitationAdmitsOnlyTheNewKey() {
     createGroup(3, Role.WRITER);
     lost.start();

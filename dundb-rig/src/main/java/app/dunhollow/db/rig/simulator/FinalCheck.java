@@ -193,6 +193,8 @@ final class FinalCheck {
             // No lifetime ends in a simulation, but the admitters can lose their count of the uses.
             case "INVITATION_EXPIRED" -> limited && mayHaveLostCount(invitation);
             case "GROUP_DELETED" -> group.deleted;
+            case "INVALID_REQUEST" ->
+                group.revocations.mayExceedMembership(device.getId(), invitation);
             default ->
                 group.revocations.mayBeRevoked(invitation, group.findRemovableDevices())
                     || group.findVoidableJoiners().contains(device.getId());

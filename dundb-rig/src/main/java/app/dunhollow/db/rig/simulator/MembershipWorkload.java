@@ -8,11 +8,14 @@ import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.NotFoundException;
 import app.dunhollow.db.error.PermissionDeniedException;
 import app.dunhollow.db.replication.JoinState;
+import app.dunhollow.db.replication.LocalCommit;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.invitation.IssuedInvitation;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.List;
@@ -241,6 +244,11 @@ final class MembershipWorkload {
         issued.controlRecord(),
         RareState.INVITATION_CREATED);
     group.invitations.add(invitation);
+    group.revocations.recordInvitation(
+        issued.invitationId(),
+        inviter.readRecords(RecordType.CONTROL, LogItem.parser()).stream()
+            .map(LogItem::getHash)
+            .toList());
     return invitation;
   }
 
@@ -256,7 +264,10 @@ final class MembershipWorkload {
       DeviceReplica author, String description, ByteString record, RareState state) {
     world.trace.logEvent(author + " " + description);
     world.trace.countState(state);
-    author.getReplica().appendControl(record);
+    LocalCommit appended = author.getReplica().appendControl(record);
+    if (state == RareState.DEVICE_REMOVED) {
+      group.revocations.recordRemovalEntry(appended.hash());
+    }
     author.getReplica().flush();
   }
 

@@ -3,6 +3,7 @@ package app.dunhollow.db.rig.simulator;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.membership.Role;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -30,6 +31,7 @@ final class RevocationLedger {
    */
   private final Map<String, Set<MachineId>> seenDevicesByInvitation = new HashMap<>();
 
+  private final Set<ByteString> removalHashes = new HashSet<>();
   private final MachineId founder;
   private final List<TrackedInvitation> invitations;
 
@@ -51,6 +53,18 @@ final class RevocationLedger {
   /** Records an attempt to make the member of {@code device} a reader. */
   void recordDemotion(MachineId device) {
     demotedDevices.add(device);
+  }
+
+  void recordRemovalEntry(ByteString entryHash) {
+    removalHashes.add(entryHash);
+  }
+
+  /** A removal also revokes an invitation whose author lacks it among {@code heldEntryHashes}. */
+  void recordInvitation(String invitationId, List<ByteString> heldEntryHashes) {
+    if (!heldEntryHashes.containsAll(removalHashes)) {
+      recordRevokedInvitation(invitationId);
+      seenDevicesByInvitation.put(invitationId, new HashSet<>());
+    }
   }
 
   void recordRevokedInvitation(String invitationId) {
@@ -173,6 +187,21 @@ final class RevocationLedger {
                 redemption ->
                     redemption.invitation().equals(invitation)
                         && removableDevices.contains(redemption.device()));
+  }
+
+  /**
+   * Returns whether {@code invitation} may grant more than another that {@code device} redeemed.
+   */
+  boolean mayExceedMembership(MachineId device, TrackedInvitation invitation) {
+    InvitationOptions options = invitation.options();
+    return (options.linkDevice()
+            || options.role() == Role.ADMIN
+            || (options.role() == Role.WRITER && mayBeReader(device)))
+        && (device.equals(founder)
+            || redemptions.stream()
+                .anyMatch(
+                    other ->
+                        other.device().equals(device) && !other.invitation().equals(invitation)));
   }
 
   private boolean mayBeConcurrent(Redemption redemption) {

@@ -1,0 +1,79 @@
+package app.dunhollow.db.replication.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.replication.JoinState;
+import app.dunhollow.db.replication.TestGroup;
+import app.dunhollow.db.replication.TestMachine;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.invitation.InvitationOptions;
+import app.dunhollow.db.replication.invitation.IssuedInvitation;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An invitation that precedes a removal does not bring the removed member back. */
+class OldInvitationTest {
+  private final ControlGroup group = new ControlGroup(1);
+  private final ControlReplica founder = group.founder;
+  private final ControlReplica host = group.hosts.get(0);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void linkThatWasRevokedBeforeItsAuthorsRemovalAdmitsNobody(boolean revokedByRemoval) {
+    ControlReplica guest = group.addMember(founder, Role.WRITER);
+    ControlReplica member = group.addMember(founder, Role.WRITER);
+    IssuedInvitation link =
+        member.issueInvitation(new InvitationOptions(Role.WRITER, 1_000, 0, true));
+    group.syncThroughHosts(founder, member);
+    if (revokedByRemoval) {
+      founder.removeDevice(guest);
+    } else {
+      founder.applyEdit(editor -> editor.createInvitationRevocation(link.invitationId()));
+    }
+    founder.removeDevice(member);
+
+    ControlReplica linked = group.admitDevice(link.invitation(), host);
+    founder.syncFrom(host);
+
+    assertThat(founder.getRoleOf(linked)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void donorRejectsAnInvitationThatTheRemoverLacked(boolean removalArrivesFirst) {
+    ControlReplica partner = group.addMember(founder, Role.ADMIN);
+    ControlReplica member = group.addMember(founder, Role.WRITER);
+    group.syncThroughHosts(founder, partner);
+    Invitation invitation = partner.createInvitation(Role.WRITER);
+    founder.removeDevice(member);
+    group.syncThroughHosts(removalArrivesFirst ? founder : partner, founder, partner);
+
+    assertThat(member.redeemInvitation(invitation, host))
+        .isInstanceOfSatisfying(
+            AdmissionDecision.Reject.class,
+            reject -> assertThat(reject.code()).isEqualTo("INVITATION_REVOKED"));
+    assertThat(member.redeemInvitation(partner.createInvitation(Role.WRITER), partner))
+        .isInstanceOf(AdmissionDecision.Admit.class);
+  }
+
+  @Test
+  void offlineInviterRevokesItsInvitationWhenTheRemovalArrives() {
+    TestGroup machines = new TestGroup(3, 50);
+    TestMachine partner = machines.addMember(machines.founder, Role.ADMIN);
+    TestMachine member = machines.addMember();
+    machines.network.isolateMachine(partner.transport);
+    // The invitation's sequence exceeds the removal's, so only the inviter knows their order.
+    IntStream.range(0, 10).forEach(unused -> partner.createInvitation());
+    Invitation invitation = partner.createInvitation();
+    machines.founder.removeDevice(member);
+    machines.healAfterQuietPeriod();
+
+    member.replica.join(invitation);
+    machines.waitUntilQuiet();
+
+    assertThat(member.getStatus().state()).isEqualTo(JoinState.REJECTED);
+    assertThat(partner.replica.getMembership().isInvitationRevoked(invitation.getId())).isTrue();
+  }
+}
