@@ -1,0 +1,170 @@
+package app.dunhollow.db.replication.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.replication.JoinState;
+import app.dunhollow.db.replication.TestDisk;
+import app.dunhollow.db.replication.TestGroup;
+import app.dunhollow.db.replication.TestMachine;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.invitation.InvitationOptions;
+import app.dunhollow.db.replication.invitation.IssuedInvitation;
+import app.dunhollow.db.replication.keys.KeyRing;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What a device may read after its removal, and how it returns. */
+class FormerMemberTest {
+  private final TestGroup group = new TestGroup(0, 50);
+  private final TestMachine founder = group.founder;
+
+  @Test
+  @ExpectedToFail("The invitation is discarded, and the device stays REMOVED")
+  void invitationRedeemedBeforeTheRemovalNoticeStartsAJoin() {
+    TestMachine member = group.addMember();
+    group.network.isolateMachine(member.transport);
+    founder.removeDevice(member);
+    member.replica.join(founder.createInvitation());
+    group.healAfterQuietPeriod();
+
+    assertThat(member.getStatus().state()).isEqualTo(JoinState.WRITABLE);
+  }
+
+  @Test
+  @ExpectedToFail("A REJECTED device sends neither its writes nor its departure")
+  void rejectedRejoinStillDeliversEarlierWrites() {
+    Invitation invitation = founder.createInvitation();
+    TestMachine member = group.startJoin(invitation);
+    group.waitUntilQuiet();
+    group.network.isolateMachine(member.transport);
+    group.waitUntilQuiet();
+    member.writeRow("unsent");
+    member.applyEdit(MembershipEditor::createLeave);
+    member.replica.join(invitation);
+    member.restartWith(member.disk.copy());
+    group.healAfterQuietPeriod();
+
+    assertThat(founder.disk.getRows()).contains("unsent");
+  }
+
+  @Test
+  @ExpectedToFail("The device receives the log while it delivers its departure")
+  void notifiedDeviceReadsNothingAfterItsRemoversDemotion() {
+    TestMachine admin = group.addMember(founder, Role.ADMIN);
+    TestMachine member = group.addMember();
+    group.partition(List.of(founder), List.of(admin, member));
+    group.waitUntilQuiet();
+    admin.writeRow("before");
+    group.waitUntilQuiet();
+    admin.removeDevice(member);
+    group.assertWithin(60_000, () -> member.getStatus().state() == JoinState.REMOVED);
+    admin.writeRow("secret");
+    founder.changeRole(admin, Role.WRITER);
+    member.powerOff();
+    group.healAfterQuietPeriod();
+    member.start();
+    group.waitUntilQuiet();
+
+    assertThat(member.disk.getRows()).doesNotContain("secret");
+  }
+
+  @Test
+  @ExpectedToFail("The copy keeps the original's key, to which new content keys are sealed")
+  void removedCopyDerivesNoNewKey() {
+    group.addMember();
+    TestMachine copy = group.startRestored(founder, founder.disk);
+    group.waitUntilQuiet();
+    founder.replica.removeDevice(copy.restoredKey.identity.getId());
+    founder.writeRow("secret");
+    KeyRing keys = new KeyRing(founder.replica.getMembership(), copy.identity, List.of());
+
+    assertThat(keys.findKey(founder.replica.getKeyRing().getEncryptionKeyId())).isNull();
+  }
+
+  @Test
+  @ExpectedToFail("A REJECTED device does not ask for its confirmation")
+  void confirmedDeviceResumesAfterARejectedJoin() {
+    Invitation invitation = founder.createInvitation();
+    TestMachine lost = group.startJoin(invitation);
+    group.waitUntilQuiet();
+    lost.powerOff();
+    founder.removeDevice(lost);
+    TestMachine restored = group.startRestored(lost, lost.disk);
+    group.waitUntilQuiet();
+    restored.replica.join(invitation);
+    group.waitUntilQuiet();
+    founder.applyEdit(editor -> editor.createConfirmation(restored.replica.getId()));
+    group.scheduler.advanceTime(330_000);
+
+    assertThat(restored.getStatus().state()).isEqualTo(JoinState.WRITABLE);
+  }
+
+  @Test
+  @ExpectedToFail("The donor writes no new admission, so the departure ends the later join")
+  void earlierDepartureDoesNotEndALaterJoin() {
+    List<TestMachine> members = group.addMembers(2);
+    TestMachine member = members.get(0);
+    founder.powerOff();
+    member.applyEdit(MembershipEditor::createLeave);
+    group.waitUntilQuiet();
+    members.get(1).powerOff();
+    member.restartWith(new TestDisk());
+    founder.start();
+    member.replica.join(founder.createInvitation());
+    group.assertWithin(30_000, member::isWritable);
+    members.get(1).start();
+    group.waitUntilQuiet();
+
+    assertThat(member.getStatus().state()).isEqualTo(JoinState.WRITABLE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "The revocation of its author's invitation voids the removal, despite its receipts")
+  void confirmedAdminsRemovalStays() {
+    ControlGroup records = new ControlGroup(1);
+    ControlReplica member = records.addMember(records.founder, Role.WRITER);
+    IssuedInvitation issued =
+        records.founder.issueInvitation(new InvitationOptions(Role.ADMIN, 1_000, 0, false));
+    records.syncThroughHosts(records.founder);
+    ControlReplica admin = records.admitDevice(issued.invitation(), records.hosts.get(0));
+    admin.removeDevice(member);
+    records.founder.applyEdit(editor -> editor.createInvitationRevocation(issued.invitationId()));
+    records.syncThroughHosts(admin, records.founder);
+    records.founder.applyEdit(editor -> editor.createConfirmation(admin.getId()));
+
+    assertThat(records.founder.getRoleOf(member)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail("The unconfirmed grant of a device that once left is not listed")
+  void returningMemberIsListedAsUnconfirmed() {
+    ControlGroup records = new ControlGroup(1);
+    ControlReplica member = records.addMember(records.founder, Role.WRITER);
+    ControlReplica guest = records.addMember(records.founder, Role.WRITER);
+    member.applyEdit(MembershipEditor::createLeave);
+    records.founder.syncFrom(member);
+    Invitation invitation = records.founder.createInvitation(Role.WRITER);
+    records.syncThroughHosts(records.founder);
+    records.founder.removeDevice(guest);
+    member.redeemInvitation(invitation, records.hosts.get(0));
+    records.syncThroughHosts(records.founder);
+
+    assertThat(records.founder.membership.getMembers())
+        .flatMap(MemberView::unconfirmedDevices)
+        .contains(member.getId());
+  }
+
+  @Test
+  @ExpectedToFail("Without local records, the join proof names a generation whose grant has ended")
+  void recoveryKeyAdmitsADeviceThatUsedItBefore() {
+    ControlGroup records = new ControlGroup(1);
+    ControlReplica device = records.admitDevice(records.recoveryInvitation, records.founder);
+    device.removeDevice(device);
+    records.founder.syncFrom(device);
+
+    assertThat(device.redeemInvitation(records.recoveryInvitation, records.founder))
+        .isNotInstanceOf(AdmissionDecision.Reject.class);
+  }
+}
