@@ -10,7 +10,6 @@ import app.dunhollow.db.core.state.SnapshotInstaller;
 import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.error.InvalidRequestException;
-import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.tables.capture.ChangeRecorder;
 import app.dunhollow.db.tables.capture.LocalTransaction;
 import app.dunhollow.db.tables.capture.VersionSource;
@@ -127,7 +126,8 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
       store = new TableStore(groupId, connection);
       keyValues = new KeyValueTable(connection);
       store.getChecksums().loadAndVerify(keyValues, store);
-    } catch (RuntimeException e) {
+      store.verifyHiddenKeys();
+    } catch (RuntimeException | Error e) {
       connection.close();
       throw e;
     }
@@ -436,18 +436,20 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   public void rollback() {
     versions.endSession();
     snapshotMerger = null;
-    connection.rollback();
     try {
+      connection.rollback();
       store.reload();
       keyValues.reloadRecords();
       store.getChecksums().loadAndVerify(keyValues, store);
-    } catch (StorageException e) {
+      committedGroupName = store.readGroupName();
+      committedCatalog = store.getCatalog();
+      merger.takeChanges(committedCatalog);
+    } catch (RuntimeException | Error e) {
       connection.markAborted();
       throw e;
     }
-    committedGroupName = store.readGroupName();
-    committedCatalog = store.getCatalog();
-    merger.takeChanges(committedCatalog);
+    // A commit can fail after its changes have become visible.
+    rowCommitCount.incrementAndGet();
     uncommitted = false;
   }
 

@@ -3,6 +3,7 @@ package app.dunhollow.db.internal.engine;
 import app.dunhollow.db.QueryResult;
 import app.dunhollow.db.SqlStatement;
 import app.dunhollow.db.Transaction;
+import app.dunhollow.db.core.runtime.Futures;
 import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.PermissionDeniedException;
@@ -19,6 +20,7 @@ import app.dunhollow.db.tables.capture.SavepointStack;
 import app.dunhollow.db.tables.capture.SchemaScope;
 import app.dunhollow.db.tables.merge.DropRetention;
 import app.dunhollow.db.tables.schema.Catalog;
+import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.storage.MemoryBudget;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -29,9 +31,11 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A write transaction. It owns the group's executor until it ends. */
+/** A write transaction. It owns the group's executor until it ends. Thread-safe. */
 public final class EngineTransaction implements Transaction, AutoCloseable {
   private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 1_024;
+  private static final String SHARED_ROLLBACK =
+      "A failed statement rolled back the pending commits";
 
   private final GroupDatabase database;
   private final Replica replica;
@@ -43,6 +47,7 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
   private boolean hasLargeResults;
   private ByteString requestHash = ByteString.EMPTY;
   private boolean ended;
+  private volatile Thread lastThread = Thread.currentThread();
 
   EngineTransaction(GroupDatabase database, Replica replica, Runnable releaseExecutor) {
     this.database = database;
@@ -55,12 +60,27 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
     }
   }
 
+  /** Returns whether {@code failure} reports a commit that a later transaction has rolled back. */
+  static boolean isSharedRollback(Throwable failure) {
+    return SHARED_ROLLBACK.equals(Futures.unwrapFailure(failure).getMessage());
+  }
+
+  /** An aborted transaction also loses the rows of the commits that are waiting for the flush. */
+  static void discardIfAborted(GroupDatabase database, Replica replica) {
+    if (database.isAborted()) {
+      replica.discardUnflushed(StorageException.forFailure(SHARED_ROLLBACK, null));
+    }
+  }
+
+  Thread getLastThread() {
+    return lastThread;
+  }
+
   @Override
-  public synchronized QueryResult execute(String sql, @Nullable Object... parameters) {
-    checkNotEnded();
+  public QueryResult execute(String sql, @Nullable Object... parameters) {
     List<@Nullable Object> values = Arrays.asList(parameters);
-    return GroupReader.toQueryResult(
-        transaction.execute(database.parseStatement(sql, values), values));
+    ParsedStatement statement = database.parseStatement(sql, values);
+    return callStep(() -> GroupReader.toQueryResult(transaction.execute(statement, values)));
   }
 
   /** Returns the schema with the changes of this transaction. */
@@ -90,10 +110,12 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
       try {
         results.add(
             GroupReader.toQueryResult(
-                transaction.execute(
-                    database.parseStatement(statement.sql(), statement.parameters()),
-                    statement.parameters(),
-                    memory)));
+                callStep(
+                    () ->
+                        transaction.execute(
+                            database.parseStatement(statement.sql(), statement.parameters()),
+                            statement.parameters(),
+                            memory))));
       } catch (DunDbException e) {
         throw e.initStatementIndex(results.size());
       }
@@ -104,8 +126,7 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
 
   /** Calls {@code action} with the savepoints of this transaction. */
   public synchronized void useSavepoints(Consumer<SavepointStack> action) {
-    checkNotEnded();
-    action.accept(transaction.getSavepoints());
+    runStep(() -> action.accept(transaction.getSavepoints()));
   }
 
   /** Calls {@code body}, and undoes its statements if it throws. */
@@ -116,34 +137,37 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
       body.accept(this);
     } catch (RuntimeException | Error e) {
       if (!database.isAborted()) {
-        transaction.getSavepoints().rollBackTo(savepoint);
-        transaction.getSavepoints().releaseSavepoint(savepoint);
+        useSavepoints(savepoints -> savepoints.rollBackTo(savepoint));
       }
       throw e;
+    } finally {
+      if (!database.isAborted()) {
+        useSavepoints(savepoints -> savepoints.releaseSavepoint(savepoint));
+      }
     }
-    transaction.getSavepoints().releaseSavepoint(savepoint);
   }
 
   public synchronized void ensureSchema(List<String> schema) {
-    checkNotEnded();
     boolean isReader = replica.getStatus().state() == JoinState.READ_ONLY;
-    transaction.ensureSchema(schema, isReader ? SchemaScope.DEVICE : SchemaScope.GROUP_AND_DEVICE);
+    runStep(
+        () ->
+            transaction.ensureSchema(
+                schema, isReader ? SchemaScope.DEVICE : SchemaScope.GROUP_AND_DEVICE));
   }
 
   public synchronized void seedRows(SqlStatement insert) {
-    checkNotEnded();
-    transaction.seed(
-        database.parseStatement(insert.sql(), insert.parameters()), insert.parameters());
+    runStep(
+        () ->
+            transaction.seed(
+                database.parseStatement(insert.sql(), insert.parameters()), insert.parameters()));
   }
 
   public synchronized void importDefinitions(List<String> statements) {
-    checkNotEnded();
-    transaction.importDefinitions(statements);
+    runStep(() -> transaction.importDefinitions(statements));
   }
 
   public synchronized void importRows(ImportedRows rows) {
-    checkNotEnded();
-    transaction.importRows(rows);
+    runStep(() -> transaction.importRows(rows));
   }
 
   /** Ends the transaction, and returns after its changes are on disk. */
@@ -159,14 +183,13 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
     ended = true;
     try {
       transaction.rollback();
-      if (database.isAborted()) {
-        // SQLite has also rolled back the rows of other commits that are waiting for the flush.
-        replica.discardUnflushed(
-            StorageException.forFailure(
-                "A failed statement rolled back the pending commits", null));
-      }
+      discardIfAborted(database, replica);
     } catch (StorageException e) {
       replica.discardUnflushed(e);
+    } catch (RuntimeException | Error e) {
+      // The next flush or transaction completes the rollback.
+      database.markAborted();
+      throw e;
     } finally {
       releaseExecutor.run();
     }
@@ -206,18 +229,18 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
   }
 
   /**
-   * Ends the transaction. If other threads are waiting to write, it leaves the flush to the last of
-   * them, or to the flush task that queues behind them, which bounds the batch. A transaction
-   * without changes also waits for the flush, because it may have read those of an earlier one.
+   * Ends the transaction. One without changes also waits for the flush, because it may have read
+   * those of an earlier one.
    *
-   * @param expectsWrites whether more writes are likely to follow as tasks of the executor
+   * @param sharesFlush whether this is one of a series of queued batches, after which {@link
+   *     GroupLock} flushes
    */
-  synchronized CompletableFuture<CommitReceipt> commitAsync(boolean expectsWrites) {
+  synchronized CompletableFuture<CommitReceipt> commitAsync(boolean sharesFlush) {
     checkNotEnded();
     try {
       Supplier<CommitReceipt> receipt = appendToLog();
       // The next writer could be waiting for the memory of large results.
-      if ((expectsWrites || replica.getExecutor().hasWaitingThreads()) && !hasLargeResults) {
+      if (sharesFlush && !hasLargeResults) {
         return replica.whenFlushed().thenApply(flushed -> receipt.get());
       }
       replica.flush();
@@ -272,9 +295,31 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
     return () -> commit;
   }
 
+  /** Only a {@link DunDbException} leaves the rows and their captured changes consistent. */
+  private synchronized <T> T callStep(Supplier<T> step) {
+    checkNotEnded();
+    try {
+      return step.get();
+    } catch (DunDbException e) {
+      throw e;
+    } catch (RuntimeException | Error e) {
+      database.markAborted();
+      throw e;
+    }
+  }
+
+  private void runStep(Runnable step) {
+    callStep(
+        () -> {
+          step.run();
+          return step;
+        });
+  }
+
   private void checkNotEnded() {
     if (ended) {
       throw new InvalidRequestException("The transaction has ended");
     }
+    lastThread = Thread.currentThread();
   }
 }

@@ -37,6 +37,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -118,7 +119,9 @@ public final class GroupEngine {
             wrapStore.apply(database),
             wrapTables.apply(database),
             replicaListener);
-    lock = new GroupLock(groupId, replica.getExecutor(), WRITE_LOCK_TIMEOUT_MILLIS);
+    lock =
+        new GroupLock(
+            groupId, replica.getExecutor(), WRITE_LOCK_TIMEOUT_MILLIS, this::flushQueuedBatches);
     membership = new MembershipOperations(machine, replica, lock);
     reader = new GroupReader(database, replica, lock, membership, repair);
     repair.attachEngine(this);
@@ -159,9 +162,11 @@ public final class GroupEngine {
     lock.runExclusively(() -> replica.join(invitation));
   }
 
-  /** Begins a transaction, which owns the group's executor until it ends. */
+  /** Begins a transaction, which owns the group's executor until any thread ends it. */
   public EngineTransaction beginTransaction() {
-    return beginTransaction(false);
+    EngineTransaction transaction = beginTransaction(false);
+    lock.transferOwnership(transaction);
+    return transaction;
   }
 
   /** Continues {@code reads} as a write transaction, or throws if their results are outdated. */
@@ -173,6 +178,7 @@ public final class GroupEngine {
       if (!isCurrent) {
         reads.validateReads(transaction);
       }
+      lock.transferOwnership(transaction);
       return transaction;
     } catch (RuntimeException | Error e) {
       transaction.close();
@@ -196,6 +202,8 @@ public final class GroupEngine {
 
   private EngineTransaction createTransaction(boolean allowsReader, Runnable releaseExecutor) {
     repair.repairIfDamaged();
+    EngineTransaction.discardIfAborted(database, replica);
+    replica.ensureLoaded();
     // A reader can write to local tables. Any other change of its transaction is refused at the
     // commit.
     boolean hasLocalObjects = !database.getCatalog().getLocalSchema().definitions().isEmpty();
@@ -207,25 +215,34 @@ public final class GroupEngine {
 
   /**
    * Runs {@code body} on this thread unless {@code idempotencyKey} is known, and returns the
-   * acknowledgement. The future is already complete unless another thread is waiting to write.
+   * acknowledgement. The future is already complete.
    */
   public CompletableFuture<CommitReceipt> runTransaction(
       @Nullable String idempotencyKey, Consumer<? super EngineTransaction> body) {
-    return runBody(beginTransaction(), idempotencyKey, List.of(), body, false);
+    return runBody(beginTransaction(false), idempotencyKey, List.of(), body, false);
   }
 
   /**
    * Like {@link #runTransaction}, for a {@code body} without the app's code, which may therefore
-   * run on another thread. Also binds {@code idempotencyKey} to the {@code statements} of {@code
-   * body}.
+   * run on another thread and share its flush. It runs again if the failure of a later batch has
+   * rolled it back. Also binds {@code idempotencyKey} to the {@code statements} of {@code body}.
    */
   public CompletableFuture<CommitReceipt> runBatch(
       @Nullable String idempotencyKey,
       List<SqlStatement> statements,
       Consumer<? super EngineTransaction> body) {
-    return lock.callWithoutHandover(
-        isTask ->
-            runBody(createTransaction(false, () -> {}), idempotencyKey, statements, body, isTask));
+    Function<Boolean, CompletableFuture<CommitReceipt>> attempt =
+        sharesFlush ->
+            runBody(
+                createTransaction(false, () -> {}), idempotencyKey, statements, body, sharesFlush);
+    CompletableFuture<CommitReceipt> first = lock.callWithoutHandover(attempt);
+    return first
+        .handle(
+            (receipt, failure) ->
+                failure != null && EngineTransaction.isSharedRollback(failure)
+                    ? lock.callWithoutHandover(isTask -> attempt.apply(false))
+                    : first)
+        .thenCompose(Function.identity());
   }
 
   private CompletableFuture<CommitReceipt> runBody(
@@ -233,12 +250,12 @@ public final class GroupEngine {
       @Nullable String idempotencyKey,
       List<SqlStatement> statements,
       Consumer<? super EngineTransaction> body,
-      boolean isTask) {
+      boolean sharesFlush) {
     try (transaction) {
       if (idempotencyKey == null || transaction.claimIdempotencyKey(idempotencyKey, statements)) {
         body.accept(transaction);
       }
-      return transaction.commitAsync(isTask || lock.hasQueuedCalls());
+      return transaction.commitAsync(sharesFlush);
     }
   }
 
@@ -377,6 +394,11 @@ public final class GroupEngine {
           replacement.run();
           database.reloadReplacedContent();
         });
+  }
+
+  private void flushQueuedBatches() {
+    EngineTransaction.discardIfAborted(database, replica);
+    replica.flushIfAwaited();
   }
 
   private boolean openStoredReplica() {

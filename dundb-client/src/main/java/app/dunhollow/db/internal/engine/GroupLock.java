@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives the app's threads ownership of a group's executor. A nested acquisition, which would
  * deadlock, and one after the close are errors.
+ *
+ * <p>A transaction that outlives the call that began it may move between threads. It then owns the
+ * executor itself, and even the thread that last used it may wait for its end.
  */
 public final class GroupLock {
   private static final int MAX_CALLS_PER_TASK = 64;
@@ -22,13 +25,21 @@ public final class GroupLock {
   private final GroupId groupId;
   private final SerialExecutor executor;
   private final long writeTimeoutMillis;
+  private final Runnable flushQueuedCalls;
   private volatile @Nullable Thread owner;
+  private volatile @Nullable EngineTransaction owningTransaction;
   private volatile boolean closed;
 
   /** The starts of the calls that {@link #callWithoutHandover} has queued. */
   private final Queue<CompletableFuture<Boolean>> queuedCalls = new ConcurrentLinkedQueue<>();
 
-  GroupLock(GroupId groupId, SerialExecutor executor, long writeTimeoutMillis) {
+  /** {@code flushQueuedCalls} runs after each series of queued calls, before any other owner. */
+  GroupLock(
+      GroupId groupId,
+      SerialExecutor executor,
+      long writeTimeoutMillis,
+      Runnable flushQueuedCalls) {
+    this.flushQueuedCalls = flushQueuedCalls;
     this.writeTimeoutMillis = writeTimeoutMillis;
     this.groupId = groupId;
     this.executor = executor;
@@ -47,18 +58,28 @@ public final class GroupLock {
     }
   }
 
+  /** Returns whether this thread owns the executor, or last used the transaction that does. */
   boolean isOwner() {
-    return Thread.currentThread().equals(owner);
+    EngineTransaction transaction = owningTransaction;
+    return Thread.currentThread().equals(transaction == null ? owner : transaction.getLastThread());
+  }
+
+  /** Passes the calling thread's ownership to {@code transaction}. */
+  void transferOwnership(EngineTransaction transaction) {
+    owningTransaction = transaction;
+    owner = null;
+  }
+
+  private void checkNotNested() {
+    if (Thread.currentThread().equals(owner)) {
+      checkNotOwner();
+    }
   }
 
   void checkOpen() {
     if (closed) {
       throw createClosedException();
     }
-  }
-
-  boolean hasQueuedCalls() {
-    return !queuedCalls.isEmpty();
   }
 
   void markClosed() {
@@ -78,7 +99,7 @@ public final class GroupLock {
 
   /** Like {@link #acquire}, but throws {@link BusyException} after the write timeout. */
   void acquireForWrite() {
-    checkNotOwner();
+    checkNotNested();
     checkOpen();
     if (!executor.tryAcquire(writeTimeoutMillis)) {
       throw createTimeoutException();
@@ -106,12 +127,16 @@ public final class GroupLock {
   }
 
   void acquire() {
-    if (!acquireIfOpen()) {
+    if (isOwner()) {
+      // Only another thread can end the transaction, so the wait needs a timeout.
+      acquireForWrite();
+    } else if (!acquireIfOpen()) {
       throw createClosedException();
     }
   }
 
   void release() {
+    owningTransaction = null;
     owner = null;
     executor.release();
   }
@@ -153,7 +178,7 @@ public final class GroupLock {
    */
   @SuppressWarnings("CollectionUndefinedEquality") // A queued call is removed by identity.
   <T> CompletableFuture<T> callWithoutHandover(Function<Boolean, CompletableFuture<T>> action) {
-    checkNotOwner();
+    checkNotNested();
     if (executor.tryAcquire()) {
       try {
         checkOpen();
@@ -164,37 +189,53 @@ public final class GroupLock {
     }
     CompletableFuture<Boolean> started = new CompletableFuture<>();
     CompletableFuture<T> outcome = started.thenCompose(action);
-    queuedCalls.add(started);
-    // After the close, the executor's threads may be gone.
-    checkOpen();
     Cancellable timeout =
         executor
             .getScheduler()
             .schedule(
                 writeTimeoutMillis,
                 () -> {
-                  if (queuedCalls.remove(started)) {
-                    started.completeExceptionally(createTimeoutException());
-                  }
+                  started.completeExceptionally(createTimeoutException());
+                  queuedCalls.remove(started);
                 });
     var unused = started.whenComplete((isTask, failure) -> timeout.cancel());
-    executor.execute(this::runQueuedCalls);
+    queuedCalls.add(started);
+    try {
+      // After the close, the executor's threads may be gone.
+      checkOpen();
+      executor.execute(this::runQueuedCalls);
+    } catch (RuntimeException | Error e) {
+      if (queuedCalls.remove(started)) {
+        throw e;
+      }
+    }
     return outcome;
   }
 
-  /** Also runs the calls that arrive meanwhile, ahead of the flush that the first has queued. */
+  /** Also runs the calls that arrive meanwhile, so that all share one flush. */
   private void runQueuedCalls() {
     for (int count = 0; count < MAX_CALLS_PER_TASK; count++) {
       CompletableFuture<Boolean> call = queuedCalls.poll();
       if (call == null) {
-        return;
+        break;
       }
       call.complete(true);
     }
+    if (!closed) {
+      flushQueuedCalls.run();
+    }
   }
 
-  /** Like {@link #callExclusively}, and also allowed within the caller's own transaction. */
+  /** Like {@link #callExclusively}, and also runs between the calls of an open transaction. */
   <T> T readExclusively(Supplier<T> action) {
-    return isOwner() ? action.get() : callExclusively(action);
+    EngineTransaction transaction = owningTransaction;
+    if (transaction != null) {
+      synchronized (transaction) {
+        if (transaction.equals(owningTransaction)) {
+          return action.get();
+        }
+      }
+    }
+    return Thread.currentThread().equals(owner) ? action.get() : callExclusively(action);
   }
 }

@@ -3,6 +3,7 @@ package app.dunhollow.db.internal.engine;
 import app.dunhollow.db.QueryResult;
 import app.dunhollow.db.SqlStatement;
 import app.dunhollow.db.error.BusyException;
+import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.tables.GroupDatabase;
@@ -14,7 +15,7 @@ import java.util.function.Function;
 
 /**
  * A transaction that has not written yet. It reads one committed state, without the write lock. See
- * journal/jdbc-tools.md. Not thread-safe.
+ * journal/jdbc-tools.md. Thread-safe: a close waits for the running query.
  */
 public final class ReadTransaction implements AutoCloseable {
   private record Read(SqlStatement query, QueryResult result) {}
@@ -30,6 +31,7 @@ public final class ReadTransaction implements AutoCloseable {
   private ReadSnapshot snapshot;
   private long readBytes;
   private boolean hasReadCatalog;
+  private boolean closed;
 
   ReadTransaction(
       GroupDatabase database,
@@ -43,8 +45,11 @@ public final class ReadTransaction implements AutoCloseable {
     snapshot = database.openReadSnapshot();
   }
 
-  public QueryResult runQuery(SqlStatement query) {
+  public synchronized QueryResult runQuery(SqlStatement query) {
     lock.checkOpen();
+    if (closed) {
+      throw new InvalidRequestException("The transaction has ended");
+    }
     QueryResult result =
         GroupReader.callQuery(
             initialState,
@@ -59,23 +64,24 @@ public final class ReadTransaction implements AutoCloseable {
     return result;
   }
 
-  public Catalog getCatalog() {
+  public synchronized Catalog getCatalog() {
     hasReadCatalog = true;
     return snapshot.catalog();
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
+    closed = true;
     snapshot.close();
   }
 
   /** Returns whether nothing was written since the snapshot. The caller owns the executor. */
-  boolean isCurrent() {
+  synchronized boolean isCurrent() {
     return database.isCurrent(snapshot);
   }
 
   /** Throws unless each query so far has the same result in {@code transaction}. */
-  void validateReads(EngineTransaction transaction) {
+  synchronized void validateReads(EngineTransaction transaction) {
     validateReads(
         transaction.getCatalog(),
         query -> transaction.execute(query.sql(), query.parameters().toArray()));

@@ -4,6 +4,7 @@ import app.dunhollow.db.Cursor;
 import app.dunhollow.db.QueryResult;
 import app.dunhollow.db.Row;
 import app.dunhollow.db.SqlStatement;
+import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.internal.engine.CommitReceipt;
 import app.dunhollow.db.internal.engine.EngineTransaction;
 import app.dunhollow.db.internal.engine.GroupEngine;
@@ -25,9 +26,9 @@ import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -43,9 +44,9 @@ final class JdbcConnection extends JdbcObject<Connection> {
   static final QueryResult EMPTY_RESULT = new QueryResult(List.of(), List.of(), 0);
 
   private final GroupEngine engine;
-  private final Set<JdbcStatement<?>> openStatements = new HashSet<>();
-  private @Nullable EngineTransaction transaction;
-  private @Nullable ReadTransaction readTransaction;
+  private final Set<JdbcStatement<?>> openStatements = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable EngineTransaction transaction;
+  private volatile @Nullable ReadTransaction readTransaction;
   private QueryResult lastInsertedKeys = EMPTY_RESULT;
   private long lastRowid;
   private boolean hasFailedCommit;
@@ -113,6 +114,9 @@ final class JdbcConnection extends JdbcObject<Connection> {
         hasFailedCommit = true;
         ending.commit();
         hasFailedCommit = false;
+      } else if (isClosed()) {
+        throw new SQLTransactionRollbackException(
+            "Another thread has closed the Connection", "40000");
       }
     }
   }
@@ -244,6 +248,7 @@ final class JdbcConnection extends JdbcObject<Connection> {
     List<Execution> executions = new ArrayList<>();
     Consumer<EngineTransaction> body =
         target -> {
+          executions.clear();
           for (SqlStatement statement : statements) {
             executions.add(new Execution(target.execute(statement), target.getInsertedKeys()));
           }
@@ -283,11 +288,22 @@ final class JdbcConnection extends JdbcObject<Connection> {
   }
 
   private ReadTransaction ensureReadTransaction() {
-    if (readTransaction == null) {
-      readTransaction = engine.getReader().beginReadTransaction();
-      hasFailedCommit = false;
+    ReadTransaction reads = readTransaction;
+    if (reads == null) {
+      reads = engine.getReader().beginReadTransaction();
+      readTransaction = reads;
+      handleTransactionStart();
     }
-    return readTransaction;
+    return reads;
+  }
+
+  /** Another thread may have closed the connection before it could see the new transaction. */
+  private void handleTransactionStart() {
+    hasFailedCommit = false;
+    if (isClosed()) {
+      rollback();
+      throw new InvalidRequestException("The Connection is closed");
+    }
   }
 
   private void endReadTransaction() {
@@ -299,15 +315,15 @@ final class JdbcConnection extends JdbcObject<Connection> {
   }
 
   private EngineTransaction ensureTransaction() {
-    if (transaction == null) {
-      transaction =
-          readTransaction == null
-              ? engine.beginTransaction()
-              : engine.upgradeTransaction(readTransaction);
+    EngineTransaction writes = transaction;
+    if (writes == null) {
+      ReadTransaction reads = readTransaction;
+      writes = reads == null ? engine.beginTransaction() : engine.upgradeTransaction(reads);
+      transaction = writes;
       endReadTransaction();
-      hasFailedCommit = false;
+      handleTransactionStart();
     }
-    return transaction;
+    return writes;
   }
 
   /** A connection that cannot write has nothing to undo, so its savepoints have no effect. */

@@ -18,7 +18,7 @@ class GroupLockTest {
   void timedOutWriteNeverRunsAndLeavesTheLockUsable() {
     try (ThreadPoolScheduler scheduler = new ThreadPoolScheduler(1)) {
       SerialExecutor executor = new SerialExecutor(scheduler);
-      GroupLock lock = new GroupLock(null, executor, 20);
+      GroupLock lock = new GroupLock(null, executor, 20, () -> {});
       AtomicInteger writeCount = new AtomicInteger();
       Function<Boolean, CompletableFuture<Integer>> write =
           isTask -> CompletableFuture.completedFuture(writeCount.incrementAndGet());

@@ -4,79 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import app.dunhollow.db.Conflict;
-import app.dunhollow.db.InvitationOptions;
-import app.dunhollow.db.SqlStatement;
-import app.dunhollow.db.TestDevices;
-import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.Bytes;
-import app.dunhollow.db.core.net.Address;
-import app.dunhollow.db.core.runtime.Environment;
-import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.error.StorageException;
-import app.dunhollow.db.replication.Machine;
-import app.dunhollow.db.replication.engine.ReplicaRouter;
-import app.dunhollow.db.replication.invitation.Invitation;
-import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.MembershipEditor;
-import app.dunhollow.db.tables.GroupDatabase;
 import app.dunhollow.db.tables.capture.LocalTransaction;
-import app.dunhollow.db.transport.virtual.VirtualNetwork;
-import app.dunhollow.db.transport.virtual.VirtualTransport;
-import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
 import java.util.TreeMap;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage to the file of a device that has unsent writes, in virtual time. */
-class TableRepairTest {
-  private static final int PAGE_BYTES = 4_096;
-  private static final String SELECT_ITEMS = "SELECT id || '=' || amount FROM items ORDER BY id";
-
-  @TempDir Path directory;
-  private final VirtualScheduler scheduler = new VirtualScheduler();
-  private final Environment environment = new Environment(scheduler, new Random(1), scheduler);
-  private final VirtualNetwork network = new VirtualNetwork(scheduler, environment.random());
-  private final List<TestDevice> devices = new ArrayList<>();
-  private Founding founding;
-  private TestDevice founder;
-  private TestDevice writer;
-
-  @BeforeEach
-  void foundGroup() {
-    founder = new TestDevice();
-    founding = Founding.create(founder.identity, founder.addresses, null, environment.random());
-    founder
-        .openEngine(0)
-        .foundGroup(
-            founding,
-            "Home",
-            List.of(
-                "CREATE TABLE items (id TEXT PRIMARY KEY, amount TEXT DEFAULT 'default-10', note TEXT)",
-                "CREATE TABLE files (id TEXT PRIMARY KEY, content BLOB)"));
-    founder.execute("INSERT INTO items (id, amount) VALUES ('rent', 'amount-10')");
-    writer = joinGroup();
-  }
-
-  @AfterEach
-  void closeEngines() {
-    devices.forEach(device -> device.engine.close());
-  }
-
+class TableRepairTest extends VirtualGroupFixture {
   @Test
   void rebuildKeepsTheReadableRowsOfLocalTables() throws Exception {
     writer.execute("CREATE LOCAL TABLE drafts (body TEXT)");
@@ -299,113 +244,5 @@ class TableRepairTest {
     assertThat(transaction.finish()).isNotNull();
     transaction.release();
     device.database.commit(new TreeMap<>(Bytes.ORDER));
-  }
-
-  private void assertAllDevicesHave(Object... items) {
-    for (TestDevice device : devices) {
-      assertThat(device.queryColumn(SELECT_ITEMS))
-          .as("rows of %s", device.file)
-          .containsExactly(items);
-      assertThat(device.engine.getStatus().lastError()).isNull();
-    }
-  }
-
-  /** Restarts {@code device} with the last character of {@code text} changed from 1 to 9. */
-  private static void flipBit(TestDevice device, String text) throws IOException {
-    device.stop();
-    byte[] content = Files.readAllBytes(device.file);
-    content[new String(content, StandardCharsets.ISO_8859_1).indexOf(text) + text.length() - 1] ^=
-        8;
-    Files.write(device.file, content);
-    device.start();
-    assertThat(device.queryColumn(SELECT_ITEMS)).containsExactly("rent=amount-90");
-  }
-
-  private static void zeroPage(Path file, long pageNumber) throws IOException {
-    try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
-      output.seek((pageNumber - 1) * PAGE_BYTES);
-      output.write(new byte[PAGE_BYTES]);
-    }
-  }
-
-  private TestDevice joinGroup() {
-    TestDevice joiner = new TestDevice();
-    joiner
-        .openEngine(0)
-        .joinGroup(
-            Invitation.parse(
-                founder.engine.getMembership().createInvitation(InvitationOptions.DEFAULT).text()));
-    scheduler.advanceTime(30_000);
-    return joiner;
-  }
-
-  private final class TestDevice {
-    final Identity identity = Identity.generate(environment.random());
-    final List<Address> addresses = List.of(Address.parse("device-" + devices.size() + ":1"));
-    final Path file = directory.resolve(devices.size() + ".db");
-    VirtualTransport transport;
-    GroupEngine engine;
-    GroupDatabase database;
-
-    TestDevice() {
-      devices.add(this);
-    }
-
-    GroupEngine openEngine(long restoredAtMillis) {
-      transport = network.attach(identity.getId(), addresses);
-      Machine machine =
-          new Machine(identity, environment, transport.startProcess(identity, environment))
-              .withDiskCreatedAt(restoredAtMillis);
-      engine =
-          new GroupEngine(
-              machine,
-              founding.getGroupId(),
-              file,
-              store -> {
-                database = (GroupDatabase) store;
-                return store;
-              },
-              EngineListener.NONE);
-      machine.network().acceptStreams(new ReplicaRouter(groupId -> engine.getReplica()));
-      return engine;
-    }
-
-    void start() {
-      assertThat(openEngine(0).resumeGroup()).isTrue();
-    }
-
-    void stop() {
-      engine.close();
-      transport.killProcess();
-    }
-
-    void execute(String sql) {
-      execute(null, sql);
-    }
-
-    void execute(String idempotencyKey, String sql) {
-      assertThat(engine.runTransaction(idempotencyKey, transaction -> transaction.execute(sql)))
-          .isCompleted();
-      scheduler.advanceTime(30_000);
-    }
-
-    List<Object> queryColumn(String sql) {
-      return TestDevices.getFirstColumn(engine.getReader().runQuery(SqlStatement.of(sql)));
-    }
-
-    Connection openFile() throws SQLException {
-      return DriverManager.getConnection("jdbc:sqlite:" + file);
-    }
-
-    long findRootPage(String name) throws SQLException {
-      return queryFile("SELECT rootpage FROM sqlite_master WHERE name = '" + name + "'");
-    }
-
-    long queryFile(String sql) throws SQLException {
-      try (Connection connection = openFile();
-          Statement statement = connection.createStatement()) {
-        return statement.executeQuery(sql).getLong(1);
-      }
-    }
   }
 }

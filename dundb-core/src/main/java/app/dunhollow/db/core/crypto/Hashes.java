@@ -18,6 +18,8 @@ public final class Hashes {
   /** Hashes the UTF-8 {@code domain} and each part, each after its 32-bit big-endian length. */
   public static ByteString computeHash(String domain, ByteString... parts) {
     MessageDigest digest = DIGEST.get();
+    // An Error may have interrupted this thread's previous hash.
+    digest.reset();
     addPart(digest, ByteString.copyFromUtf8(domain));
     for (ByteString part : parts) {
       addPart(digest, part);

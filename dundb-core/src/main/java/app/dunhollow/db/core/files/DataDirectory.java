@@ -80,10 +80,11 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   private void acquireLock() throws IOException {
+    Path file = path.resolve(LOCK_FILE);
     lockChannel =
         FileChannel.open(
-            path.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    if (lockChannel.tryLock() == null) {
+            file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    if (lockChannel.tryLock() == null || !LockOwner.tryClaim(file, lockChannel)) {
       throw new InvalidRequestException("Data directory " + path + " is in use by another process");
     }
   }

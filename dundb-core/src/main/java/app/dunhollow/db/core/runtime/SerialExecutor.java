@@ -27,7 +27,12 @@ public final class SerialExecutor implements Executor {
 
   private boolean owned;
   private boolean drainRequested;
-  private int waitingThreadCount;
+
+  // Allocated in advance, so that an OutOfMemoryError cannot leave the executor without an owner to
+  // release it.
+  private final Runnable turnRequest = this::requestTurn;
+  private final Runnable drain = this::drainTasks;
+  private final Runnable queueWaiter = this::passToQueue;
 
   public SerialExecutor(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -42,7 +47,7 @@ public final class SerialExecutor implements Executor {
       }
       drainRequested = true;
     }
-    scheduler.execute(this::requestTurn);
+    submitToScheduler(turnRequest);
   }
 
   /**
@@ -80,13 +85,15 @@ public final class SerialExecutor implements Executor {
       granted = new Semaphore(0);
       waiter = granted::release;
       waiters.add(waiter);
-      waitingThreadCount++;
     }
-    boolean inTime = awaitUninterruptibly(granted, timeoutMillis);
-    synchronized (this) {
-      waitingThreadCount--;
+    try {
       // A release can dequeue the waiter directly after its timeout.
-      return inTime || !waiters.remove(waiter);
+      return awaitUninterruptibly(granted, timeoutMillis) || !removeWaiter(waiter);
+    } catch (Error e) {
+      if (!removeWaiter(waiter)) {
+        release();
+      }
+      throw e;
     }
   }
 
@@ -119,11 +126,6 @@ public final class SerialExecutor implements Executor {
     }
   }
 
-  /** Returns whether a thread is blocked in {@link #acquire}, which allows a group commit. */
-  public synchronized boolean hasWaitingThreads() {
-    return waitingThreadCount > 0;
-  }
-
   public Scheduler getScheduler() {
     return scheduler;
   }
@@ -148,10 +150,37 @@ public final class SerialExecutor implements Executor {
     }
   }
 
+  private synchronized boolean removeWaiter(Runnable waiter) {
+    return waiters.remove(waiter);
+  }
+
+  /** After a failure, the queued tasks run with the next one. */
+  private void submitToScheduler(Runnable step) {
+    try {
+      scheduler.execute(step);
+    } catch (Error e) {
+      synchronized (this) {
+        drainRequested = false;
+      }
+      throw e;
+    }
+  }
+
+  private void passToQueue() {
+    try {
+      submitToScheduler(drain);
+    } catch (Error e) {
+      release();
+      throw e;
+    }
+  }
+
   private void requestTurn() {
     synchronized (this) {
       if (owned) {
-        waiters.add(() -> scheduler.execute(this::drainTasks));
+        // The request stays withdrawn if adding the waiter fails.
+        drainRequested = false;
+        drainRequested = waiters.add(queueWaiter);
         return;
       }
       owned = true;
@@ -171,7 +200,7 @@ public final class SerialExecutor implements Executor {
     } finally {
       release();
       if (renewDrainRequest()) {
-        scheduler.execute(this::requestTurn);
+        submitToScheduler(turnRequest);
       }
     }
   }

@@ -122,6 +122,12 @@ final class CommitLoop {
     return nextFlush;
   }
 
+  void flushIfAwaited() {
+    if (nextFlush != null) {
+      runGuarded(this::flush);
+    }
+  }
+
   void flush() {
     SyncEngine currentEngine = loadEngine();
     try {
@@ -155,6 +161,15 @@ final class CommitLoop {
   }
 
   RuntimeException discardUnflushed(RuntimeException cause) {
+    try {
+      return discardChanges(cause);
+    } catch (Error e) {
+      pendingError = e;
+      throw e;
+    }
+  }
+
+  private RuntimeException discardChanges(RuntimeException cause) {
     RuntimeException failure =
         cause instanceof CorruptRecordException
             ? StorageException.forFailure(cause.getMessage() + ", groupId=" + groupId, cause)
@@ -295,8 +310,13 @@ final class CommitLoop {
   }
 
   private void appendStagedCommits() {
-    if (engine != null) {
-      engine.getState().getUnsignedCommits().appendEntries();
+    try {
+      if (engine != null) {
+        engine.getState().getUnsignedCommits().appendEntries();
+      }
+    } catch (Error e) {
+      pendingError = e;
+      throw e;
     }
   }
 
@@ -379,7 +399,6 @@ final class CommitLoop {
   /** The flush runs after the events that are already queued, so they share one fsync. */
   private void queueFlush() {
     if (!flushQueued) {
-      flushQueued = true;
       watchdog.execute(
           () -> {
             if (flushQueued) {
@@ -387,6 +406,7 @@ final class CommitLoop {
               runGuarded(this::flush);
             }
           });
+      flushQueued = true;
     }
   }
 
@@ -423,10 +443,9 @@ final class CommitLoop {
       engine.close();
       engine = null;
     }
-    CompletableFuture<Void> flushed = nextFlush;
-    nextFlush = null;
-    if (flushed != null) {
-      flushed.completeExceptionally(failure);
+    if (nextFlush != null) {
+      nextFlush.completeExceptionally(failure);
+      nextFlush = null;
     }
   }
 

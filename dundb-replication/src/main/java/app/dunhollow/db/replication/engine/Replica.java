@@ -240,6 +240,16 @@ public final class Replica {
     return loop.whenFlushed();
   }
 
+  /** Flushes now if a result of {@link #whenFlushed} is pending, which then gets the outcome. */
+  public void flushIfAwaited() {
+    loop.flushIfAwaited();
+  }
+
+  /** Completes the recovery from an earlier failure, which may roll the store back. */
+  public void ensureLoaded() {
+    loop.loadEngine();
+  }
+
   /** Makes all changes durable, or discards all of them and throws. */
   public void flush() {
     loop.flush();

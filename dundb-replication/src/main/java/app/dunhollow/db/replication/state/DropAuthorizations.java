@@ -55,7 +55,10 @@ final class DropAuthorizations {
         .build();
   }
 
-  /** Call after each change of the membership or the keys, and before the first local write. */
+  /**
+   * Call after each change of the membership or the keys, and directly after each merge that can
+   * contain a drop, because a local transaction may follow it.
+   */
   void readRecords(Membership membership, KeyRing keyRing) {
     authorizedIds.clear();
     for (DropRecord record : membership.getValidDrops()) {
@@ -65,11 +68,7 @@ final class DropAuthorizations {
             idsByRecord.computeIfAbsent(record, unused -> decryptIds(record, key)));
       }
     }
-    restrictTables();
-  }
 
-  /** Call after each merge that can contain a drop. */
-  void restrictTables() {
     tables.restrictDrops(authorizedIds);
   }
 

@@ -59,6 +59,7 @@ public final class LogApplier {
   private final DeletionProgress deletion;
   private final ReplicatedState tables;
   private final DropAuthorizations drops;
+  private final Supplier<Membership> getMembership;
 
   /** Log position to the missing key's id, which is empty if the entry waits for no key. */
   private final SortedMap<Long, ByteString> unappliedItems = new TreeMap<>();
@@ -91,7 +92,9 @@ public final class LogApplier {
       CommitParts parts,
       Gate gate,
       DeletionProgress deletion,
-      ReplicatedState tables) {
+      ReplicatedState tables,
+      Supplier<Membership> getMembership) {
+    this.getMembership = getMembership;
     this.groupId = groupId;
     self = machine.identity().getId();
     isOwnAuthor = machine::hasKey;
@@ -294,7 +297,7 @@ public final class LogApplier {
     markApplied(position);
     tables.applyCommit(entry.getAuthor(), payload, byAdmin);
     if (byAdmin) {
-      drops.restrictTables();
+      drops.readRecords(getMembership.get(), keyRing);
     }
   }
 
@@ -343,7 +346,7 @@ public final class LogApplier {
             readFailures.add(e);
           }
         });
-    drops.restrictTables();
+    drops.readRecords(getMembership.get(), keyRing);
   }
 
   /** Applies the deferred items that have become applicable. */

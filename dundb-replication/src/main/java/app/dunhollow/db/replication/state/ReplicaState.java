@@ -88,7 +88,16 @@ public final class ReplicaState {
         tables == null
             ? null
             : new LogApplier(
-                groupId, machine, log, store, snapshots, parts, gate, deletion, tables);
+                groupId,
+                machine,
+                log,
+                store,
+                snapshots,
+                parts,
+                gate,
+                deletion,
+                tables,
+                this::getMembership);
     eraser = new LogEraser(this, machine.environment().clock());
     detachedItems = new DetachedItems(this, machine.identity().getId());
     unsignedCommits = new UnsignedCommits(this, machine);

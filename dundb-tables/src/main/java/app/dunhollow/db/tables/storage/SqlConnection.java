@@ -46,6 +46,8 @@ public final class SqlConnection implements AutoCloseable {
   private static final int MAX_CACHED_SQL_LENGTH = 16 * 1024;
   private static final int INSTRUCTIONS_PER_TIME_CHECK = 2_000;
   private static final int BUSY_TIMEOUT_MILLIS = 30_000;
+  private static final String SELECT_KEYLESS_TABLES =
+      "SELECT name FROM sqlite_master AS object WHERE type = 'table' AND rootpage > 0 AND name NOT GLOB 'sqlite_*' AND NOT EXISTS (SELECT 1 FROM pragma_table_info(object.name, 'main') WHERE pk)";
 
   private final SQLiteConnection connection;
   private final Environment environment;
@@ -198,7 +200,12 @@ public final class SqlConnection implements AutoCloseable {
     query(sql, parameters).close();
   }
 
-  /** Returns whether {@link #execute} has run in the open transaction. */
+  /** Records that the open transaction may hold changes by an application's statements. */
+  void markWritten() {
+    written = true;
+  }
+
+  /** Returns whether the open transaction may hold changes. */
   boolean hasWritten() {
     return written;
   }
@@ -369,7 +376,22 @@ public final class SqlConnection implements AutoCloseable {
 
   /** Rewrites the file and its WAL without deleted content. Nothing may be uncommitted. */
   public boolean tryRewriteFile() {
-    return tryEraseDeletedContent("COMMIT; VACUUM", CHECKPOINT_TIMEOUT_MILLIS);
+    // VACUUM renumbers the rowids of a table without an index, and they are its hidden keys.
+    StringBuilder sql = new StringBuilder("COMMIT; VACUUM");
+    for (List<Object> table : queryRows(SELECT_KEYLESS_TABLES)) {
+      String name = (String) table.get(0);
+      String index = Names.quote(Names.INTERNAL_PREFIX + "rowids_" + name);
+      sql.insert(
+              0,
+              "CREATE INDEX IF NOT EXISTS main."
+                  + index
+                  + " ON "
+                  + Names.quote(name)
+                  + " (0) WHERE 0; ")
+          .append("; DROP INDEX main.")
+          .append(index);
+    }
+    return tryEraseDeletedContent(sql.toString(), CHECKPOINT_TIMEOUT_MILLIS);
   }
 
   private boolean tryEraseDeletedContent(String preparationSql, int timeoutMillis) {

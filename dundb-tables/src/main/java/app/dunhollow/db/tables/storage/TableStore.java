@@ -4,7 +4,6 @@ import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.error.InvalidSqlException;
-import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.tables.guard.SqlGuard;
 import app.dunhollow.db.tables.row.BinaryReader;
 import app.dunhollow.db.tables.row.DropMarks;
@@ -98,6 +97,22 @@ public final class TableStore {
                 id,
                 catalog.findTableById(id),
                 activeDrops.getOrDefault(id, DropMarks.NONE)));
+  }
+
+  /** Throws if a VACUUM has renumbered the hidden keys of a table from 1. */
+  public void verifyHiddenKeys() {
+    for (CatalogTable table : catalog.getVisibleTables()) {
+      if (table.getDefinition().hasHiddenKey()
+          && !table.isLocal()
+          && connection.queryValue(
+                  "SELECT 1 FROM "
+                      + Names.quote(table.getName())
+                      + " WHERE _rowid_ = 1 AND NOT EXISTS (SELECT 1 FROM _dundb_visible WHERE table_number = ? AND row_number = 1)",
+                  ids.findNumber(table.getId()))
+              != null) {
+        throw connection.reportDamage("The hidden keys of a table were renumbered", null);
+      }
+    }
   }
 
   /** Returns every history that may have row states. */
@@ -387,6 +402,7 @@ public final class TableStore {
       if (name != null) {
         connection.execute("RELEASE " + name);
       }
+      connection.markWritten();
     }
 
     /** Undoes all changes since this savepoint, and ends it. */
@@ -418,7 +434,7 @@ public final class TableStore {
             || triggeredTables.size() != initialTriggerCount) {
           reload();
         }
-      } catch (StorageException e) {
+      } catch (RuntimeException | Error e) {
         connection.markAborted();
         throw e;
       }
