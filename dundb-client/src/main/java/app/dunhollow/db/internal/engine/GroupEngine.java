@@ -227,6 +227,7 @@ public final class GroupEngine {
    * run on another thread and share its flush. It runs again if the failure of a later batch has
    * rolled it back. Also binds {@code idempotencyKey} to the {@code statements} of {@code body}.
    */
+  @SuppressWarnings("FutureReturnValueIgnored") // Android API 26 has no exceptionallyCompose.
   public CompletableFuture<CommitReceipt> runBatch(
       @Nullable String idempotencyKey,
       List<SqlStatement> statements,
