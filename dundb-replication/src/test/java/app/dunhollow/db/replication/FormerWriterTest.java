@@ -76,12 +76,13 @@ class FormerWriterTest {
   @Test
   void gateDoesNotWaitForARefusedCommitThatOnlyTheInvitingReaderHeld() {
     TestGroup group = new TestGroup(1, 50);
-    TestMachine removed = group.addMember();
+    TestMachine demoted = group.addMember();
     TestMachine reader = group.addMember(group.founder, Role.READER);
-    group.separateFromFounderAndHosts(List.of(removed, reader));
-    group.founder.removeDevice(removed);
-    removed.writeRow("late");
-    group.assertConvergence(TIMEOUT_MILLIS, List.of(removed, reader));
+    group.separateFromFounderAndHosts(List.of(demoted, reader));
+    // A removal would revoke the concurrent link.
+    group.founder.changeRole(demoted, Role.READER);
+    demoted.writeRow("late");
+    group.assertConvergence(TIMEOUT_MILLIS, List.of(demoted, reader));
     Invitation link = reader.createInvitation(new InvitationOptions(Role.READER, 600_000, 0, true));
     group.healAfterQuietPeriod();
 
