@@ -8,3 +8,4 @@
 - **Test:** `SmallMtuTest`.
 - **Cost:** One reconnect per peer and direction on such a path. At 900 ms the detection alone can exceed 10 s.
 - **Rejected:** A fallback to TCP needs a new message, because through a relay the narrow leg can be the peer's.
+- **Failed attempt:** Counting only overtaken packets missed short paths, on which a timeout declares every loss.

@@ -2,14 +2,14 @@ package app.dunhollow.db.replication;
 
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A path that passes pings, and silently drops full-sized datagrams. */
 class SmallMtuTest {
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void largeRowCrossesThePath(boolean fromFounder) {
-    TestGroup group = new TestGroup(0, 50);
+  @CsvSource({"false, 1", "true, 1", "false, 50", "true, 50"})
+  void largeRowCrossesThePath(boolean fromFounder, long delayMillis) {
+    TestGroup group = new TestGroup(0, delayMillis);
     TestMachine member = group.addMember();
     group.getLink(group.founder, member).setMaxDatagramBytes(1_000);
     group.getLink(member, group.founder).setMaxDatagramBytes(1_000);

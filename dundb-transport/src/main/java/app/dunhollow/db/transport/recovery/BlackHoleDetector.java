@@ -2,7 +2,7 @@ package app.dunhollow.db.transport.recovery;
 
 /**
  * Detects a path that delivers small datagrams but no large one, as in RFC 8899, section 4.3. A
- * loss is only known from the acknowledgement of a later packet, so an outage does not count.
+ * session declares a further loss only after an answer, so an outage counts once.
  */
 final class BlackHoleDetector {
   private static final int MIN_ROUND_COUNT = 6;

@@ -256,7 +256,11 @@ public final class ReliableSender {
 
   /** Sends the oldest unacknowledged segments again, without taking that as congestion. */
   public void retransmitOverdue(long nowMicros) {
-    losses.removeOverdue(MAX_TIMEOUT_RETRANSMISSIONS, nowMicros).forEach(segments::markLost);
+    for (SentPacket packet : losses.removeOverdue(MAX_TIMEOUT_RETRANSMISSIONS, nowMicros)) {
+      segments.markLost(packet);
+      blackHoles.recordLost(packet, nowMicros);
+    }
+    limitDatagramsIfBlackHole(nowMicros);
   }
 
   /**
@@ -330,6 +334,10 @@ public final class ReliableSender {
       }
       blackHoles.recordLost(packet, nowMicros);
     }
+    limitDatagramsIfBlackHole(nowMicros);
+  }
+
+  private void limitDatagramsIfBlackHole(long nowMicros) {
     if (hasBlackHole()) {
       bottlenecks.getDatagramLimits().recordBlackHole(peer, nowMicros);
     }
