@@ -23,6 +23,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ImportExportTest {
   @TempDir Path directory;
@@ -275,6 +276,48 @@ class ImportExportTest {
                 member,
                 "SELECT json_array(name, length(a), length(b), rank, b299) FROM files, wide"))
         .containsExactly("[\"edited\",5000000,5000000,0,7]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"search_content", "search_docsize"})
+  void importDoesNotOmitATableThatIsNamedLikeAShadowTable(String table) throws IOException {
+    String[] statements = {
+      "CREATE TABLE notes (id INTEGER PRIMARY KEY, body)",
+      "CREATE VIRTUAL TABLE search USING fts5(body, content=notes, columnsize=0)",
+      "CREATE TABLE " + table + " (body)",
+      "INSERT INTO " + table + " VALUES ('expected')"
+    };
+    Path dump = Files.writeString(directory.resolve("dump.sql"), String.join(";\n", statements));
+    Device device = devices.openDevice("founder");
+    for (Path source : List.of(createDatabase(statements), dump)) {
+      assertThatThrownBy(() -> device.importGroup("Home", source)).hasMessageContaining(table);
+    }
+    assertThat(device.getGroups()).isEmpty();
+  }
+
+  @Test
+  void exportKeepsAMergedRowForWhichAGeneratedColumnFails() {
+    Group founder = devices.foundGroup();
+    founder.execute(
+        "CREATE TABLE notes (id INTEGER PRIMARY KEY, body, size AS (length(body)) STORED UNIQUE)");
+    devices.joinGroup("joiner", founder.createInvitation());
+    devices.getDevice("joiner").close();
+    founder.execute("ALTER TABLE notes ADD COLUMN due AS (body ->> 'due')");
+    founder.execute("INSERT INTO notes (id, body) VALUES (1, json_object('due', 5))");
+    devices.getDevice("founder").close();
+    Commit commit =
+        devices.restartDevice("joiner").execute("INSERT INTO notes (id, body) VALUES (2, 'plain')");
+    Group merged = devices.restartDevice("founder");
+    assertThat(commit.whenReplicated()).succeedsWithin(TestDevices.TIMEOUT);
+
+    Path export = directory.resolve("export.db");
+    merged.exportDatabase(export);
+
+    assertThat(queryFile(export, "SELECT due FROM notes WHERE id = 1")).hasToString("[{due=5}]");
+    assertThat(queryFile(export, "SELECT body FROM notes WHERE size = 5"))
+        .hasToString("[{body=plain}]");
+    Group copy = devices.getDevice("founder").importGroup("Copy", export);
+    assertThat(queryColumn(copy, "SELECT id FROM notes ORDER BY id")).containsExactly(1L, 2L);
   }
 
   private static String createWideTable(String columnPrefix, String firstColumn) {

@@ -282,6 +282,31 @@ class MemberManagementTest {
     assertThat(member.getTableNames()).isEmpty();
   }
 
+  @Test
+  void committedRequestIsADuplicateAfterADemotionAndARemoval() throws InterruptedException {
+    Group admin = devices.openDevice("admin").createGroup("Retries", TestDevices.SCHEMA);
+    Group author = devices.joinGroup("author", admin.createInvitation());
+    String memberId = author.getStatus().memberId();
+    List<SqlStatement> statements = List.of(SqlStatement.of(TestDevices.INSERT_CHORE, "Cook"));
+    Commit first = author.executeBatch("key", statements);
+    assertThat(first.whenReplicated()).succeedsWithin(TestDevices.TIMEOUT);
+
+    for (GroupState state : List.of(GroupState.READ_ONLY, GroupState.REMOVED)) {
+      if (state == GroupState.READ_ONLY) {
+        admin.changeRole(memberId, Role.READER);
+      } else {
+        admin.removeMember(memberId);
+      }
+      TestDevices.waitUntil(author, () -> author.getStatus().state() == state);
+
+      Commit repeated = author.executeBatch("key", statements);
+      assertThat(repeated.isDuplicate()).isTrue();
+      assertThat(repeated.getId()).isEqualTo(first.getId());
+      assertThatThrownBy(() -> author.executeBatch("other key", statements))
+          .isInstanceOf(PermissionDeniedException.class);
+    }
+  }
+
   private List<Path> findFilesWithText(String text) throws IOException {
     List<Path> matches = new ArrayList<>();
     for (String name : List.of("founder", "member")) {

@@ -105,12 +105,30 @@ public final class Main {
     return commandLine
         .setOut(new PrintWriter(System.out, true, UTF_8))
         .setErr(new PrintWriter(System.err, true, UTF_8))
+        .setExecutionStrategy(Main::executeCommand)
         .setExpandAtFiles(false)
         // An id can start with a hyphen.
         .setAllowOptionsAsOptionParameters(true)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler(reporter)
         .setExecutionExceptionHandler(reporter);
+  }
+
+  private static int executeCommand(CommandLine.ParseResult parsed) {
+    List<CommandLine> commands = parsed.asCommandLineList();
+    CommandLine command = commands.get(commands.size() - 1);
+    // The JVM substitutes this character for the bytes of an argument that it cannot decode.
+    if (parsed.originalArgs().stream().anyMatch(argument -> argument.contains("\uFFFD"))) {
+      throw new CommandLine.ParameterException(
+          command,
+          "An argument contains U+FFFD, so it was not valid text in the locale's encoding; use a UTF-8 locale, or pass SQL on standard input");
+    }
+    int exitCode = new CommandLine.RunLast().execute(parsed);
+    if (command.getOut().checkError()) {
+      throw new CommandLine.ExecutionException(
+          command, "The command has run, but its result could not be written to standard output");
+    }
+    return exitCode;
   }
 
   @Command(

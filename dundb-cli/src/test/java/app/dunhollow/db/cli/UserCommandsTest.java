@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import app.dunhollow.db.Device;
 import app.dunhollow.db.Group;
 import app.dunhollow.db.InvitationOptions;
+import app.dunhollow.db.Role;
 import com.google.zxing.common.BitMatrix;
 import com.google.zxing.qrcode.decoder.Decoder;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -316,6 +321,100 @@ class UserCommandsTest {
     assertThat(unrelated).isEmptyDirectory();
   }
 
+  @Test
+  void unwritableOutputFailsTheCommandAndPreservesTheRecoveryKey() {
+    runWithClosedOutput("sql", "SELECT 1").assertFailure(ExitCode.FAILURE, "standard output");
+    CommandResult added = runWithClosedOutput("recovery", "add");
+    added.assertFailure(ExitCode.FAILURE, "standard output");
+    String key = added.errors().lines().toList().get(1);
+    assertThat(runRecovery("check", key).requireSuccess()).isEqualTo("active");
+    runWithClosedOutput("create", "Other", "--recoverable")
+        .assertFailure(ExitCode.FAILURE, key.substring(0, 6));
+  }
+
+  @Test
+  void argumentThatTheJvmCouldNotDecodeIsRefused() {
+    runOn("founder", "sql", "INSERT INTO chores (id) VALUES ('\uFFFDpfel')")
+        .assertFailure(ExitCode.INVALID_INPUT, "U+FFFD");
+    assertThat(runOn("founder", "sql", "SELECT count(*) FROM chores").requireSuccess())
+        .endsWith("0");
+  }
+
+  @Test
+  void rollbackToASavepointIsRefusedBeforeAnyStatementRuns() {
+    for (String rollback : List.of("ROLLBACK TO a", "rollback transaction /**/ to savepoint a")) {
+      runOn("founder", "sql", "BEGIN; " + rollback + "; INSERT INTO chores (id) VALUES ('a')")
+          .assertFailure(ExitCode.INVALID_INPUT, "Savepoints");
+    }
+    assertThat(runOn("founder", "sql", "SELECT count(*) FROM chores").requireSuccess())
+        .endsWith("0");
+  }
+
+  @Test
+  void unreadableGroupIsReportedAndIsNotReplacedByAnother() throws IOException {
+    try (Stream<Path> files = Files.list(directory.resolve("founder/groups"))) {
+      Files.writeString(files.findFirst().orElseThrow(), "x".repeat(8192));
+    }
+    runOn("founder", "sql", "SELECT 1").assertFailure(ExitCode.FAILURE, "STORAGE_FAILURE");
+    runOn("founder", "sync", "--timeout=1").assertFailure(ExitCode.RETRYABLE, "STORAGE_FAILURE");
+    runOn("founder", "create", "Other").requireSuccess();
+
+    runOn("founder", "sql", "CREATE TABLE t (a)").assertFailure(ExitCode.INVALID_INPUT, "--group");
+    runOn("founder", "sql", "--group=Home", "SELECT 1")
+        .assertFailure(ExitCode.FAILURE, "STORAGE_FAILURE");
+    runOn("founder", "sql", "--group=Other", "SELECT 1").requireSuccess();
+    CommandResult status = runOn("founder", "status");
+    status.assertFailure(ExitCode.FAILURE, "STORAGE_FAILURE");
+    assertThat(status.output()).contains("Other");
+  }
+
+  @Test
+  void exportSyncsItsFileAndDirectory() throws IOException {
+    Path outputDirectory = Files.createDirectory(directory.resolve("output"));
+    Path eventFile = directory.resolve("events.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      runOn("founder", "export", outputDirectory.resolve("home.db").toString()).requireSuccess();
+      recording.dump(eventFile);
+    }
+    assertThat(RecordingFile.readAllEvents(eventFile))
+        .map(event -> event.getString("path"))
+        .anyMatch(path -> path.endsWith(".partial"))
+        .contains(outputDirectory.toString());
+  }
+
+  @Test
+  void scriptOfQueriesIsOneTransactionAlsoOnAReader() {
+    try (Device founder =
+        Device.builder(directory.resolve("founder")).listen("127.0.0.1:0").open()) {
+      InvitationOptions options = InvitationOptions.DEFAULT.withRole(Role.READER);
+      runOn("reader", "join", founder.getGroups().get(0).createInvitation(options).text())
+          .requireSuccess();
+    }
+    assertThat(
+            runOn("reader", "sql", "--json", "SELECT 1 AS a; SELECT 2.0 AS b")
+                .requireSuccess()
+                .lines())
+        .containsExactly(
+            "{\"columns\":[\"a\"],\"rows\":[[1]]}", "{\"columns\":[\"b\"],\"rows\":[[2.0]]}");
+    CommandResult failed = runOn("reader", "sql", "SELECT 1;\nSELECT missing");
+    failed.assertFailure(ExitCode.INVALID_INPUT, "line 2");
+    assertThat(failed.output()).isEmpty();
+  }
+
+  private CommandResult runWithClosedOutput(String... arguments) {
+    PrintWriter output = new PrintWriter(new StringWriter());
+    output.close();
+    StringWriter errors = new StringWriter();
+    int exitCode =
+        Main.createCommandLine()
+            .setOut(output)
+            .setErr(new PrintWriter(errors))
+            .execute(addDeviceOptions("founder", arguments));
+    return new CommandResult(exitCode, "", errors.toString());
+  }
+
   private CommandResult runRecovery(String action, String key) {
     InputStream originalInput = System.in;
     System.setIn(new ByteArrayInputStream((key + "\n").getBytes(StandardCharsets.UTF_8)));
@@ -327,9 +426,12 @@ class UserCommandsTest {
   }
 
   private CommandResult runOn(String device, String... arguments) {
+    return CommandResult.runCommand(addDeviceOptions(device, arguments));
+  }
+
+  private String[] addDeviceOptions(String device, String... arguments) {
     Stream<String> options =
         Stream.of("--data-dir=" + directory.resolve(device), "--replication-timeout=0");
-    return CommandResult.runCommand(
-        Stream.concat(Arrays.stream(arguments), options).toArray(String[]::new));
+    return Stream.concat(Arrays.stream(arguments), options).toArray(String[]::new);
   }
 }

@@ -57,7 +57,10 @@ public final class CreateCommand extends DeviceCommand {
       throw e.withLineNumber(definitions);
     }
     String groupId = status.path("group_id").asText();
-    printResult(
-        status, recoverable ? groupId + "\n" + status.path("recovery_key").asText() : groupId);
+    if (recoverable) {
+      printRecoveryKey(status, groupId + "\n" + status.path("recovery_key").asText());
+    } else {
+      printResult(status, groupId);
+    }
   }
 }

@@ -2,7 +2,9 @@ package app.dunhollow.db.cli.user;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.cli.CommandException;
 import app.dunhollow.db.cli.DataDirectoryOption;
+import app.dunhollow.db.cli.ExitCode;
 import app.dunhollow.db.error.NotFoundException;
 import app.dunhollow.db.server.command.NetworkOptions;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -70,6 +72,17 @@ abstract class DeviceCommand implements Callable<Integer> {
 
   final void printResult(JsonNode result, String text) {
     getOut().println(json ? result.toString() : text);
+  }
+
+  /** Prints a result with a recovery key, which nothing can show again or replace. */
+  final void printRecoveryKey(JsonNode result, String text) {
+    printResult(result, text);
+    if (getOut().checkError()) {
+      throw new CommandException(
+          ExitCode.FAILURE,
+          "Cannot write to standard output. This is the only copy of the new recovery key:\n"
+              + result.path("recovery_key").asText());
+    }
   }
 
   /** Keeps an embedded device open until its changes are replicated, or says that they are not. */

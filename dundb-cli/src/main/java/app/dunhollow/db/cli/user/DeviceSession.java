@@ -2,6 +2,7 @@ package app.dunhollow.db.cli.user;
 
 import app.dunhollow.db.Device;
 import app.dunhollow.db.cli.ApiUrlFile;
+import app.dunhollow.db.cli.CommandException;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.server.command.NetworkOptions;
 import app.dunhollow.db.server.node.ApiClient;
@@ -22,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,13 +42,20 @@ final class DeviceSession implements AutoCloseable {
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .configure(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES, false);
 
+  private static final String UNREADABLE_STATE = "UNREADABLE";
+
   private record EmbeddedNode(Device device, ApiServer server) {}
 
   private final ApiClient client;
   private final @Nullable EmbeddedNode embedded;
 
-  private DeviceSession(String url, ApiToken token, @Nullable EmbeddedNode embedded) {
-    this.client = new ApiClient(url, token.getSecret());
+  /** Uses the running node that {@code client} reaches. */
+  DeviceSession(ApiClient client) {
+    this(client, null);
+  }
+
+  private DeviceSession(ApiClient client, @Nullable EmbeddedNode embedded) {
+    this.client = client;
     this.embedded = embedded;
   }
 
@@ -59,13 +68,15 @@ final class DeviceSession implements AutoCloseable {
                 + dataDirectory
                 + "; pass the network options to that node instead");
       }
-      return new DeviceSession(nodeUrl, ApiToken.loadOrCreate(dataDirectory), null);
+      return new DeviceSession(
+          new ApiClient(nodeUrl, ApiToken.loadOrCreate(dataDirectory).getSecret()));
     }
     Device device = network.createBuilder(dataDirectory, 0).open();
     ApiToken token = ApiToken.generate();
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     ApiServer server = new ApiServer(address, token, Map.of("", device));
-    return new DeviceSession(server.getLocalUrl(), token, new EmbeddedNode(device, server));
+    return new DeviceSession(
+        new ApiClient(server.getLocalUrl(), token.getSecret()), new EmbeddedNode(device, server));
   }
 
   /** Returns the device if this process has opened it, in which case it syncs only until close. */
@@ -75,7 +86,13 @@ final class DeviceSession implements AutoCloseable {
 
   /** Returns the body of a successful response, or throws {@link ApiException}. */
   JsonNode sendRequest(String method, String path, @Nullable Object body) throws IOException {
-    try (InputStream response = openResponse(method, path, body)) {
+    return sendRequest(method, path, body, Duration.ZERO);
+  }
+
+  /** Sends a request that asks the server to wait for up to {@code serverWait}. */
+  JsonNode sendRequest(String method, String path, @Nullable Object body, Duration serverWait)
+      throws IOException {
+    try (InputStream response = openResponse(method, path, body, serverWait)) {
       return JSON.readTree(response);
     }
   }
@@ -98,14 +115,42 @@ final class DeviceSession implements AutoCloseable {
 
   JsonNode awaitStatus(String groupId, String condition, Duration timeout) throws IOException {
     String path = ApiClient.getWaitPath(groupId, condition, timeout);
-    try (InputStream response = openResponse("GET", path, null, timeout)) {
-      return JSON.readTree(response);
-    }
+    return sendRequest("GET", path, null, timeout);
   }
 
-  /** Returns the status of every group. */
+  /** Returns the status of every group; for an unreadable one, only its id and its state. */
   List<JsonNode> listGroups() throws IOException {
-    return sendRequest("GET", "/v1/groups", null).path("groups").valueStream().toList();
+    JsonNode listing = sendRequest("GET", "/v1/groups", null);
+    return Stream.concat(
+            listing.path("groups").valueStream(),
+            listing
+                .path("unreadable_group_ids")
+                .valueStream()
+                .map(
+                    id ->
+                        JSON.createObjectNode()
+                            .put("group_id", id.asText())
+                            .put("state", UNREADABLE_STATE)))
+        .toList();
+  }
+
+  static boolean isUnreadable(JsonNode status) {
+    return status.path("state").asText().equals(UNREADABLE_STATE);
+  }
+
+  /** Throws the failure that keeps a group of {@code statuses} from opening, if there is one. */
+  void checkReadable(List<JsonNode> statuses) throws IOException {
+    for (JsonNode status : statuses) {
+      if (isUnreadable(status)) {
+        String groupId = status.path("group_id").asText();
+        try {
+          sendRequest("GET", ApiClient.getGroupPath(groupId, "status"), null);
+        } catch (ApiException e) {
+          throw new CommandException(
+              e.getExitCode(), "Group " + groupId + " is unreadable: " + e.getMessage());
+        }
+      }
+    }
   }
 
   @Override

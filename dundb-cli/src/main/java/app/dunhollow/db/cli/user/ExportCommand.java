@@ -1,12 +1,17 @@
 package app.dunhollow.db.cli.user;
 
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.files.PrivateFiles;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.server.node.ApiClient;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -25,14 +30,16 @@ public final class ExportCommand extends DeviceCommand {
     if (Files.exists(sqliteFile)) {
       throw new InvalidRequestException("File " + sqliteFile + " already exists");
     }
-    Path partialFile =
-        Files.createTempFile(sqliteFile.toAbsolutePath().getParent(), "dundb-export-", ".partial");
+    Path outputDirectory = requireNonNull(sqliteFile.toAbsolutePath().getParent());
+    Path partialFile = Files.createTempFile(outputDirectory, "dundb-export-", ".partial");
     try {
       try (InputStream content = session.openResponse("GET", path, null);
-          OutputStream output = Files.newOutputStream(partialFile)) {
-        content.transferTo(output);
+          FileChannel output = FileChannel.open(partialFile, StandardOpenOption.WRITE)) {
+        content.transferTo(Channels.newOutputStream(output));
+        output.force(true);
       }
       long byteCount = Files.size(Files.move(partialFile, sqliteFile));
+      PrivateFiles.syncDirectory(outputDirectory);
       printResult(
           DeviceSession.JSON
               .createObjectNode()

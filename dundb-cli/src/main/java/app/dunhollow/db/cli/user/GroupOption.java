@@ -32,6 +32,8 @@ final class GroupOption {
         return matches;
       }
     }
+    // The name of an unreadable group is unknown.
+    session.checkReadable(groups);
     throw new NotFoundException(
         "No group has the id or name \"" + selector + "\"; `dundb status` lists them");
   }

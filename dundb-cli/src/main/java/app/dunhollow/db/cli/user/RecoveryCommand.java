@@ -46,7 +46,7 @@ public final class RecoveryCommand extends DeviceCommand {
       return;
     }
     if (action != Action.USE) {
-      printResult(result, result.path("recovery_key").asText());
+      printRecoveryKey(result, result.path("recovery_key").asText());
     }
     awaitReplication(session, groupId);
   }

@@ -6,6 +6,7 @@ import app.dunhollow.db.cli.TerminalText;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -28,6 +29,19 @@ record ResultPrinter(PrintWriter output, boolean json) {
         output.println();
       } else {
         printTables(DeviceSession.JSON.createParser(response));
+      }
+    }
+  }
+
+  /** Prints the results of a transaction of queries like separate responses, and closes it. */
+  void printQueryResults(InputStream response) throws IOException {
+    if (!json) {
+      printResponse(response);
+      return;
+    }
+    try (response) {
+      for (JsonNode result : DeviceSession.JSON.readTree(response).path("results")) {
+        output.println(((ObjectNode) result).retain("columns", "rows"));
       }
     }
   }

@@ -59,8 +59,12 @@ final class SqlRunner {
         !Collections.disjoint(
             Set.of(StatementType.BEGIN, StatementType.COMMIT, StatementType.ROLLBACK), types);
     boolean mayWrite = types.stream().anyMatch(type -> type != StatementType.QUERY);
-    if (statements.size() > 1 && mayWrite && !controlsTransactions && openTransaction == null) {
-      executeTransaction(statements);
+    if (statements.size() > 1 && !controlsTransactions && openTransaction == null) {
+      if (mayWrite) {
+        executeTransaction(statements);
+      } else {
+        printer.printQueryResults(sendTransaction(statements));
+      }
       return;
     }
     for (int index = 0; index < statements.size(); index++) {
@@ -121,18 +125,20 @@ final class SqlRunner {
   }
 
   private void executeTransaction(List<ScriptStatement> statements) throws IOException {
+    InputStream acknowledgement = sendTransaction(statements);
+    committed = true;
+    printer.printResponse(acknowledgement);
+  }
+
+  private InputStream sendTransaction(List<ScriptStatement> statements) throws IOException {
     Object body =
         Map.of(
             "statements",
             statements.stream().map(statement -> Map.of("sql", statement.sql())).toList());
-    InputStream acknowledgement;
     try {
-      acknowledgement =
-          session.openResponse("POST", ApiClient.getGroupPath(groupId, "execute"), body);
+      return session.openResponse("POST", ApiClient.getGroupPath(groupId, "execute"), body);
     } catch (ApiException e) {
       throw e.withLineNumber(statements);
     }
-    committed = true;
-    printer.printResponse(acknowledgement);
   }
 }

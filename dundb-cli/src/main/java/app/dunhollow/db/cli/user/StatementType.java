@@ -17,6 +17,7 @@ enum StatementType {
   WRITE;
 
   private static final Pattern FIRST_KEYWORD = Pattern.compile("\\w+");
+  private static final Pattern SAVEPOINT_CLAUSE = Pattern.compile("(?i)\\bTO\\b");
 
   static StatementType classify(ScriptStatement statement) {
     Matcher matcher = FIRST_KEYWORD.matcher(statement.sql());
@@ -25,13 +26,21 @@ enum StatementType {
       case "WITH" -> COMMON_TABLE_EXPRESSION;
       case "BEGIN" -> BEGIN;
       case "COMMIT", "END" -> COMMIT;
-      case "ROLLBACK" -> ROLLBACK;
-      case "SAVEPOINT", "RELEASE" ->
-          throw new InvalidSqlException(
-              "line "
-                  + statement.lineNumber()
-                  + ": Savepoints are not supported; use BEGIN, COMMIT and ROLLBACK");
+      case "ROLLBACK" -> {
+        if (SAVEPOINT_CLAUSE.matcher(statement.sql()).find()) {
+          throw createSavepointRefusal(statement);
+        }
+        yield ROLLBACK;
+      }
+      case "SAVEPOINT", "RELEASE" -> throw createSavepointRefusal(statement);
       default -> WRITE;
     };
+  }
+
+  private static InvalidSqlException createSavepointRefusal(ScriptStatement statement) {
+    return new InvalidSqlException(
+        "line "
+            + statement.lineNumber()
+            + ": Savepoints are not supported; use BEGIN, COMMIT and ROLLBACK");
   }
 }

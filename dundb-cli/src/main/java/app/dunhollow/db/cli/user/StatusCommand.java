@@ -16,7 +16,12 @@ public final class StatusCommand extends DeviceCommand {
 
   @Override
   void runCommand(DeviceSession session) throws IOException {
-    List<JsonNode> groups = group.selectGroups(session);
+    List<JsonNode> selected = group.selectGroups(session);
+    List<JsonNode> groups =
+        selected.stream().filter(status -> !DeviceSession.isUnreadable(status)).toList();
+    if (groups.isEmpty()) {
+      session.checkReadable(selected);
+    }
     printResult(
         DeviceSession.JSON.valueToTree(Map.of("groups", groups)),
         groups.isEmpty()
@@ -25,6 +30,7 @@ public final class StatusCommand extends DeviceCommand {
     if (session.getEmbeddedDevice() != null) {
       getErr().println("No node is running, so this device syncs only while a command runs.");
     }
+    session.checkReadable(selected);
   }
 
   static String formatError(JsonNode status) {

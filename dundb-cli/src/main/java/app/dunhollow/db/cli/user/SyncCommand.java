@@ -4,8 +4,9 @@ import app.dunhollow.db.cli.CommandException;
 import app.dunhollow.db.cli.ExitCode;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -20,14 +21,19 @@ public final class SyncCommand extends DeviceCommand {
 
   @Override
   void runCommand(DeviceSession session) throws IOException {
+    Duration timeout = Duration.ofSeconds(timeoutSeconds);
     JsonNode result =
         session.sendRequest(
-            "POST",
-            "/v1/device/sync",
-            Map.of("timeout_ms", TimeUnit.SECONDS.toMillis(timeoutSeconds)));
+            "POST", "/v1/device/sync", Map.of("timeout_ms", timeout.toMillis()), timeout);
     if (!result.path("synced").asBoolean()) {
+      List<JsonNode> groups = session.listGroups();
       StringBuilder errors = new StringBuilder();
-      for (JsonNode status : session.listGroups()) {
+      try {
+        session.checkReadable(groups);
+      } catch (CommandException e) {
+        errors.append(System.lineSeparator()).append(e.getMessage());
+      }
+      for (JsonNode status : groups) {
         if (status.hasNonNull("last_error")) {
           errors.append(
               "%n%s: %s"

@@ -164,20 +164,22 @@ public final class GroupEngine {
 
   /** Begins a transaction, which owns the group's executor until any thread ends it. */
   public EngineTransaction beginTransaction() {
-    EngineTransaction transaction = beginTransaction(false);
-    lock.transferOwnership(transaction);
-    return transaction;
+    lock.acquireForWrite();
+    return beginInteractive(transaction -> {});
   }
 
   /** Continues {@code reads} as a write transaction, or throws if their results are outdated. */
   public EngineTransaction upgradeTransaction(ReadTransaction reads) {
     lock.acquireForWrite();
     boolean isCurrent = reads.isCurrent() && !repair.isDamaged();
-    EngineTransaction transaction = beginWithLock(false);
+    return beginInteractive(isCurrent ? transaction -> {} : reads::validateReads);
+  }
+
+  private EngineTransaction beginInteractive(Consumer<EngineTransaction> validation) {
+    EngineTransaction transaction = beginWithLock();
     try {
-      if (!isCurrent) {
-        reads.validateReads(transaction);
-      }
+      checkRole(false);
+      validation.accept(transaction);
       lock.transferOwnership(transaction);
       return transaction;
     } catch (RuntimeException | Error e) {
@@ -186,31 +188,43 @@ public final class GroupEngine {
     }
   }
 
-  private EngineTransaction beginTransaction(boolean allowsReader) {
+  private EngineTransaction beginOnThisThread() {
     lock.acquireForWrite();
-    return beginWithLock(allowsReader);
+    return beginWithLock();
   }
 
-  private EngineTransaction beginWithLock(boolean allowsReader) {
+  private EngineTransaction beginWithLock() {
     try {
-      return createTransaction(allowsReader, lock::release);
+      return createTransaction(lock::release);
     } catch (RuntimeException | Error e) {
       lock.release();
       throw e;
     }
   }
 
-  private EngineTransaction createTransaction(boolean allowsReader, Runnable releaseExecutor) {
+  private EngineTransaction createTransaction(Runnable releaseExecutor) {
     repair.repairIfDamaged();
     EngineTransaction.discardIfAborted(database, replica);
     replica.ensureLoaded();
-    // A reader can write to local tables. Any other change of its transaction is refused at the
-    // commit.
+    // Such a device can still repeat a commit or run queries, so its role is checked later.
+    JoinState state = replica.getStatus().state();
+    if (state != JoinState.READ_ONLY && state != JoinState.REMOVED) {
+      replica.checkWritable();
+    }
+    return new EngineTransaction(database, replica, releaseExecutor);
+  }
+
+  /** A reader can write to local tables. Any other change is refused at its commit. */
+  private void checkRole(boolean allowsReader) {
     boolean hasLocalObjects = !database.getCatalog().getLocalSchema().definitions().isEmpty();
     if (!(allowsReader || hasLocalObjects) || replica.getStatus().state() != JoinState.READ_ONLY) {
       replica.checkWritable();
     }
-    return new EngineTransaction(database, replica, releaseExecutor);
+  }
+
+  private boolean hasOnlyQueries(List<SqlStatement> statements) {
+    return !statements.isEmpty()
+        && statements.stream().allMatch(statement -> reader.isQuery(statement.sql()));
   }
 
   /**
@@ -219,7 +233,7 @@ public final class GroupEngine {
    */
   public CompletableFuture<CommitReceipt> runTransaction(
       @Nullable String idempotencyKey, Consumer<? super EngineTransaction> body) {
-    return runBody(beginTransaction(false), idempotencyKey, List.of(), body, false);
+    return runBody(beginOnThisThread(), idempotencyKey, List.of(), body, false);
   }
 
   /**
@@ -234,8 +248,7 @@ public final class GroupEngine {
       Consumer<? super EngineTransaction> body) {
     Function<Boolean, CompletableFuture<CommitReceipt>> attempt =
         sharesFlush ->
-            runBody(
-                createTransaction(false, () -> {}), idempotencyKey, statements, body, sharesFlush);
+            runBody(createTransaction(() -> {}), idempotencyKey, statements, body, sharesFlush);
     CompletableFuture<CommitReceipt> first = lock.callWithoutHandover(attempt);
     return first
         .handle(
@@ -254,6 +267,10 @@ public final class GroupEngine {
       boolean sharesFlush) {
     try (transaction) {
       if (idempotencyKey == null || transaction.claimIdempotencyKey(idempotencyKey, statements)) {
+        if (replica.getStatus().state() != JoinState.WRITABLE
+            && (idempotencyKey != null || !hasOnlyQueries(statements))) {
+          checkRole(false);
+        }
         body.accept(transaction);
       }
       return transaction.commitAsync(sharesFlush);
@@ -262,7 +279,8 @@ public final class GroupEngine {
 
   /** Runs setup that an app repeats at every start. A reader is refused only if it has changes. */
   public CompletableFuture<CommitReceipt> runSetup(Consumer<EngineTransaction> body) {
-    try (EngineTransaction transaction = beginTransaction(true)) {
+    try (EngineTransaction transaction = beginOnThisThread()) {
+      checkRole(true);
       body.accept(transaction);
       return transaction.commitAsync(false);
     }

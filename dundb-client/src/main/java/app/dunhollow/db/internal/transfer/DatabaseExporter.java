@@ -7,6 +7,7 @@ import app.dunhollow.db.tables.guard.SqlGuard;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.schema.Definition;
+import app.dunhollow.db.tables.schema.Generator;
 import app.dunhollow.db.tables.schema.TableConstraint;
 import app.dunhollow.db.tables.schema.UniqueKey;
 import app.dunhollow.db.tables.sql.Names;
@@ -26,9 +27,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteConnection;
+import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteLimits;
 
 /** Writes one committed state of a group as a plain SQLite database, in one transaction. */
@@ -64,11 +67,18 @@ public final class DatabaseExporter {
       // Constraints apply to local writes only, so merged rows need not satisfy them.
       executeStatement(target, "PRAGMA ignore_check_constraints = ON");
       target.setAutoCommit(false);
-      for (String sql : listDefinitions(source)) {
-        executeStatement(target, sql);
-      }
-      for (CatalogTable table : listTables(source)) {
-        copyTable(source.getConnection(), table, target);
+      List<Definition.Table> definitions = createSchema(source, target);
+      for (Definition.Table definition : definitions) {
+        CatalogTable table = source.getCatalog().getTable(definition.name());
+        try {
+          copyTable(source.getConnection(), table, target);
+        } catch (SQLException e) {
+          if (e.getErrorCode() != SQLiteErrorCode.SQLITE_ERROR.code
+              || definition.columns().stream().noneMatch(Column::isGenerated)) {
+            throw e;
+          }
+          copyWithoutGenerators(source.getConnection(), table, definition, target);
+        }
       }
       finishSchema(source, target);
       target.commit();
@@ -90,8 +100,10 @@ public final class DatabaseExporter {
     }
   }
 
-  private static List<String> listDefinitions(TableStore source) {
-    List<String> definitions = new ArrayList<>();
+  /** Creates the tables, indexes and views, and returns the tables. */
+  private static List<Definition.Table> createSchema(TableStore source, Connection target)
+      throws SQLException {
+    List<Definition.Table> definitions = new ArrayList<>();
     // SQLite cannot suspend UNIQUE, so a key in which a merge left duplicates loses it.
     Set<Definition> violatedIndexes = new HashSet<>();
     for (CatalogTable table : listTables(source)) {
@@ -108,17 +120,20 @@ public final class DatabaseExporter {
       }
       definitions.add(
           new Definition.Table(
-                  table.getName(),
-                  columns,
-                  definition.keyIds(),
-                  definition.foreignKeys(),
-                  constraints)
-              .toSql());
+              table.getName(),
+              columns,
+              definition.keyIds(),
+              definition.foreignKeys(),
+              constraints));
+    }
+    for (Definition.Table definition : definitions) {
+      executeStatement(target, definition.toSql());
     }
     // The catalog also has the indexes that a merge skipped, because their table lacks a column.
     for (Definition definition : listOtherObjects(source)) {
       if (isUsable(source, definition)) {
-        definitions.add(
+        executeStatement(
+            target,
             violatedIndexes.contains(definition) ? definition.toStorageSql() : definition.toSql());
       }
     }
@@ -163,6 +178,47 @@ public final class DatabaseExporter {
         insert.executeUpdate();
       }
     }
+  }
+
+  /**
+   * Copies a table in which a generated column fails for a merged row. SQLite computes every
+   * generated column in an INSERT, so the rows are inserted under a definition without the
+   * expressions. The columns become VIRTUAL, as they are in the group.
+   */
+  private static void copyWithoutGenerators(
+      SqlConnection source, CatalogTable table, Definition.Table definition, Connection target)
+      throws SQLException {
+    executeStatement(target, "DELETE FROM " + Names.quote(table.getName()));
+    replaceGenerators(definition, sql -> "(NULL)", target);
+    copyTable(source, table, target);
+    replaceGenerators(definition, sql -> sql, target);
+    executeStatement(target, "REINDEX main." + Names.quote(table.getName()));
+  }
+
+  private static void replaceGenerators(
+      Definition.Table table, UnaryOperator<String> rewrite, Connection target)
+      throws SQLException {
+    List<Column> columns = new ArrayList<>(table.columns());
+    columns.replaceAll(
+        column ->
+            column.generator() == null
+                ? column
+                : column
+                    .withGenerator(
+                        new Generator(rewrite.apply(column.generator().sql()), false, List.of()))
+                    .withNotNull(false));
+    String sql =
+        new Definition.Table(
+                table.name(), columns, table.keyIds(), table.foreignKeys(), table.constraints())
+            .toSql();
+    executeStatement(target, "PRAGMA writable_schema = ON");
+    executeStatement(
+        target,
+        "UPDATE sqlite_schema SET sql = "
+            + Names.quoteText(sql)
+            + " WHERE type = 'table' AND name = "
+            + Names.quoteText(table.name()));
+    executeStatement(target, "PRAGMA writable_schema = RESET");
   }
 
   private static void executeStatement(Connection target, String sql) throws SQLException {

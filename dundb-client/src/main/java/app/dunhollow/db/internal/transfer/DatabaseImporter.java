@@ -41,9 +41,7 @@ public final class DatabaseImporter implements AutoCloseable {
   private static final int COMMIT_DEFINITION_COUNT = 100;
 
   private static final String SELECT_DEFINITIONS =
-      "SELECT tbl_name, type || ' ' || name, sql FROM sqlite_master"
-          + " WHERE sql NOTNULL "
-          + " AND name NOT IN (SELECT name FROM pragma_table_list WHERE type = 'shadow') ORDER BY type <> 'table', rowid";
+      "SELECT tbl_name, type || ' ' || name, sql FROM sqlite_master WHERE sql NOTNULL ORDER BY type <> 'table', rowid";
 
   private final SqlConnection source;
 
@@ -91,8 +89,12 @@ public final class DatabaseImporter implements AutoCloseable {
   private static Map<String, String> readDefinitions(SqlConnection database) {
     database.execute("BEGIN");
     Map<String, String> definitions = new LinkedHashMap<>();
-    for (List<Object> row : database.queryRows(SELECT_DEFINITIONS)) {
-      if (!DumpFilter.isSystemTable((String) row.get(0))) {
+    List<List<Object>> rows = database.queryRows(SELECT_DEFINITIONS);
+    // After a VACUUM, a virtual table follows its shadow tables.
+    DumpFilter filter = new DumpFilter();
+    rows.forEach(row -> filter.filterStatement((String) row.get(2)));
+    for (List<Object> row : rows) {
+      if (!filter.isInternalTable((String) row.get(0))) {
         definitions.put((String) row.get(1), (String) row.get(2));
       }
     }

@@ -23,9 +23,18 @@ public final class ApiClient {
 
   private final String baseUrl;
   private final String apiToken;
+  private final Duration requestTimeout;
 
   /** {@code baseUrl} is the part of each URL that precedes {@code /v1}. */
   public ApiClient(String baseUrl, String apiToken) {
+    this(baseUrl, apiToken, REQUEST_TIMEOUT);
+  }
+
+  /**
+   * {@code requestTimeout} limits the wait for a response, in addition to the server's own wait.
+   */
+  public ApiClient(String baseUrl, String apiToken, Duration requestTimeout) {
+    this.requestTimeout = requestTimeout;
     this.baseUrl = baseUrl;
     this.apiToken = apiToken;
   }
@@ -68,7 +77,7 @@ public final class ApiClient {
               .header("Authorization", "Bearer " + apiToken)
               .header("Content-Type", "application/json")
               .method(method, publisher)
-              .timeout(serverWait.plus(REQUEST_TIMEOUT))
+              .timeout(serverWait.plus(requestTimeout))
               .build();
       return HTTP.send(request, bodyHandler);
     } catch (IOException e) {

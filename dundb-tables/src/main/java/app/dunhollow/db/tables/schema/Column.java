@@ -181,7 +181,7 @@ public record Column(
         generator);
   }
 
-  Column withGenerator(Generator newGenerator) {
+  public Column withGenerator(Generator newGenerator) {
     return new Column(
         name,
         id,

@@ -2,21 +2,16 @@ package app.dunhollow.db.tables.sql;
 
 import java.util.HashSet;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Removes from the output of sqlite3's .dump or .schema what describes the file instead of the app.
  */
 public final class DumpFilter {
-  private static final Pattern SHADOW_SUFFIX =
-      Pattern.compile("_(config|content|data|docsize|idx)$");
-
-  private final Set<String> virtualTables = new HashSet<>();
+  private final Set<String> shadowTables = new HashSet<>();
 
   /** Returns whether SQLite or Android creates the table {@code name} for itself. */
-  public static boolean isSystemTable(String name) {
+  private static boolean isSystemTable(String name) {
     return Names.normalize(name).startsWith("sqlite_")
         || Names.normalize(name).equals("android_metadata");
   }
@@ -39,14 +34,37 @@ public final class DumpFilter {
     }
     String table = Names.normalize(name.value());
     if (second.matches("VIRTUAL")) {
-      virtualTables.add(table);
+      addShadowTables(table, tokenizer);
     } else if (first.matches("INSERT") && name.matchesAny("SQLITE_SCHEMA", "SQLITE_MASTER")) {
       String definition = readLastString(tokenizer);
       return definition.startsWith("CREATE VIRTUAL TABLE") ? filterStatement(definition) : sql;
     }
-    Matcher suffix = SHADOW_SUFFIX.matcher(table);
-    boolean isShadow = suffix.find() && virtualTables.contains(table.substring(0, suffix.start()));
-    return isShadow || isSystemTable(table) ? null : sql;
+    return isInternalTable(table) ? null : sql;
+  }
+
+  /** Returns whether {@code name} is a system table, or part of a virtual table taken so far. */
+  public boolean isInternalTable(String name) {
+    return isSystemTable(name) || shadowTables.contains(Names.normalize(name));
+  }
+
+  /** Adds the tables that FTS5 creates for the index {@code table} with these {@code arguments}. */
+  private void addShadowTables(String table, Tokenizer arguments) {
+    Set<String> suffixes = new HashSet<>(Set.of("config", "content", "data", "docsize", "idx"));
+    String option = "";
+    for (Token token = arguments.readToken();
+        token.type() != Token.Type.END;
+        token = arguments.readToken()) {
+      if (token.matches("=")) {
+        String value = arguments.readToken().value();
+        if (option.equals("content")) {
+          suffixes.remove("content");
+        } else if (option.equals("columnsize") && value.equals("0")) {
+          suffixes.remove("docsize");
+        }
+      }
+      option = Names.normalize(token.value());
+    }
+    suffixes.forEach(suffix -> shadowTables.add(table + "_" + suffix));
   }
 
   private static String readLastString(Tokenizer tokenizer) {
