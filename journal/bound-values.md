@@ -31,7 +31,7 @@ to the old one as correctness allows.
 | | **10:30 UTC** | Midnight in no zone, and the same day from UTC-10:30 to UTC+13. |
 | `Time` | **Text** | An old value can be any number near zero, so no numeric form can be told from it. |
 | `BigDecimal` | Always a number | Rejected. A TEXT column would get `19.9` for `19.90`, and lose digits past the 15th. |
-| | **Text, with a CAST where it is an operand** | `DecimalPlaceholders` decides from the neighbouring tokens. A value that no REAL holds stays text in an equality, so that two long values never match by rounding. |
+| | **Text, converted where it is compared** | `DecimalPlaceholders` follows the value to each comparison. There it stays text, with an exact collation, if the other operand is text. |
 
 `BoundValueTest` writes 17 types in each of five zones and reads them in another. It also runs the changelog's upgrade
 expressions.

@@ -1,11 +1,15 @@
 package app.dunhollow.db.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import app.dunhollow.db.error.LimitExceededException;
 import app.dunhollow.db.tables.query.StatementResult;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +22,7 @@ class DecimalParameterTest extends TwoDeviceFixture {
     first.execute(
         "CREATE TABLE t (id INTEGER PRIMARY KEY, digits TEXT, amount NUMERIC)",
         "CREATE INDEX by_amount ON t (amount)",
+        "CREATE VIEW trimmed AS SELECT id, trim(digits) AS digits FROM t",
         "INSERT INTO t (id, digits) VALUES (1, '89014103211118510000'), (2, '89014103211118510001'),"
             + " (3, '5.00'), (4, '5.00000000000000000001'), (5, 'text'), (6, NULL)");
   }
@@ -34,7 +39,29 @@ class DecimalParameterTest extends TwoDeviceFixture {
         "NOT digits NOT IN (?)",
         "digits BETWEEN ? AND ?1",
         "digits >= ? AND NOT ?1 < digits",
-        "CASE WHEN digits <> ? THEN 0 ELSE digits NOTNULL END"
+        "CASE WHEN digits <> ? THEN 0 ELSE digits NOTNULL END",
+        "trim(digits) = ?",
+        "(digits) IS NOT DISTINCT FROM (?)",
+        "digits || '' >= ? AND ?1 >= coalesce(digits, 'z')",
+        "trim(digits) BETWEEN ? AND ?1",
+        "? BETWEEN digits AND trim(digits)",
+        "trim(digits) IN (?, 7)",
+        "? IN (digits, 7)",
+        "digits = coalesce(?, digits)",
+        "digits = iif(id > 0, ?, 0)",
+        "digits = (SELECT ?)",
+        "digits IN (SELECT ? LIMIT 1)",
+        "CASE digits WHEN ? THEN 1 END",
+        "CASE ? WHEN digits THEN 1 END",
+        "digits NOTNULL AND nullif(digits, ?) ISNULL",
+        "(digits, id > 0) = (?, 1)",
+        "(1, digits) = (SELECT 1, ?)",
+        "(digits, 0) >= (?, 0) AND (digits, 0) < (?1, 1)",
+        "(digits, 'a') IN ((?, 'a'), (7, 'b'))",
+        "(digits, 'a') IN (VALUES (?, 'a'), (7, 'b'))",
+        "EXISTS (SELECT 1 FROM (SELECT ? AS bound) AS v WHERE v.bound = digits)",
+        "id IN (WITH v(digits) AS (VALUES (?)) SELECT id FROM t JOIN v ON t.digits = v.digits)",
+        "id IN (SELECT id FROM trimmed WHERE digits = ?)"
       })
   void comparesWithEveryDigitOfATextColumn(String condition) {
     String sql = "SELECT id FROM t WHERE " + condition;
@@ -52,14 +79,154 @@ class DecimalParameterTest extends TwoDeviceFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"amount = ?", "amount > ?", "amount IN (?, 1)"})
+  @ValueSource(
+      strings = {
+        "amount = ?",
+        "amount > ?",
+        "amount IN (?, 1)",
+        "amount BETWEEN ? AND 9",
+        "(amount, id) > (?, 1)",
+        "(amount, digits) = (?, 1)",
+        "(amount, digits) IN ((?, 1), (2, 3))"
+      })
   void usesTheIndexOfANumericColumn(String condition) {
     assertThat(query("EXPLAIN QUERY PLAN SELECT * FROM t WHERE " + condition, "1.5"))
         .contains("SEARCH t USING INDEX by_amount");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE t SET (digits, amount) = (?, 1) WHERE id = 1",
+        "UPDATE t SET amount = 1, digits = iif(id = 1, ?, 0)",
+        "UPDATE t SET digits = CAST(? AS TEXT)",
+        "UPDATE t SET digits = (SELECT ?)",
+        "UPDATE t SET digits = trim(?) || ''",
+        "UPDATE t SET digits = nullif(?, 0)",
+        "UPDATE t SET digits = min(digits, ?)",
+        "UPDATE t SET digits = CASE WHEN ?1 > 0 THEN ?1 END",
+        "UPDATE t SET digits = json_object('a', ?) -> 'a'",
+        "WITH v(id, digits) AS (VALUES (1, ?)) UPDATE t SET digits = v.digits FROM v WHERE v.id = t.id",
+        "REPLACE INTO t (id, digits) SELECT * FROM (SELECT 1, ?)",
+        "INSERT INTO t (id) VALUES (1) ON CONFLICT DO UPDATE SET digits = ? WHERE digits > ?1"
+      })
+  void storesEveryDigitAndTheScale(String sql) {
+    for (String decimal : List.of("1234567.123456789012345670", "19.90")) {
+      List<BigDecimal> parameters = List.of(new BigDecimal(decimal));
+      first.runTransaction(
+          transaction ->
+              transaction.execute(first.database.parseStatement(sql, parameters), parameters));
+      assertThat(query("SELECT digits FROM t WHERE id = 1")).isEqualTo("[[" + decimal + "]]");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "amount * 2 = ?",
+        "amount + amount IN (SELECT ?)",
+        "? IN (SELECT amount * 2)",
+        "(amount * 2, id) IN ((?, 1))",
+        "(amount * 2, id) = (?, 1)",
+        "(SELECT sum(amount) FILTER (WHERE id = 1) * 2 = ? FROM t AS other) AND amount",
+        "amount = ? / 2",
+        "min(amount * 3, ?) = 19.9",
+        "EXISTS (WITH v(bound) AS (VALUES (?), (100)) SELECT 1 FROM v WHERE amount * 3 > bound)",
+        "EXISTS (SELECT 1 FROM (VALUES (?)) WHERE column1 = amount * 2)",
+        "amount * 2 = (WITH v(bound) AS (VALUES (100), (?)) SELECT bound FROM v ORDER BY bound LIMIT 1)"
+      })
+  void comparesAsANumberWithANumericExpression(String condition) {
+    first.execute("UPDATE t SET amount = 9.95 WHERE id = 1");
+    assertThat(query("SELECT id FROM t WHERE " + condition, "19.90")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void refusesAStatementWhoseRewriteWouldBeTooLarge() {
+    for (String condition :
+        List.of("(".repeat(5_000) + "?" + ")".repeat(5_000), "1" + " = ?1".repeat(200))) {
+      assertThatThrownBy(() -> query("SELECT " + condition, "1"))
+          .isInstanceOf(LimitExceededException.class);
+    }
+  }
+
+  @Test
+  void exactComparisonDoesNotChangeTheCollationOfAnEnclosingOne() {
+    assertThat(query("SELECT id FROM t WHERE iif(id > ?, digits, '') = '5'", "0")).isEqualTo("[]");
+  }
+
+  @Test
+  void resultThatMixesDecimalsAndNumbersSortsByValue() {
+    assertThat(query("SELECT iif(id = 1, ?, id) AS size FROM t WHERE id < 4 ORDER BY size", "2.50"))
+        .isEqualTo("[[2], [2.50], [3]]");
+  }
+
+  @Test
+  void randomConditionSelectsTheSameRowsWithADecimalAndWithAnInteger() {
+    first.execute("UPDATE t SET amount = nullif(id * 7 % 5, 0)");
+    Random random = new Random(1);
+    for (int round = 0; round < 1_000; round++) {
+      String sql = "SELECT id FROM t WHERE " + createCondition(random, 2) + " ORDER BY id, ?1 + 0";
+      assertThat(query(sql, "2")).as(sql).isEqualTo(query(sql, List.of(2L)));
+    }
+  }
+
+  private static String createCondition(Random random, int depth) {
+    return fillTemplate(
+        random,
+        depth,
+        "V = V",
+        "V <> V",
+        "V < V",
+        "V >= V = V",
+        "V IS NOT V",
+        "NOT V > V",
+        "V NOT BETWEEN V AND V",
+        "V IN (V, V)",
+        "V NOT IN (?1, NULL)",
+        "V IN (SELECT V FROM t)",
+        "(V, V) <= (V, V)",
+        "(V, V) != (V, V)",
+        "(V, V) NOT IN (VALUES (V, V))",
+        "V <= V AND V == V OR V ISNULL");
+  }
+
+  private static String createValue(Random random, int depth) {
+    return depth < 0 || random.nextBoolean()
+        ? List.of("?1", "id", "t.amount", "2", "NULL").get(random.nextInt(5))
+        : fillTemplate(
+            random,
+            depth,
+            "(V)",
+            "V + V",
+            "- V",
+            "V << 1",
+            "coalesce(V, V)",
+            "iif(C, V, V)",
+            "max(V, V)",
+            "nullif(V, V)",
+            "abs(V)",
+            "(SELECT V)",
+            "(C)",
+            "CASE V WHEN V THEN V END",
+            "CASE WHEN C THEN V ELSE V END");
+  }
+
+  /** Replaces each V of a random template by a value, and each C by a condition. */
+  private static String fillTemplate(Random random, int depth, String... templates) {
+    return Pattern.compile("\\b[VC]\\b")
+        .matcher(templates[random.nextInt(templates.length)])
+        .replaceAll(
+            match ->
+                match.group().equals("V")
+                    ? createValue(random, depth - 1)
+                    : createCondition(random, depth - 1));
+  }
+
   private String query(String sql, String... decimals) {
-    List<BigDecimal> parameters = Arrays.stream(decimals).map(BigDecimal::new).toList();
+    return query(sql, Arrays.stream(decimals).map(BigDecimal::new).toList());
+  }
+
+  private String query(String sql, List<?> parameters) {
     return Arrays.deepToString(
         StatementResult.readFrom(first.database.openCursor(sql, parameters), false)
             .rows()
