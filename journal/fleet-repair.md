@@ -131,5 +131,5 @@ list as a control record and moves on, and the host hands the group over again. 
 groups, but it needs one of the three old addresses to answer. Dialing the rest of the founding record's list
 would lift that limit for members, though not for invitations; it is not built.
 
-A group that an admin moved to another fleet is never dropped, because only its records tell an offline member
-where it went.
+A group that an admin moved to another fleet keeps three owners in the old one, because only its records tell an
+offline member where it went.

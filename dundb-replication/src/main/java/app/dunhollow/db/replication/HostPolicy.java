@@ -5,6 +5,7 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.membership.Founding;
+import app.dunhollow.db.replication.membership.Membership;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,21 @@ public interface HostPolicy {
   boolean acceptsGroup(Founding founding);
 
   HostList getHostList();
+
+  /**
+   * Returns the machines with which host {@code self} syncs a group: its hosts by {@code
+   * membership}, and its owners by this fleet's list. They differ while the stored log is
+   * incomplete, and after the group has moved to another fleet.
+   */
+  default List<Endpoint> listOtherHosts(Membership membership, MachineId self) {
+    List<Endpoint> hosts = membership.listOtherHosts(self);
+    for (Endpoint owner : getHostList().selectHosts(membership.getFounding().getGroupId())) {
+      if (!owner.id().equals(self) && !membership.isHost(owner.id())) {
+        hosts.add(owner);
+      }
+    }
+    return hosts;
+  }
 
   /** Returns how many bytes of log the group may store. */
   long getQuotaBytes(Founding founding);

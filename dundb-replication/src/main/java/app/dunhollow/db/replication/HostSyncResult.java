@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * The outcome of {@code Replica.syncWithHosts}.
  *
- * @param hosts the group's present hosts; empty if the group is not stored here or failed to load
+ * @param hosts the group's latest hosts in this host's fleet; empty if the stored records name none
  * @param confirmedHosts the other hosts that have stored all that this host held at the request
  * @param refusingHosts those that have stored all of it but the commits of former writers, for
  *     which a former host cannot vouch
@@ -18,6 +18,7 @@ public record HostSyncResult(
     List<MachineId> confirmedHosts,
     List<MachineId> refusingHosts,
     boolean usedByOthers) {
+  /** The group is not stored here, or failed to load. */
   public static final HostSyncResult FAILED =
       new HostSyncResult(List.of(), List.of(), List.of(), true);
 }

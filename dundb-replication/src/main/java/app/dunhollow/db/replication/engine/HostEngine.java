@@ -55,7 +55,8 @@ final class HostEngine extends SyncEngine {
       result.complete(HostSyncResult.FAILED);
       return;
     }
-    topology.addSync(new HostSync(state, loop, channels, sessions, repair, targets, result));
+    topology.addSync(
+        new HostSync(state, loop, channels, sessions, repair, policy, targets, result));
     corruptKeys.forEach(key -> repair.scheduleRepair(new CorruptRecordException(key)));
   }
 

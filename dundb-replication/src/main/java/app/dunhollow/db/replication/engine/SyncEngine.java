@@ -121,7 +121,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
     loop = new EventLoop(state.getMachine().environment(), executor);
     backoff = new DialBackoff(loop);
     channels = new ChannelTable(state, loop, backoff, lastError, this);
-    sessions = new SessionTable(state);
+    sessions = new SessionTable(state, hostPolicy);
     progress = new Progress(state.getSelf(), state);
     summarizer = new LogSummarizer(state, progress, state.getMachine().environment().clock());
     dialer =

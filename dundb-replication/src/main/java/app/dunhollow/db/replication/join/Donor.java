@@ -269,10 +269,14 @@ public final class Donor {
     if (hostPolicy == null) {
       return null;
     }
-    List<Endpoint> owners =
-        state.hasFounding()
-            ? state.getMembership().getHosts()
-            : hostPolicy.getHostList().selectHosts(state.getGroupId());
+    if (state.hasFounding()) {
+      return state.getMembership().isHost(state.getSelf())
+          ? null
+          : createParking(
+              "other hosts store the group",
+              hostPolicy.listOtherHosts(state.getMembership(), state.getSelf()));
+    }
+    List<Endpoint> owners = hostPolicy.getHostList().selectHosts(state.getGroupId());
     return owners.stream().anyMatch(owner -> owner.id().equals(state.getSelf()))
         ? null
         : createParking("other hosts store the group", owners);

@@ -22,6 +22,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -237,6 +238,12 @@ public final class Membership {
     return fleet == null ? List.of() : fleet.getHosts();
   }
 
+  /** Returns the latest hosts in the fleet of {@code list}, which the group may have left. */
+  public List<Endpoint> getHostsInFleet(HostList list) {
+    FleetChoice fleet = findFleet(each -> each.hasOperatorOf(list));
+    return fleet == null ? List.of() : fleet.getHosts();
+  }
+
   /** Returns the present fleet, or null if the group has no hosts. */
   public @Nullable GroupHosting getHosting() {
     FleetChoice fleet = findFleet();
@@ -372,13 +379,13 @@ public final class Membership {
 
   /**
    * Returns a record that adopts {@code list}, or null unless that list is newer and changes this
-   * group's hosts. The operator's signature certifies the record, so a new host may write it.
+   * group's hosts in a present or former fleet. The operator's signature certifies the record, so a
+   * new host may write it.
    */
   public @Nullable ByteString createHostListRecord(HostList list) {
-    FleetChoice fleet = findFleet();
+    FleetChoice fleet = findFleet(each -> each.hasOperatorOf(list));
     if (fleet == null
         || list.getVersion() <= fleet.getVersion()
-        || !fleet.hasOperatorOf(list)
         || list.selectHosts(graph.groupId).equals(fleet.getHosts())) {
       return null;
     }
@@ -482,9 +489,14 @@ public final class Membership {
   }
 
   private @Nullable FleetChoice findFleet() {
+    return findFleet(fleet -> true);
+  }
+
+  private @Nullable FleetChoice findFleet(Predicate<FleetChoice> filter) {
     FleetChoice latest = null;
     for (FleetChoice fleet : graph.fleets.values()) {
-      if (getResolution().isValid(fleet.source)
+      if (filter.test(fleet)
+          && getResolution().isValid(fleet.source)
           && (latest == null || fleet.source.getOrder().compareTo(latest.source.getOrder()) > 0)) {
         latest = fleet;
       }

@@ -49,12 +49,13 @@ public final class HostQuota {
     }
     if (!acceptsFounding(proven.getFounding())) {
       GroupHosting hosting = findFleetChange(proven);
-      if (hosting == null) {
+      if (hosting != null) {
+        // The fleet change reaches this log only after the commits that precede it.
+        state.getStore().putMessage(KEY, hosting.toDocument().getAuthorization());
+      } else if (policy == null || proven.getHostsInFleet(policy.getHostList()).isEmpty()) {
         throw new RefusedInputException(
             "PERMISSION_DENIED", "The fleet has not authorized this host to store the group");
       }
-      // The fleet change reaches this log only after the commits that precede it.
-      state.getStore().putMessage(KEY, hosting.toDocument().getAuthorization());
     }
     state.storeFounding(proven.getFounding());
   }

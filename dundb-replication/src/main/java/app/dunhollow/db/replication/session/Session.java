@@ -274,7 +274,7 @@ public final class Session implements ChannelHandler {
     trustVersion = state.getMembershipVersion();
     boolean wasTrusted = trusted;
     trusted = state.isTrusted(peer);
-    peerIsHost = trusted && state.getMembership().isHost(peer);
+    peerIsHost = trusted && sessions.isHost(peer);
     confirmations.handleRoleChange();
     // A peer that proved its membership may push until its admission has arrived in order.
     if (!trusted && state.canSync() && (wasTrusted || isCaughtUp())) {

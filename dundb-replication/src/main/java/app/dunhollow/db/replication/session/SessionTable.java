@@ -1,6 +1,7 @@
 package app.dunhollow.db.replication.session;
 
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -16,13 +17,16 @@ import org.jspecify.annotations.Nullable;
 /** The sessions of one group, oldest first. One can end during an iteration. */
 public final class SessionTable extends AbstractCollection<Session> {
   private final ReplicaState state;
+  private final @Nullable HostPolicy hostPolicy;
   private final List<Session> sessions = new CopyOnWriteArrayList<>();
   private Route defaultRoute;
   private long reconnectMillis;
   private boolean usedByDevice;
 
-  public SessionTable(ReplicaState state) {
+  /** {@code hostPolicy} is null on a device. */
+  public SessionTable(ReplicaState state, @Nullable HostPolicy hostPolicy) {
     this.state = state;
+    this.hostPolicy = hostPolicy;
     long instance = state.isHost() ? 0 : state.getMachine().environment().random().nextLong();
     defaultRoute = Route.newBuilder().setInstance(instance).build();
   }
@@ -122,7 +126,15 @@ public final class SessionTable extends AbstractCollection<Session> {
         .collect(Collectors.toList());
   }
 
+  /** Returns whether {@code peer} is a present host or, on a host, an owner by its fleet's list. */
+  public boolean isHost(MachineId peer) {
+    return state.getMembership().isHost(peer)
+        || (hostPolicy != null
+            && hostPolicy.getHostList().containsHost(peer)
+            && hostPolicy.getHostList().selectHostIds(state.getGroupId()).contains(peer));
+  }
+
   private boolean isWithDevice(Session session) {
-    return !state.getMembership().isHost(session.getPeer());
+    return !isHost(session.getPeer());
   }
 }

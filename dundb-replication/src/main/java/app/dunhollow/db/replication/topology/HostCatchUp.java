@@ -96,7 +96,7 @@ public final class HostCatchUp {
     if (stage == Stage.CAUGHT_UP || !state.canSync()) {
       return;
     }
-    List<Endpoint> otherHosts = state.getMembership().listOtherHosts(state.getSelf());
+    List<Endpoint> otherHosts = policy.listOtherHosts(state.getMembership(), state.getSelf());
     List<MachineId> owners = policy.getHostList().selectHostIds(groupId);
     boolean anySynced =
         otherHosts.isEmpty()

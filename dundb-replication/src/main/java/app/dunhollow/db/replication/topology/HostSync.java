@@ -2,6 +2,7 @@ package app.dunhollow.db.replication.topology;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.HostSyncResult;
 import app.dunhollow.db.replication.channel.ChannelTable;
 import app.dunhollow.db.replication.channel.EventLoop;
@@ -16,7 +17,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
-/** One request to store a host's log and current snapshot on other hosts of the group. */
+/**
+ * One request to store a host's log and current snapshot on the group's other hosts in its fleet.
+ */
 public final class HostSync {
   /** Runs only while no stream is held back by flow control, so a large group can finish. */
   private static final long CONFIRMATION_TIMEOUT_MILLIS = 15_000;
@@ -26,6 +29,7 @@ public final class HostSync {
   private final ChannelTable channels;
   private final SessionTable sessions;
   private final RecordRepair repair;
+  private final HostPolicy policy;
   private final Predicate<MachineId> targets;
   private final CompletableFuture<HostSyncResult> result;
   private long targetPosition = -1;
@@ -38,6 +42,7 @@ public final class HostSync {
       ChannelTable channels,
       SessionTable sessions,
       RecordRepair repair,
+      HostPolicy policy,
       Predicate<MachineId> targets,
       CompletableFuture<HostSyncResult> result) {
     this.state = state;
@@ -45,6 +50,7 @@ public final class HostSync {
     this.channels = channels;
     this.sessions = sessions;
     this.repair = repair;
+    this.policy = policy;
     this.targets = targets;
     this.result = result;
     deadlineMillis = loop.getNowMillis() + CONFIRMATION_TIMEOUT_MILLIS;
@@ -66,12 +72,12 @@ public final class HostSync {
   boolean tryComplete() {
     Membership membership = state.getMembership();
     usedByOthers |=
-        channels.getOpen().stream().anyMatch(channel -> !membership.isHost(channel.getPeer()));
+        channels.getOpen().stream().anyMatch(channel -> !sessions.isHost(channel.getPeer()));
     List<MachineId> hosts = new ArrayList<>();
     List<MachineId> confirmedHosts = new ArrayList<>();
     List<MachineId> refusingHosts = new ArrayList<>();
     boolean pending = repair.isPending();
-    for (Endpoint host : membership.getHosts()) {
+    for (Endpoint host : membership.getHostsInFleet(policy.getHostList())) {
       hosts.add(host.id());
       if (hasReachedTarget(
           host.id(), session -> session.getConfirmations().getPeerStoredPosition())) {

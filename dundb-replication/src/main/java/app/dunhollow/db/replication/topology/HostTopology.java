@@ -162,7 +162,7 @@ public final class HostTopology {
 
   public void update() {
     Set<MachineId> connected = sessions.findResponsivePeers();
-    List<Endpoint> otherHosts = state.getMembership().listOtherHosts(state.getSelf());
+    List<Endpoint> otherHosts = policy.listOtherHosts(state.getMembership(), state.getSelf());
     boolean inUse =
         hasParkedRequest.getAsBoolean()
             || isVoting.getAsBoolean()

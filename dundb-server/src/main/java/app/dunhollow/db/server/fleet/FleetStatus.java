@@ -10,6 +10,7 @@ import app.dunhollow.db.server.proto.FleetRequest;
 import app.dunhollow.db.server.proto.FleetResponse;
 import app.dunhollow.db.transport.NettyTransport;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -27,26 +28,35 @@ public record FleetStatus(HostList hostList, List<Entry> entries) {
   public static FleetStatus publishAndQuery(FleetDirectory directory, @Nullable String proxyUri) {
     Identity operator = FleetFiles.readKey(directory.getOperatorKeyFile());
     HostList list = FleetFiles.readHostList(directory.getHostListFile());
-    FleetRequest request =
-        FleetRequest.newBuilder()
-            .setListVersion(list.getVersion())
-            .setHostList(list.toByteString())
-            .build();
     NettyTransport.Builder builder = NettyTransport.builder(operator);
     try (ThreadPoolScheduler scheduler = new ThreadPoolScheduler(1);
         NettyTransport transport = (proxyUri == null ? builder : builder.proxy(proxyUri)).open()) {
       Environment environment = Environment.forProduction(scheduler);
 
       Machine machine = new Machine(operator, environment, transport.getNetwork());
-      List<CompletableFuture<Entry>> entries = new ArrayList<>();
-      for (FleetHost host : directory.listKnownHosts()) {
-        boolean listed = list.findHost(host.endpoint().id()) != null;
-        entries.add(
-            FleetCall.callHost(machine, host.endpoint(), request)
-                .handle((response, failure) -> new Entry(host, listed, response)));
-      }
-      return new FleetStatus(list, entries.stream().map(CompletableFuture::join).toList());
+      return queryHosts(machine, list, directory.listKnownHosts()).join();
     }
+  }
+
+  /** Sends {@code list} to {@code hosts}, as {@code operator}. */
+  public static CompletableFuture<FleetStatus> queryHosts(
+      Machine operator, HostList list, Collection<FleetHost> hosts) {
+    FleetRequest request =
+        FleetRequest.newBuilder()
+            .setListVersion(list.getVersion())
+            .setHostList(list.toByteString())
+            .build();
+    List<CompletableFuture<Entry>> entries = new ArrayList<>();
+    for (FleetHost host : hosts) {
+      boolean listed = list.findHost(host.endpoint().id()) != null;
+      entries.add(
+          FleetCall.callHost(operator, host.endpoint(), request)
+              .handle((response, failure) -> new Entry(host, listed, response)));
+    }
+    return CompletableFuture.allOf(entries.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            unused ->
+                new FleetStatus(list, entries.stream().map(CompletableFuture::join).toList()));
   }
 
   /** Returns whether every listed host is up to date, and no running host has work left. */

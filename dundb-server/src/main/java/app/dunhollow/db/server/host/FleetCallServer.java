@@ -5,6 +5,7 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.PeerNetwork;
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.core.net.StreamListener;
+import app.dunhollow.db.replication.HostSyncResult;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.server.fleet.FleetCall;
@@ -112,14 +113,14 @@ final class FleetCallServer implements PeerNetwork.StreamAcceptor {
     if (context.storage().findDigest(groupId) == null) {
       return CompletableFuture.completedFuture(true);
     }
-    // The caller is not among the hosts of a group that an admin has moved to another fleet.
+    // A log that does not name the caller ends before the choice of this fleet, or has voided it.
     return context
         .groups()
         .syncGroup(groupId, caller::equals, List.of())
         .thenApply(
             result ->
                 result.confirmedHosts().contains(caller)
-                    || (!result.hosts().isEmpty() && !result.hosts().contains(caller)));
+                    || (!result.equals(HostSyncResult.FAILED) && !result.hosts().contains(caller)));
   }
 
   private FleetResponse.Builder createResponse(MachineId caller, FleetRequest request) {

@@ -162,7 +162,8 @@ final class FleetPeers {
     }
   }
 
-  private List<MachineId> listPeers() {
+  /** Returns the other listed hosts. Any thread. */
+  List<MachineId> listPeers() {
     return policy.getHostList().getHosts().stream()
         .map(host -> host.endpoint().id())
         .filter(id -> !id.equals(machine.identity().getId()))

@@ -72,10 +72,6 @@ final class FleetPolicy implements HostPolicy {
     return hostList.selectHostIds(groupId).contains(host);
   }
 
-  boolean isOwnFleet(@Nullable GroupHosting hosting) {
-    return hosting != null && hosting.getHostList().getOperator().equals(hostList.getOperator());
-  }
-
   void markUnreachable(MachineId host) {
     comparedHosts.remove(host);
     unreachableHosts.add(host);

@@ -59,8 +59,8 @@ public final class HostService implements MeterBinder {
   }
 
   /**
-   * Returns how many groups are still to be fetched, handed over or rebuilt; at least 1 until every
-   * reachable host has sent its summaries, and while writes fail.
+   * Returns how many groups are still to be fetched, handed over or rebuilt; at least 1 until this
+   * host and every other listed host have exchanged their summaries, and while writes fail.
    */
   public int getPendingRepairCount() {
     return maintenance.getPendingRepairCount();

@@ -33,6 +33,9 @@ final class HostedGroup implements ReplicaListener {
 
   private boolean unloadScheduled;
 
+  /** Whether an import holds the executor until its flush. Any thread. */
+  volatile boolean locked;
+
   HostedGroup(
       HostedGroups owner, Machine machine, GroupId groupId, GroupStore store, HostPolicy policy) {
     this.owner = owner;

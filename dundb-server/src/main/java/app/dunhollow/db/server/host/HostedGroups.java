@@ -78,6 +78,8 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
   public CompletableFuture<Void> closeReplicas() {
     return CompletableFuture.allOf(
         groups.values().stream()
+            // A locked group has loaded nothing, and a full disk can keep it locked.
+            .filter(group -> !group.locked)
             .map(HostedGroup::getReplica)
             .map(replica -> CompletableFuture.runAsync(replica::close, replica.getExecutor()))
             .toArray(CompletableFuture<?>[]::new));
@@ -113,8 +115,9 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
   }
 
   /**
-   * Runs {@code eraseStore} once all present hosts of a group that this host no longer owns have
-   * stored it. Returns false if that has to be tried again.
+   * Runs {@code eraseStore} once all owners in this fleet have stored a group that this host no
+   * longer owns, even if it has moved to another fleet. Returns false if that has to be tried
+   * again.
    */
   CompletableFuture<Boolean> handOverGroup(GroupId groupId, Runnable eraseStore) {
     refreshPolicy(groupId);
@@ -148,6 +151,7 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
     Replica replica = group.getReplica();
     // Cannot block, because no other thread knows this executor yet.
     replica.getExecutor().acquire();
+    group.locked = true;
     if (groups.putIfAbsent(groupId, group) != null) {
       return null;
     }
@@ -155,8 +159,15 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
       if (replica.closeIfIdle()) {
         removeGroup(groupId, group);
       }
+      group.locked = false;
       replica.getExecutor().release();
     };
+  }
+
+  /** Returns whether {@link #tryLockUnloaded} holds the group, whose records may not be durable. */
+  boolean isLocked(GroupId groupId) {
+    HostedGroup group = groups.get(groupId);
+    return group != null && group.locked;
   }
 
   long getIdleTimeoutMillis() {
@@ -169,27 +180,23 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
 
   private CompletableFuture<Boolean> eraseIfHandedOver(
       GroupId groupId, HostedGroup group, HostSyncResult result, Runnable eraseStore) {
-    if (result.hosts().isEmpty()) {
+    if (result.usedByOthers()) {
       return CompletableFuture.completedFuture(false);
     }
     Replica replica = group.getReplica();
-    if (!policy.isOwnFleet(replica.getMembership().getHosting())) {
-      // The group stays, because only its records can tell an offline member of the other fleet.
-      return CompletableFuture.completedFuture(true);
-    }
     if (!result.refusingHosts().isEmpty()
         && result.refusingHosts().size() + result.confirmedHosts().size()
             == result.hosts().size()) {
       // A repetition would be refused too. A new entry or a restart offers them again.
       LOG.warn(
           "Keeping a group whose owners refuse commits of a former writer: groupId={}", groupId);
-      return CompletableFuture.completedFuture(!result.usedByOthers());
+      return CompletableFuture.completedFuture(true);
     }
     // The owners refuse a host that its own log never names. Its copy counted towards no majority.
     boolean handedOver =
         result.confirmedHosts().equals(result.hosts())
             || !replica.getMembership().hasBeenHost(machine.identity().getId());
-    if (result.usedByOthers() || !handedOver) {
+    if (!handedOver) {
       return CompletableFuture.completedFuture(false);
     }
     ByteString digest = replica.computeFrontierDigest();

@@ -1,7 +1,10 @@
 package app.dunhollow.db.server.host;
 
 import app.dunhollow.db.core.runtime.Scheduler;
+import app.dunhollow.db.error.StorageException;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes the imports of many batches durable with one flush. Each flush creates files that
@@ -11,6 +14,8 @@ final class ImportFlusher {
   /** An imported group cannot load until its flush. This is below a joiner's hedge delay. */
   static final long FLUSH_DELAY_MILLIS = 200;
 
+  private static final Logger LOG = LoggerFactory.getLogger(ImportFlusher.class);
+  private static final long RETRY_DELAY_MILLIS = 1_000;
   static final long FLUSH_BYTES = 32 << 20;
 
   /** More would fill the engine's write buffers, which stalls the commits of all groups. */
@@ -27,7 +32,7 @@ final class ImportFlusher {
     nextFlush = new Flush();
   }
 
-  /** The result completes after a flush that starts later than this call. */
+  /** The result completes after a successful flush that starts later than this call. */
   synchronized CompletableFuture<Void> addImport(long byteCount) {
     Flush flush = nextFlush;
     flush.byteCount += byteCount;
@@ -42,25 +47,32 @@ final class ImportFlusher {
   }
 
   private final class Flush {
-    private final CompletableFuture<Void> startRequest = new CompletableFuture<>();
-    final CompletableFuture<Void> result = startRequest.thenRunAsync(this::runFlush, scheduler);
+
+    final CompletableFuture<Void> result = new CompletableFuture<>();
     long byteCount;
 
     void requestStart() {
-      startRequest.complete(null);
+      synchronized (ImportFlusher.this) {
+        if (nextFlush != this) {
+          return;
+        }
+        nextFlush = new Flush();
+      }
+      runFlush();
     }
 
     private void runFlush() {
-      synchronized (ImportFlusher.this) {
-        nextFlush = new Flush();
-      }
       try {
         flushImports.run();
-      } finally {
-        synchronized (ImportFlusher.this) {
-          unflushedBytes -= byteCount;
-        }
+      } catch (StorageException e) {
+        LOG.warn("Cannot flush imported groups: cause={}", e.getMessage());
+        scheduler.schedule(RETRY_DELAY_MILLIS, this::runFlush);
+        return;
       }
+      synchronized (ImportFlusher.this) {
+        unflushedBytes -= byteCount;
+      }
+      result.complete(null);
     }
   }
 }

@@ -37,9 +37,11 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
   int getPendingRepairCount() {
     boolean compared =
         !context.peers().isSelfListed()
-            || context.peers().listReachablePeers().stream().allMatch(context.policy()::isCompared);
+            || context.peers().listPeers().stream().allMatch(context.policy()::isCompared);
     return Math.max(
-        compared && !context.storage().hasRecentWriteFailure() ? 0 : 1,
+        compared && !publisher.isScanPending() && !context.storage().hasRecentWriteFailure()
+            ? 0
+            : 1,
         context.policy().getPendingGroupCount() + scrubber.getCorruptGroupCount());
   }
 

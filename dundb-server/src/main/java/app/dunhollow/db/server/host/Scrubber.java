@@ -193,11 +193,16 @@ final class Scrubber {
                 context.executor());
   }
 
-  /** Passes the digest of {@code groupId}, or null unless it is stored and intact, to a handler. */
+  /**
+   * Passes the digest of {@code groupId}, or null unless it is durable and intact, to a handler.
+   */
   void findVerifiedDigest(GroupId groupId, Consumer<@Nullable ByteString> handler) {
     new GroupScan(
             groupId,
-            keys -> handler.accept(keys.isEmpty() ? context.storage().findDigest(groupId) : null))
+            keys -> {
+              ByteString digest = keys.isEmpty() ? context.storage().findDigest(groupId) : null;
+              handler.accept(context.groups().isLocked(groupId) ? null : digest);
+            })
         .run();
   }
 

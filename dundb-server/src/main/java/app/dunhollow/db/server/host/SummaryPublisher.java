@@ -35,7 +35,9 @@ final class SummaryPublisher {
   private final RepairQueue repairQueue;
   private final Set<MachineId> nextRecipients = new LinkedHashSet<>();
   private boolean scanRequested;
-  private volatile boolean scanning;
+  private boolean scanning;
+
+  private volatile boolean scanPending = true;
 
   /** The number of stored groups per set of owners, at the latest scan. */
   private volatile Map<Set<MachineId>, Integer> groupCounts = Map.of();
@@ -48,10 +50,20 @@ final class SummaryPublisher {
   /** Scans for every reachable host now, and again after each {@link #SCAN_INTERVAL_MILLIS}. */
   void scanPeriodically() {
     context.executor().schedule(SCAN_INTERVAL_MILLIS, this::scanPeriodically);
-    requestScan(context.peers().listReachablePeers());
+    scheduleScan(context.peers().listReachablePeers());
+  }
+
+  /** Returns whether stored groups await the first scan or a requested one. Any thread. */
+  boolean isScanPending() {
+    return scanPending && context.storage().getGroupCount() > 0;
   }
 
   void requestScan(Collection<MachineId> recipients) {
+    scanPending = true;
+    scheduleScan(recipients);
+  }
+
+  private void scheduleScan(Collection<MachineId> recipients) {
     nextRecipients.addAll(recipients);
     scanRequested = true;
     if (!scanning) {
@@ -76,7 +88,10 @@ final class SummaryPublisher {
     private int pendingCallCount;
 
     Scan() {
-      nextRecipients.forEach(peer -> recipients.put(peer, context.peers().getInstance(peer)));
+      // The other hosts refuse the summaries of a drained one.
+      if (context.peers().isSelfListed()) {
+        nextRecipients.forEach(peer -> recipients.put(peer, context.peers().getInstance(peer)));
+      }
       nextRecipients.clear();
       scanRequested = false;
     }
@@ -141,7 +156,9 @@ final class SummaryPublisher {
       groupCounts = counts;
       scanning = false;
       if (scanRequested) {
-        requestScan(List.of());
+        scheduleScan(List.of());
+      } else {
+        scanPending = false;
       }
     }
   }

@@ -62,6 +62,31 @@ class FleetChangeDeliveryTest {
     assertWritesConverge(founder, writer);
   }
 
+  @Test
+  void refilledOldHostsRedirectAMember() {
+    writer.stop();
+    VirtualDevice joiner = moveGroupAndStopFounder();
+    for (VirtualFleet.VirtualHost host : oldHosts) {
+      host.restartEmpty();
+      assertThat(fleet.pollStatus()).isTrue();
+    }
+    writer.start();
+    assertWritesConverge(writer, joiner);
+  }
+
+  @Test
+  void replacedOldHostsHandOverTheMovedGroup() {
+    writer.stop();
+    VirtualDevice joiner = moveGroupAndStopFounder();
+    for (VirtualFleet.VirtualHost host : oldHosts) {
+      fleet.replaceHost(host).start();
+      assertThat(fleet.pollStatus()).isTrue();
+      assertThat(host.storage.getGroupCount()).isZero();
+    }
+    writer.start();
+    assertWritesConverge(writer, joiner);
+  }
+
   /** Returns a member that has joined through the new fleet. */
   private VirtualDevice moveGroupAndStopFounder() {
     founder.changeFleet(newCredential);
@@ -93,6 +118,7 @@ class FleetChangeDeliveryTest {
     fleet.hostList = list;
     hosts.forEach(VirtualFleet.VirtualHost::start);
     fleet.hostList = firstList;
+    fleet.hosts.removeAll(hosts);
     return FleetCredential.create(
         operator, list, FleetCredential.DEFAULT_QUOTA_BYTES, fleet.random);
   }

@@ -23,6 +23,7 @@ final class MemoryHostStorage implements HostStorage {
   final Set<GroupId> unflushedGroupIds = new HashSet<>();
   int flushCount;
   boolean full;
+  boolean flushFailing;
 
   @Override
   public GroupStore getStore(GroupId groupId) {
@@ -61,12 +62,21 @@ final class MemoryHostStorage implements HostStorage {
 
   @Override
   public void flushImports() {
+    if (flushFailing) {
+      throw StorageException.forFullDisk("The test disk is full", null);
+    }
     unflushedGroupIds.clear();
     flushCount++;
   }
 
   @Override
   public void close() {}
+
+  /** Discards the imports that a crash would lose. */
+  void discardUnflushed() {
+    unflushedGroupIds.forEach(this::eraseGroup);
+    unflushedGroupIds.clear();
+  }
 
   private final class FillableStore implements GroupStore {
     private final GroupStore records = new MemoryGroupStore();

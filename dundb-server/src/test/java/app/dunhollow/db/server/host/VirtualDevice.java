@@ -64,6 +64,17 @@ final class VirtualDevice implements ReplicatedState {
     return device;
   }
 
+  /** Like {@link #found}, but the fleet is chosen after {@code commitCount} further commits. */
+  static VirtualDevice foundAndHostLater(VirtualFleet fleet, int commitCount) {
+    VirtualDevice device = found(fleet, null, "first");
+    for (int index = 0; index < commitCount; index++) {
+      device.writeText(index + "x".repeat(30_000));
+    }
+    device.changeFleet(fleet.credential);
+    device.createInvitation(InvitationOptions.DEFAULT);
+    return device;
+  }
+
   /** Replaces {@link #invitation}. */
   void createInvitation(InvitationOptions options) {
     createInvitation(options, List.of());

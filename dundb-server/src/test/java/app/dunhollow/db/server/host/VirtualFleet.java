@@ -16,6 +16,7 @@ import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.fleet.FleetHost;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.server.fleet.FleetCall;
+import app.dunhollow.db.server.fleet.FleetStatus;
 import app.dunhollow.db.server.proto.FleetRequest;
 import app.dunhollow.db.server.proto.FleetResponse;
 import app.dunhollow.db.transport.virtual.VirtualNetwork;
@@ -50,6 +51,7 @@ final class VirtualFleet {
   final FleetCredential credential;
 
   HostList hostList;
+  private int createdHostCount;
 
   VirtualFleet(int hostCount) {
     network.setDefaultDelayMillis(20);
@@ -86,6 +88,42 @@ final class VirtualFleet {
     waitUntil(response::isDone);
     transport.killProcess();
     return response.join();
+  }
+
+  /** Does what {@code dundb fleet status} does. */
+  FleetStatus queryStatus() {
+    VirtualTransport transport = network.attach(operator.getId(), List.of());
+    CompletableFuture<FleetStatus> status =
+        FleetStatus.queryHosts(
+            createMachine(operator, transport),
+            hostList,
+            hosts.stream().map(host -> host.entry).toList());
+    waitUntil(status::isDone);
+    transport.killProcess();
+    return status.join();
+  }
+
+  /** Returns whether {@code dundb fleet status} exits with 0 within {@link #TIMEOUT_MILLIS}. */
+  boolean pollStatus() {
+    long deadlineMillis = scheduler.getMonotonicMillis() + TIMEOUT_MILLIS;
+    while (scheduler.getMonotonicMillis() < deadlineMillis) {
+      if (queryStatus().isSettled()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Lists a new host instead of {@code host}, and returns it without starting it. */
+  VirtualHost replaceHost(VirtualHost host) {
+    VirtualHost successor = createHost(host.entry.stableId());
+    signHostList(
+        hosts.stream()
+            .filter(
+                each ->
+                    each == successor || (each != host && hostList.containsHost(each.key.getId())))
+            .toList());
+    return successor;
   }
 
   /** Founds groups whose founders then go offline. */
@@ -143,7 +181,7 @@ final class VirtualFleet {
     private ProcessScheduler linkProcess;
 
     VirtualHost(String stableId) {
-      Address address = Address.parse("machine-" + hosts.size() + ":1");
+      Address address = Address.parse("machine-" + createdHostCount++ + ":1");
       entry = new FleetHost(stableId, new Endpoint(key.getId(), List.of(address)));
     }
 
@@ -165,7 +203,15 @@ final class VirtualFleet {
 
     void kill() {
       process.killed = true;
+      storage.discardUnflushed();
       transport.killProcess();
+      linkProcess.killed = true;
+    }
+
+    void restartEmpty() {
+      kill();
+      storage = new MemoryHostStorage();
+      start();
     }
 
     void setPaused(boolean paused) {
