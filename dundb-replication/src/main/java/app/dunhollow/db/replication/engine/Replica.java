@@ -140,6 +140,11 @@ public final class Replica {
     return loop.getEngine().getState().getAncestry().computeFrontierDigest();
   }
 
+  /** Returns the weight of the snapshot that serves joins, or 0 if there is none. */
+  public long getSnapshotWeight() {
+    return loop.getEngine().getState().getSnapshots().getCurrentWeight();
+  }
+
   /** Stores a new group: its founding record, its first commit and that commit's rows, at once. */
   public void found(Founding founding, ByteString firstPayload) {
     ReplicaState state = loop.getEngine().getState();

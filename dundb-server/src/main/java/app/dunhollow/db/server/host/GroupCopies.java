@@ -97,7 +97,10 @@ final class GroupCopies {
     }
     state.getLog().commit();
 
-    store.records.put(HostStorage.DIGEST_KEY, state.getAncestry().computeFrontierDigest());
+    store.records.put(
+        HostStorage.DIGEST_KEY,
+        HostStorage.createDigest(
+            state.getAncestry().computeFrontierDigest(), state.getSnapshots().getCurrentWeight()));
     return store.records;
   }
 

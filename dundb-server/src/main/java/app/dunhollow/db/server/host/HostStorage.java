@@ -3,6 +3,7 @@ package app.dunhollow.db.server.host;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.server.proto.GroupSummary;
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -12,6 +13,16 @@ import org.jspecify.annotations.Nullable;
 public interface HostStorage extends StorageEngine {
   /** The key, in a group's store, of the digest that {@link #listSummaries} returns. */
   ByteString DIGEST_KEY = ByteString.EMPTY;
+
+  /**
+   * Returns the digest of a group whose snapshot has {@code snapshotWeight}, or 0 if it has none.
+   */
+  static ByteString createDigest(ByteString frontierDigest, long snapshotWeight) {
+    return snapshotWeight == 0
+        ? frontierDigest
+        : frontierDigest.concat(
+            ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(snapshotWeight).array()));
+  }
 
   /**
    * Returns up to {@code limit} groups whose ids follow {@code afterGroupId}, which may be empty,
@@ -33,7 +44,10 @@ public interface HostStorage extends StorageEngine {
   /** Makes all completed imports durable. */
   default void flushImports() {}
 
-  /** While {@code importing}, the engine may defer work that would compete for the disk. */
+  /**
+   * While {@code importing}, the engine may defer work that would compete for the disk. It becomes
+   * false only when all imports are flushed.
+   */
   default void setImporting(boolean importing) {}
 
   /** Returns whether a write has failed in the last few seconds. Any thread. */

@@ -48,6 +48,11 @@ final class HostedGroup implements ReplicaListener {
     return replica;
   }
 
+  /** Includes the changes that are about to be committed. */
+  ByteString computeDigest() {
+    return HostStorage.createDigest(replica.computeFrontierDigest(), replica.getSnapshotWeight());
+  }
+
   /** Any thread. */
   void markUsed() {
     used = true;
@@ -89,7 +94,7 @@ final class HostedGroup implements ReplicaListener {
     }
   }
 
-  /** Stores the digest of the frontier atomically with the entries that change it. */
+  /** Stores the digest atomically with the records that change it. */
   private final class DigestingStore implements GroupStore {
     private final GroupStore store;
     private ByteString storedDigest = ByteString.EMPTY;
@@ -112,7 +117,7 @@ final class HostedGroup implements ReplicaListener {
     @Override
     public void commit(SortedMap<ByteString, ByteString> changes) {
 
-      ByteString digest = replica.computeFrontierDigest();
+      ByteString digest = computeDigest();
       SortedMap<ByteString, ByteString> allChanges = new TreeMap<>(changes);
       if (!digest.equals(storedDigest)) {
         allChanges.put(HostStorage.DIGEST_KEY, digest);

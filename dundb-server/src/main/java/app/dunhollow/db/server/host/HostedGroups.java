@@ -199,9 +199,8 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
     if (!handedOver) {
       return CompletableFuture.completedFuture(false);
     }
-    ByteString digest = replica.computeFrontierDigest();
-    return eraseIf(
-        groupId, group, () -> replica.computeFrontierDigest().equals(digest), eraseStore);
+    ByteString digest = group.computeDigest();
+    return eraseIf(groupId, group, () -> group.computeDigest().equals(digest), eraseStore);
   }
 
   private CompletableFuture<Boolean> eraseIf(

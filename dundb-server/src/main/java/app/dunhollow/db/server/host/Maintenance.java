@@ -22,7 +22,7 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
     copier = new GroupCopier(machine, context);
     repairQueue = new RepairQueue(context, copier);
     publisher = new SummaryPublisher(context, repairQueue);
-    scrubber = new Scrubber(context);
+    scrubber = new Scrubber(machine, context, repairQueue);
     refresher = new PolicyRefresher(context);
   }
 
@@ -72,7 +72,14 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
 
   @Override
   public void onCommitFailed(GroupId groupId) {
-    context.executor().execute(() -> repairQueue.addFetches(groupId));
+    context
+        .executor()
+        .execute(
+            () -> {
+              if (context.storage().findDigest(groupId) != null) {
+                repairQueue.addFetches(groupId);
+              }
+            });
   }
 
   @Override

@@ -106,10 +106,10 @@ final class RepairQueue {
     startTasks();
   }
 
-  /** Queues {@code groupId} for each other owner if it is stored here, whatever their digests. */
+  /** Queues {@code groupId} for each other owner, whatever their digests. */
   void addFetches(GroupId groupId) {
     for (MachineId owner : context.policy().getHostList().selectHostIds(groupId)) {
-      if (!owner.equals(context.self()) && context.storage().findDigest(groupId) != null) {
+      if (!owner.equals(context.self())) {
         addTask(new Task(groupId, owner), ByteString.EMPTY);
       }
     }

@@ -110,7 +110,8 @@ public final class RocksDbEngine implements HostStorage {
     try {
       database =
           registerResource(
-              WalRecovery.openDatabase(createOptions(), directory, nativeDirectory.getName()));
+              WalRecovery.openDatabase(
+                  createOptions(), directory, nativeDirectory.getName(), this::registerResource));
       WalRecovery.verifySequence(database, directory);
       groupCount.set(scanRange(GROUP_PREFIX, DATA_PREFIX, (key, value) -> true));
     } catch (RocksDBException e) {
@@ -161,7 +162,19 @@ public final class RocksDbEngine implements HostStorage {
   /** Bypasses the write-ahead log, so that each byte reaches the disk once. */
   @Override
   public void importGroups(Map<GroupId, SortedMap<ByteString, ByteString>> records) {
+    if (!records.isEmpty()) {
+      markImportsUnflushed();
+    }
     records.forEach((groupId, changes) -> new Store(groupId).commitChanges(changes, unloggedWrite));
+  }
+
+  private synchronized void markImportsUnflushed() {
+    try {
+      WalRecovery.permitGaps(directory);
+    } catch (IOException e) {
+      throw writeFailures.recordFailure(
+          StorageException.forFullDisk("Cannot start an import in " + directory + ": " + e, e));
+    }
   }
 
   @Override
@@ -179,6 +192,9 @@ public final class RocksDbEngine implements HostStorage {
   @Override
   public void setImporting(boolean newImporting) {
     if (importing.getAndSet(newImporting) != newImporting) {
+      if (!newImporting) {
+        WalRecovery.forbidGaps(directory);
+      }
       callDatabase(
           () -> {
             database.setOptions(
@@ -374,8 +390,14 @@ public final class RocksDbEngine implements HostStorage {
         return false;
       }
       List<ByteString> keys = new ArrayList<>();
-      scanRange(prefix, prefix.concat(GroupStore.END_KEY), (key, value) -> keys.add(key));
+      ByteString endKey = prefix.concat(GroupStore.END_KEY);
       try (WriteBatch batch = new WriteBatch()) {
+        try {
+          scanRange(prefix, endKey, (key, value) -> keys.add(key));
+        } catch (RocksDBException e) {
+          // A scan also reads the values, and ends at a corrupt one.
+          batch.deleteRange(prefix.toByteArray(), endKey.toByteArray());
+        }
         batch.delete(groupKey);
         for (ByteString key : keys) {
           batch.delete(key.toByteArray());

@@ -5,6 +5,7 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.HostEpoch;
+import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.state.DeletionProgress;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.server.proto.FleetRequest;
@@ -24,8 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Verifies the checksum of every stored record, at a limited rate and without loading the groups. A
- * corrupt entry or snapshot chunk is fetched again. A group with any other corrupt record is erased
- * and refilled, but only if other hosts have it.
+ * corrupt entry or snapshot chunk is fetched again. A group with any other corrupt record, or a
+ * missing one, is erased and refilled, but only if other hosts have it.
  */
 final class Scrubber {
   static final long FIRST_PASS_DELAY_MILLIS = 600_000;
@@ -40,12 +41,19 @@ final class Scrubber {
   private static final long STEP_DELAY_MILLIS = 25;
   private static final long STEP_DELAY_UNDER_LOAD_MILLIS = 250;
 
+  /** Stands for any missing record among the corrupt keys. */
+  private static final ByteString MISSING_KEY = ByteString.EMPTY;
+
+  private final Machine machine;
   private final MaintenanceContext context;
+  private final RepairQueue repairQueue;
   private final Set<GroupId> scrubbedGroups = new HashSet<>();
   private final Set<GroupId> corruptGroups = ConcurrentHashMap.newKeySet();
 
-  Scrubber(MaintenanceContext context) {
+  Scrubber(Machine machine, MaintenanceContext context, RepairQueue repairQueue) {
+    this.machine = machine;
     this.context = context;
+    this.repairQueue = repairQueue;
   }
 
   void schedulePasses() {
@@ -124,6 +132,10 @@ final class Scrubber {
                 refillIfStoredElsewhere(groupId);
               }
             });
+    if (corruptKeys.contains(MISSING_KEY)) {
+      scheduleStep(secondScan);
+      return;
+    }
     var unused =
         context
             .groups()
@@ -165,7 +177,7 @@ final class Scrubber {
                   return;
                 }
                 if (digests.size() == others.size() || digests.contains(ownDigest)) {
-                  refillGroup(groupId, others, isCurrent);
+                  refillGroup(groupId, isCurrent);
                 } else {
                   finishGroup(groupId, false);
                 }
@@ -173,22 +185,22 @@ final class Scrubber {
     }
   }
 
-  private void refillGroup(GroupId groupId, List<MachineId> sources, BooleanSupplier condition) {
+  private void refillGroup(GroupId groupId, BooleanSupplier condition) {
     Runnable eraseStore =
         () -> {
           LOG.warn("Erasing and refilling a corrupt group: groupId={}", groupId);
           context.storage().eraseGroup(groupId);
         };
-    FleetRequest.Builder request = FleetRequest.newBuilder().setSyncGroupId(groupId.bytes());
+
     var unused =
         context
             .groups()
             .eraseGroup(groupId, condition, eraseStore)
             .whenCompleteAsync(
                 (erased, failure) -> {
-                  // If these calls fail, the next summaries name the group.
-                  sources.forEach(peer -> context.peers().callPeer(peer, request, response -> {}));
-                  finishGroup(groupId, failure == null && erased);
+                  repairQueue.addFetches(groupId);
+                  // A damaged file can stay unreadable after the erasure.
+                  new GroupScan(groupId, keys -> finishGroup(groupId, keys.isEmpty())).run();
                 },
                 context.executor());
   }
@@ -225,7 +237,9 @@ final class Scrubber {
 
   /** Reads one group in steps, and passes its corrupt keys to a handler. */
   private final class GroupScan implements Runnable {
+    private final GroupId groupId;
     private final GroupStore store;
+    private final StoredGroupCheck check;
     private final Consumer<List<ByteString>> handler;
     private final List<ByteString> corruptKeys = new ArrayList<>();
     private ByteString currentKey = ByteString.copyFrom(new byte[] {0});
@@ -233,7 +247,9 @@ final class Scrubber {
     private boolean finished;
 
     GroupScan(GroupId groupId, Consumer<List<ByteString>> handler) {
+      this.groupId = groupId;
       this.store = context.storage().getStore(groupId);
+      check = new StoredGroupCheck(machine, groupId, store);
       this.handler = handler;
     }
 
@@ -243,22 +259,44 @@ final class Scrubber {
       finished = true;
       try {
         store.scan(currentKey, GroupStore.END_KEY, this::verifyRecord);
+        if (finished && corruptKeys.isEmpty() && check.hasMissingRecord()) {
+          corruptKeys.add(MISSING_KEY);
+        }
       } catch (StorageException e) {
         LOG.error("Cannot read a group: cause={}", e.getMessage());
         corruptKeys.add(currentKey);
       }
       if (finished) {
+        upgradeDigest();
         handler.accept(corruptKeys);
       } else {
         scheduleStep(this);
       }
     }
 
+    /** A loaded group does this in its next commit. */
+    private void upgradeDigest() {
+      Runnable unlock =
+          check.needsDigestUpgrade() ? context.groups().tryLockUnloaded(groupId) : null;
+      if (unlock != null) {
+        try {
+          check.upgradeDigest();
+        } catch (StorageException e) {
+          LOG.warn("Cannot upgrade a digest: groupId={}, cause={}", groupId, e.getMessage());
+        } finally {
+          unlock.run();
+        }
+      }
+    }
+
     private boolean verifyRecord(ByteString key, ByteString value) {
       currentKey = key;
       finished = stepBytes < STEP_BYTES;
-      if (finished && !RecordStore.hasValidChecksum(key, value)) {
-        corruptKeys.add(key);
+      if (finished) {
+        check.countRecord(key);
+        if (!RecordStore.hasValidChecksum(key, value)) {
+          corruptKeys.add(key);
+        }
       }
       stepBytes += value.size();
       return finished;

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -25,9 +26,60 @@ final class WalRecovery {
   /** Holds the sequence number at the latest clean stop, as 8 big-endian bytes. */
   private static final String SEQUENCE_FILE = "stop-sequence";
 
+  /** Exists while imports may be unflushed. */
+  private static final String IMPORT_FILE = "importing";
+
   private WalRecovery() {}
 
-  static RocksDB openDatabase(Options options, Path directory, String nativeName)
+  /** {@code registerResource} receives what has to stay open as long as the database. */
+  static RocksDB openDatabase(
+      Options options, Path directory, String nativeName, Consumer<WalGapFilter> registerResource)
+      throws RocksDBException, IOException {
+    if (Files.exists(directory.resolve(IMPORT_FILE))
+        || !Files.exists(directory.resolve("CURRENT"))) {
+      RocksDB database = replayLog(options, directory, nativeName);
+      forbidGaps(directory);
+      return database;
+    }
+    WalGapFilter filter = new WalGapFilter(readFlushedSequence(options, nativeName) + 1);
+    registerResource.accept(filter);
+    RocksDB database = replayLog(options.setWalFilter(filter), directory, nativeName);
+    if (filter.hasFoundGap()) {
+      reportLoss(directory, "the log lacks sequence number " + filter.getExpectedSequence());
+    }
+    return database;
+  }
+
+  /** Call before a write that bypasses the log, whose sequence numbers a crash can lose. */
+  static void permitGaps(Path directory) throws IOException {
+    if (!Files.exists(directory.resolve(IMPORT_FILE))) {
+      PrivateFiles.writeAtomically(directory.resolve(IMPORT_FILE), new byte[0]);
+    }
+  }
+
+  /** Call when all writes that bypassed the log are flushed. */
+  static void forbidGaps(Path directory) {
+    try {
+      Files.deleteIfExists(directory.resolve(IMPORT_FILE));
+    } catch (IOException e) {
+      LOG.warn(
+          "Cannot record the end of an import: directory={}, cause={}", directory, e.toString());
+    }
+  }
+
+  private static long readFlushedSequence(Options options, String nativeName)
+      throws RocksDBException {
+    try (WalGapFilter filter = new WalGapFilter(0);
+        Options readOptions =
+            new Options(options)
+                .setWalFilter(filter)
+                .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery);
+        RocksDB database = RocksDB.openReadOnly(readOptions, nativeName)) {
+      return database.getLatestSequenceNumber();
+    }
+  }
+
+  private static RocksDB replayLog(Options options, Path directory, String nativeName)
       throws RocksDBException, IOException {
     try {
       // This mode ignores only an incomplete last record, which a crash can leave.

@@ -9,11 +9,14 @@ import app.dunhollow.db.replication.state.DeletionProgress;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class RepairTest {
   private final VirtualFleet fleet = new VirtualFleet(3);
@@ -177,6 +180,54 @@ class RepairTest {
     fleet.awaitSettled(founders);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"LOG", "BRANCH", "GATE", "CHUNK", "MANIFEST"})
+  void scrubberRepairsAMissingRecord(RecordType type) {
+    VirtualDevice founder = foundGroupWithSnapshot();
+    GroupStore store = host.storage.getStore(founder.groupId);
+    long keyCount = listKeys(store, type).size();
+    SortedMap<ByteString, ByteString> changes = new TreeMap<>(Bytes.ORDER);
+    changes.put(listKeys(store, type).get(0), ByteString.EMPTY);
+    store.commit(changes);
+
+    fleet.scheduler.advanceTime(Scrubber.FIRST_PASS_DELAY_MILLIS + 10_000);
+
+    assertThat(fleet.pollStatus()).isTrue();
+    assertThat(listKeys(host.storage.getStore(founder.groupId), type).size()).isEqualTo(keyCount);
+  }
+
+  @Test
+  void repairFetchesASnapshotThatIsTheOnlyDifference() {
+    VirtualDevice founder = VirtualDevice.found(fleet, fleet.credential, "first");
+    VirtualFleet.VirtualHost lastHost = fleet.listOwners(founder.groupId).get(2);
+    founder.writeText("x".repeat(30_000));
+    founder.awaitReplicated();
+    fleet.awaitSettled(List.of(founder));
+    assertThat(listKeys(lastHost.storage.getStore(founder.groupId), RecordType.CHUNK)).isEmpty();
+    lastHost.kill();
+    awaitSnapshot(fleet.listOwners(founder.groupId).get(1), founder);
+
+    lastHost.start();
+
+    assertThat(fleet.pollStatus()).isTrue();
+    assertThat(listKeys(lastHost.storage.getStore(founder.groupId), RecordType.CHUNK)).isNotEmpty();
+  }
+
+  @Test
+  void scrubberAddsTheSnapshotToTheDigestOfAnEarlierRelease() {
+    GroupStore store = host.storage.getStore(foundGroupWithSnapshot().groupId);
+    ByteString digest = store.get(HostStorage.DIGEST_KEY);
+    SortedMap<ByteString, ByteString> changes = new TreeMap<>(Bytes.ORDER);
+    changes.put(HostStorage.DIGEST_KEY, digest.substring(0, digest.size() - Long.BYTES));
+    store.commit(changes);
+    fleet.hosts.forEach(VirtualFleet.VirtualHost::kill);
+    host.start();
+
+    fleet.scheduler.advanceTime(Scrubber.FIRST_PASS_DELAY_MILLIS + 10_000);
+
+    assertThat(store.get(HostStorage.DIGEST_KEY)).isEqualTo(digest);
+  }
+
   @Test
   void onlyCopyOfACorruptGroupIsKeptUntilAnotherHostReturns() {
     VirtualDevice founder = fleet.foundOfflineGroups(1).get(0);
@@ -230,6 +281,31 @@ class RepairTest {
       fleet.scheduler.advanceTime(25);
     }
     return stepCount;
+  }
+
+  private VirtualDevice foundGroupWithSnapshot() {
+    VirtualDevice founder = VirtualDevice.found(fleet, fleet.credential, "first");
+    founder.writeText("x".repeat(30_000));
+    awaitSnapshot(host, founder);
+    return founder;
+  }
+
+  /** Returns when {@code founder} has stopped, and {@code owner} has unloaded the group. */
+  private void awaitSnapshot(VirtualFleet.VirtualHost owner, VirtualDevice founder) {
+    fleet.waitUntil(
+        () -> !listKeys(owner.storage.getStore(founder.groupId), RecordType.CHUNK).isEmpty());
+    fleet.scheduler.advanceTime(1_000);
+    founder.stop();
+    fleet.scheduler.advanceTime(VirtualFleet.TIMEOUT_MILLIS);
+  }
+
+  private static List<ByteString> listKeys(GroupStore store, RecordType type) {
+    List<ByteString> keys = new ArrayList<>();
+    store.scan(
+        type.createKey(),
+        GroupStore.END_KEY,
+        (key, value) -> type.matchesKey(key) && keys.add(key));
+    return keys;
   }
 
   /** Returns the intact value. */

@@ -12,8 +12,10 @@ import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +26,8 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksDbEngineTest {
   private static final int GROUP_COUNT = 3;
@@ -121,11 +125,7 @@ class RocksDbEngineTest {
       engine.importGroups(Map.of(createGroupId(0), records));
       engine.flushImports();
       assertThat(engine.getGroupCount()).isOne();
-      try (Stream<Path> files = Files.list(directory)) {
-        for (Path file : files.toList()) {
-          Files.copy(file, crashImage.resolve(file.getFileName()));
-        }
-      }
+      copyFiles(directory, crashImage);
     }
 
     try (HostStorage engine = new RocksDbEngine(crashImage)) {
@@ -192,5 +192,91 @@ class RocksDbEngineTest {
         range.lastKey(),
         (key, value) -> entries.add(Map.entry(key, value)) && entries.size() < limit);
     return entries;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupOverANewerDirectoryGetsNoWritesAfterAGap(boolean emptyWal, @TempDir Path backup)
+      throws IOException {
+    commitInNewProcess(directory, 1);
+    if (emptyWal) {
+      new RocksDbEngine(directory).close();
+    }
+    copyFiles(directory, backup);
+    commitInNewProcess(directory, 2);
+    commitInNewProcess(directory, 3);
+
+    copyFiles(backup, directory);
+    commitInNewProcess(directory, 4);
+
+    assertThat(listPositions(directory)).containsExactly(1L, 4L);
+  }
+
+  @Test
+  void commitAfterAnUnflushedImportSurvivesACrash(@TempDir Path crashImage) throws IOException {
+    commitInNewProcess(directory, 1);
+    try (HostStorage engine = new RocksDbEngine(directory)) {
+      engine.setImporting(true);
+      engine.importGroups(Map.of(createGroupId(1), createLogItem(1)));
+      engine.getStore(createGroupId(0)).commit(createLogItem(2));
+      copyFiles(directory, crashImage);
+    }
+
+    assertThat(listPositions(crashImage)).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void groupWithACorruptBlobCanBeErasedAndRefilled() throws IOException {
+    commitInNewProcess(directory, 1);
+    new RocksDbEngine(directory).close();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*.blob")) {
+      Path blobFile = files.iterator().next();
+      byte[] bytes = Files.readAllBytes(blobFile);
+      bytes[bytes.length / 2] ^= 1;
+      Files.write(blobFile, bytes);
+    }
+    assertThatThrownBy(() -> listPositions(directory)).isInstanceOf(StorageException.class);
+
+    try (HostStorage engine = new RocksDbEngine(directory)) {
+      engine.eraseGroup(createGroupId(0));
+      assertThat(engine.getGroupCount()).isZero();
+    }
+    commitInNewProcess(directory, 2);
+
+    assertThat(listPositions(directory)).containsExactly(2L);
+  }
+
+  private SortedMap<ByteString, ByteString> createLogItem(long position) {
+    SortedMap<ByteString, ByteString> changes = new TreeMap<>(Bytes.ORDER);
+    changes.put(RecordType.LOG.createKey(position), Bytes.generateRandom(random, 5_000));
+    return changes;
+  }
+
+  private void commitInNewProcess(Path storage, long position) {
+    try (HostStorage engine = new RocksDbEngine(storage)) {
+      engine.getStore(createGroupId(0)).commit(createLogItem(position));
+    }
+  }
+
+  private static List<Long> listPositions(Path storage) {
+    List<Long> positions = new ArrayList<>();
+    try (HostStorage engine = new RocksDbEngine(storage)) {
+      engine
+          .getStore(createGroupId(0))
+          .scan(
+              RecordType.LOG.createKey(),
+              GroupStore.END_KEY,
+              (key, value) -> positions.add(RecordType.readNumber(key)));
+    }
+    return positions;
+  }
+
+  private static void copyFiles(Path source, Path target) throws IOException {
+    // The loaded native library must not be overwritten.
+    try (Stream<Path> files = Files.list(source).filter(file -> !file.toString().endsWith(".so"))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, target.resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
   }
 }
