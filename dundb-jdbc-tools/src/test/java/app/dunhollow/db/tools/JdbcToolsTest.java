@@ -138,6 +138,39 @@ class JdbcToolsTest {
   }
 
   @Test
+  void liquibaseUsesTheGroupNamesAfterASkippedVersion() throws Exception {
+    String rename = "renameTable: {oldTableName: tasks, newTableName: todos}";
+    String addition = "addColumn: {tableName: todos, columns: [column: {name: done, type: int}]}";
+    declareTasksOnFounder();
+    updateWithLiquibase(joiner, createChangelog(rename));
+    waitForRow(founder, "DATABASECHANGELOG", "id = 'change0'");
+    waitForRow(founder, "DATABASECHANGELOGLOCK", "NOT locked");
+    // The running app has declared its names, so Liquibase finds no column of todos.
+    assertThatThrownBy(() -> updateWithLiquibase(founder, createChangelog(rename, addition)))
+        .hasStackTraceContaining("two meanings");
+    restartFounder();
+    updateWithLiquibase(founder, createChangelog(rename, addition));
+    waitForRow(joiner, "DATABASECHANGELOG", "id = 'change1'");
+    waitForRow(joiner, "todos", "title = 'Cook' AND done ISNULL");
+  }
+
+  @Test
+  void flywayUsesTheGroupNamesAfterASkippedVersion() throws Exception {
+    Path scripts = Files.createDirectory(directory.resolve("scripts"));
+    migrateWithFlyway(founder, scripts);
+    declareTasksOnFounder();
+    Files.writeString(
+        scripts.resolve("V1__replace.sql"),
+        "ALTER TABLE tasks RENAME title TO name;\nALTER TABLE tasks ADD title INTEGER DEFAULT 5;");
+    migrateWithFlyway(joiner, scripts);
+    waitForRow(founder, "flyway_schema_history", "version = '1'");
+    restartFounder();
+    Files.writeString(scripts.resolve("V2__double.sql"), "UPDATE tasks SET title = title * 2;");
+    assertThat(migrateWithFlyway(founder, scripts)).isEqualTo(1);
+    waitForRow(joiner, "tasks", "name = 'Cook' AND title = 10");
+  }
+
+  @Test
   void hibernateValidatesTheSchemaAndSharesEntities() throws Exception {
     founder.execute(CREATE_TASKS);
     assertThatThrownBy(() -> createSessionFactory(founder))
@@ -293,5 +326,30 @@ class JdbcToolsTest {
         assertThat(changes.tryAcquire(TIMEOUT_SECONDS, TimeUnit.SECONDS)).as(sql).isTrue();
       }
     }
+  }
+
+  private void declareTasksOnFounder() throws Exception {
+    founder.ensureSchema(List.of(CREATE_TASKS));
+    founder.execute("INSERT INTO tasks (title) VALUES ('Cook')");
+
+    waitForRow(joiner, "tasks", "title = 'Cook'");
+  }
+
+  private void restartFounder() {
+    String address = devices.get(0).getAddresses().get(0);
+    devices.get(0).close();
+    devices.set(0, Device.builder(directory.resolve("founder")).listen(address).open());
+    founder = devices.get(0).getGroups().get(0);
+  }
+
+  private static String createChangelog(String... changes) {
+    StringBuilder changelog = new StringBuilder("databaseChangeLog:\n");
+    for (int index = 0; index < changes.length; index++) {
+      changelog.append(
+          String.format(
+              "- changeSet: {id: change%d, author: test, changes: [{%s}]}%n",
+              index, changes[index]));
+    }
+    return changelog.toString();
   }
 }

@@ -3,6 +3,7 @@ package app.dunhollow.db.tables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import app.dunhollow.db.tables.capture.LocalTransaction;
 import app.dunhollow.db.tables.schema.SchemaOverride;
 import app.dunhollow.db.tables.storage.TableStore;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,14 @@ class AppVersionTest extends TwoDeviceFixture {
       "CREATE TABLE tasks (id TEXT PRIMARY KEY, color TEXT, title TEXT)";
   private static final String RENAME_TITLE = "ALTER TABLE tasks RENAME title TO name";
   private static final String DROP_COLOR = "ALTER TABLE tasks DROP color";
+  private static final String REPLACE_COLOR =
+      "ALTER TABLE tasks ADD code INTEGER; UPDATE tasks SET code = length(color);"
+          + DROP_COLOR
+          + "; ALTER TABLE tasks RENAME code TO color";
+  private static final String EXCHANGE_COLUMNS =
+      "CREATE TABLE copy (id TEXT PRIMARY KEY, title TEXT, color TEXT); INSERT INTO copy SELECT id, title, color FROM tasks; DROP TABLE tasks; ALTER TABLE copy RENAME TO tasks";
+  private static final String COPY_ALL =
+      "CREATE TABLE copy (id TEXT PRIMARY KEY, one TEXT, two TEXT); INSERT INTO copy SELECT * FROM tasks";
   private static final String COPY = "CREATE TABLE copy (id TEXT PRIMARY KEY, name TEXT);";
   private static final String REPLACE_TASKS =
       "; DROP TABLE tasks; ALTER TABLE copy RENAME TO tasks";
@@ -42,7 +51,8 @@ class AppVersionTest extends TwoDeviceFixture {
             + REPLACE_TASKS
             + "| [[a, Cook]]",
         RENAME_TITLE + "| UPDATE tasks SET color = upper(\"name\") | [[a, COOK, Cook]]",
-        RENAME_TITLE + "| ALTER TABLE tasks ADD title TEXT | [[a, red, Cook, null]]",
+        REPLACE_COLOR
+            + "| ALTER TABLE tasks ADD size; UPDATE tasks SET size = color * 2 | [[a, Cook, 3, 6]]",
         RENAME_TITLE + "| ALTER TABLE tasks DROP name | [[a, red]]",
         RENAME_TITLE + "|" + RENAME_TITLE + "| [[a, red, Cook]]",
         "ALTER TABLE tasks RENAME TO jobs | DROP TABLE IF EXISTS tasks; ALTER TABLE jobs RENAME TO tasks | [[a, red, Cook]]"
@@ -51,6 +61,71 @@ class AppVersionTest extends TwoDeviceFixture {
       String skippedScript, String script, String expectedRows) {
     declareOnBoth(TASKS);
     migrateFirst(skippedScript);
+    executeScript(second, script);
+    ensureSchema(first);
+    assertSyncedRows("SELECT * FROM tasks", expectedRows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        RENAME_TITLE + "| ALTER TABLE tasks ADD title TEXT | Duplicate column name",
+        REPLACE_COLOR + "| ALTER TABLE tasks ADD color TEXT | Duplicate column name",
+        "ALTER TABLE tasks RENAME TO jobs |" + TASKS + "| already exists"
+      })
+  void oldVersionCannotRepeatItsOwnDefinition(String script, String sql, String message) {
+    declareOnBoth(TASKS);
+    migrateFirst(script);
+    assertThatThrownBy(() -> second.execute(sql)).hasMessageContaining(message);
+    assertThat(second.query("SELECT id, color, title FROM tasks")).isEqualTo("[[a, red, Cook]]");
+  }
+
+  @Test
+  void migrationToolReusesANameAfterASkippedVersion() {
+    declareOnBoth(TASKS);
+    migrateFirst(RENAME_TITLE);
+    second = second.reopen();
+    second.runTransaction(LocalTransaction::useGroupNames);
+    second.execute("ALTER TABLE tasks ADD title TEXT");
+    ensureSchema(first);
+    assertSyncedRows("SELECT * FROM tasks", "[[a, red, Cook, null]]");
+  }
+
+  @Test
+  void runningOldVersionCopiesItsOwnColumns() {
+    declareOnBoth(TASKS);
+    migrateFirst(EXCHANGE_COLUMNS);
+    second.runTransaction(LocalTransaction::useGroupNames);
+    executeScript(second, COPY_ALL + "; CREATE TABLE scratch (n); DROP TABLE scratch");
+    assertSyncedRows("SELECT * FROM copy", "[[a, red, Cook]]");
+    assertThat(second.query("SELECT * FROM tasks")).isEqualTo("[[a, red, Cook]]");
+  }
+
+  @Test
+  void rebuildBeforeTheDeclarationCopiesTheGroupColumns() {
+    declareOnBoth(TASKS);
+    migrateFirst(EXCHANGE_COLUMNS);
+    second = second.reopen();
+    assertThatThrownBy(() -> executeScript(second, COPY_ALL)).hasMessageContaining("two meanings");
+    executeScript(second, COPY_ALL + REPLACE_TASKS);
+    ensureSchema(first);
+    assertSyncedRows("SELECT one, two FROM tasks", "[[Cook, red]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        EXCHANGE_COLUMNS + "|" + COPY_ALL + REPLACE_TASKS + "| [[a, Cook, red]]",
+        REPLACE_COLOR + "| UPDATE tasks SET color = color * 2;" + RENAME_TITLE + "| [[a, Cook, 6]]"
+      })
+  void migrationThatHasUsedADeclaredNameIsRefused(
+      String skippedScript, String script, String expectedRows) {
+    declareOnBoth(TASKS);
+    migrateFirst(skippedScript);
+    assertThatThrownBy(() -> executeScript(second, script)).hasMessageContaining("two meanings");
+    ensureSchema(second);
     executeScript(second, script);
     ensureSchema(first);
     assertSyncedRows("SELECT * FROM tasks", expectedRows);

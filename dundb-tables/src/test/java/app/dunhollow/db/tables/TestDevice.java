@@ -28,6 +28,7 @@ import java.util.function.Consumer;
 public final class TestDevice implements AutoCloseable {
   private static final GroupId GROUP_ID = new GroupId(Hashes.computeHash("test group"));
 
+  private final Environment environment;
   public final MachineId id;
   public final Path file;
   public final GroupDatabase database;
@@ -42,8 +43,17 @@ public final class TestDevice implements AutoCloseable {
 
   private TestDevice(Path directory, Environment environment, MachineId id) {
     this.id = id;
+    this.environment = environment;
     file = directory.resolve(id + ".db");
     database = new GroupDatabase(file, GROUP_ID, id, environment, changes -> {});
+  }
+
+  /** Closes this device, and returns it as after a restart. */
+  TestDevice reopen() {
+    close();
+    TestDevice device = new TestDevice(file.getParent(), environment, id);
+    device.commits.addAll(commits);
+    return device;
   }
 
   /** Opens a copy of this device's files, with the same id. */

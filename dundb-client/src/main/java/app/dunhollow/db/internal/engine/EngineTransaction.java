@@ -155,6 +155,16 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
                 schema, isReader ? SchemaScope.DEVICE : SchemaScope.GROUP_AND_DEVICE));
   }
 
+  /** See {@link LocalTransaction#useGroupNames}. */
+  public synchronized void useGroupNames() {
+    runStep(transaction::useGroupNames);
+  }
+
+  /** See {@link LocalTransaction#keepDeclaredNames}. */
+  public synchronized void keepDeclaredNames() {
+    runStep(transaction::keepDeclaredNames);
+  }
+
   public synchronized void seedRows(SqlStatement insert) {
     runStep(
         () ->

@@ -64,6 +64,7 @@ final class DeclaredSchema {
 
   static List<TableColumn> listColumns(JdbcConnection connection) {
     Catalog catalog = connection.getSchemaCatalog();
+    connection.getMigrationTool().recordColumnListing(catalog);
     List<TableColumn> columns = new ArrayList<>();
     for (CatalogTable table : catalog.getVisibleTables()) {
       int index = 0;

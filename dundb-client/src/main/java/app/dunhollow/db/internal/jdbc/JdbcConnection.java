@@ -44,6 +44,7 @@ final class JdbcConnection extends JdbcObject<Connection> {
   static final QueryResult EMPTY_RESULT = new QueryResult(List.of(), List.of(), 0);
 
   private final GroupEngine engine;
+  private final MigrationToolState migrationTool = new MigrationToolState();
   private final Set<JdbcStatement<?>> openStatements = ConcurrentHashMap.newKeySet();
   private volatile @Nullable EngineTransaction transaction;
   private volatile @Nullable ReadTransaction readTransaction;
@@ -228,6 +229,10 @@ final class JdbcConnection extends JdbcObject<Connection> {
     return autoCommit ? engine.getReader().getCatalog() : ensureReadTransaction().getCatalog();
   }
 
+  MigrationToolState getMigrationTool() {
+    return migrationTool;
+  }
+
   SqlStatement translateStatement(SqlStatement statement) {
     return LastInsertQuery.replaceCalls(
         LastInsertQuery.translateStatement(statement, lastInsertedKeys), lastRowid);
@@ -249,6 +254,7 @@ final class JdbcConnection extends JdbcObject<Connection> {
     Consumer<EngineTransaction> body =
         target -> {
           executions.clear();
+          migrationTool.prepareTransaction(target);
           for (SqlStatement statement : statements) {
             executions.add(new Execution(target.execute(statement), target.getInsertedKeys()));
           }

@@ -183,6 +183,7 @@ class JdbcStatement<T extends Statement> extends JdbcObject<T> {
   private void computeResult(SqlStatement original, boolean expectsRows) throws SQLException {
     clearResult();
     generatedKeys = JdbcConnection.EMPTY_RESULT;
+    connection.getMigrationTool().recordStatement(original.sql());
     SqlStatement statement =
         connection.translateStatement(SchemaQuery.translateStatement(original, connection));
     boolean hasResultSet = keySource == KeySource.PRIMARY_KEY && connection.returnsRows(statement);

@@ -185,6 +185,24 @@ public final class LocalTransaction {
     schema.runDeferredDrops(null);
     savepoints.runLocatingFailure(statements, part -> declareSchema(part, scope));
     migrationNames.forgetRemoval();
+    if (scope != SchemaScope.GROUP) {
+      store.markSchemaDeclared();
+    }
+  }
+
+  /**
+   * Removes the declarations that revert a migration, unless the app has made them since its start.
+   * Call before the writes of a tool that runs only the migrations that the group has not recorded.
+   */
+  public void useGroupNames() {
+    migrationNames.useGroupNames();
+  }
+
+  /**
+   * Call if the app derives its statements from the declared columns. Refuses a change of names.
+   */
+  public void keepDeclaredNames() {
+    migrationNames.keepDeclaredNames();
   }
 
   private void declareSchema(List<String> statements, SchemaScope scope) {
@@ -275,7 +293,7 @@ public final class LocalTransaction {
   public @Nullable Output finish() {
     savepoints.releaseAll();
     schema.finishRebuilds();
-    migrationNames.finishTransaction();
+    migrationNames.checkRemoval();
     references.checkDroppedParents(store.getCatalog());
     references.runDeferredChecks();
     savePendingRows();

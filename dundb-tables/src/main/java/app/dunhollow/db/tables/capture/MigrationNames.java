@@ -1,21 +1,21 @@
 package app.dunhollow.db.tables.capture;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.error.InvalidSqlException;
+import app.dunhollow.db.error.UnsupportedSchemaException;
 import app.dunhollow.db.tables.query.StatementResult;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Definition;
 import app.dunhollow.db.tables.schema.OutdatedDeclarations;
-import app.dunhollow.db.tables.schema.SchemaChange;
-import app.dunhollow.db.tables.schema.SchemaOverride;
 import app.dunhollow.db.tables.schema.SchemaStatement;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.sql.StatementNames;
 import app.dunhollow.db.tables.storage.TableStore;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,22 +23,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lets a migration use the group's names while the device still has the declarations of its
  * previous app version. They differ if another device has run the migrations between the two
- * versions.
+ * versions. The declarations apply until a statement shows that the app is newer. A transaction
+ * that has resolved an ambiguous name for the wrong version is refused.
  */
 final class MigrationNames {
-
-  /**
-   * The removal of the {@code outdated} parts of the override {@code initial}.
-   *
-   * @param required whether a statement has failed with them, which shows that the app is newer
-   */
-  private record Removal(SchemaOverride initial, OutdatedDeclarations outdated, boolean required) {}
-
   private final TableStore store;
   private final SavepointStack savepoints;
   private final PendingCopies copies;
   private final PendingSchema schema;
-  private @Nullable Removal removal;
+
+  /** The declarations that this transaction has removed. */
+  private @Nullable OutdatedDeclarations removed;
+
+  /** Whether no statement has shown yet that the app is newer than {@link #removed}. */
+  private boolean isRemovalTentative;
+
+  /** Whether the app has a result that the group's names would have changed. */
+  private boolean dependsOnDeclarations;
 
   MigrationNames(
       TableStore store, SavepointStack savepoints, PendingCopies copies, PendingSchema schema) {
@@ -48,87 +49,164 @@ final class MigrationNames {
     this.copies = copies;
   }
 
-  /**
-   * Runs {@code statement} with the declared names, or with the group's if it is invalid with
-   * those. A migration of a table with other names tries the group's first.
-   */
   StatementResult runStatement(
       ParsedStatement statement, Function<ParsedStatement, StatementResult> run) {
-    if (removal != null) {
-      return dropsRemovedObject(statement, removal.outdated())
-          ? StatementResult.EMPTY
-          : run.apply(
-              StatementNames.replaceDoubleQuotes(statement, removal.outdated().getRestoredNames()));
+    if (removed != null) {
+      return runAfterRemoval(statement, removed, run);
     }
     OutdatedDeclarations outdated = store.getCatalog().getOutdatedDeclarations();
     if (outdated.getObjectNames().isEmpty()) {
       return run.apply(statement);
     }
-    boolean isMigration = isMigration(statement);
-    if (!isMigration
-        && statement.kind() != ParsedStatement.Kind.SCHEMA_CHANGE
-        && !StatementNames.containsAny(statement.sql(), outdated.getHiddenNames())) {
-      return run.apply(statement);
-    }
-    boolean prefersGroup =
-        isMigration
-            && StatementNames.containsAny(statement.sql(), outdated.getAmbiguousTableNames());
+    SchemaStatement parsed = parseSchemaStatement(statement);
+    boolean isAmbiguous = outdated.isAmbiguous(statement);
     Supplier<StatementResult> withDeclaredNames =
-        () -> run.apply(StatementNames.replaceDoubleQuotes(statement, outdated.getHiddenNames()));
-    Supplier<StatementResult> withGroupNames =
         () -> {
-          List<StatementResult> results = new ArrayList<>();
-          savepoints.runAtomically(
-              () -> {
-                removal = new Removal(store.getCatalog().getOverride(), outdated, !prefersGroup);
-                schema.editSchema(editor -> store.setOverride(outdated.toCurrentOverride()));
-                results.add(runStatement(statement, run));
-              });
-          return results.get(0);
+          StatementResult result =
+              run.apply(StatementNames.replaceDoubleQuotes(statement, outdated.getHiddenNames()));
+          dependsOnDeclarations |= isAmbiguous;
+          return result;
         };
-    return prefersGroup
-        ? runFirstValid(withGroupNames, withDeclaredNames)
-        : runFirstValid(withDeclaredNames, withGroupNames);
+    if ((isMigration(parsed)
+            && StatementNames.containsAny(statement.sql(), outdated.getChangedTableNames()))
+        || (outdated.hasReusedNames() && addsUndeclaredColumn(parsed))) {
+      return runFirstValid(() -> runWithGroupNames(statement, run, false), withDeclaredNames);
+    }
+    boolean isCopy = fillsNewTable(statement);
+    if (isCopy && isAmbiguous && !store.hasDeclaredSchema()) {
+      // A rebuild shows itself only at its DROP, and migrations precede ensureSchema.
+      return runFirstValid(() -> runWithGroupNames(statement, run, true), withDeclaredNames);
+    }
+    return isCopy
+            || isMigration(parsed)
+            || StatementNames.containsAny(statement.sql(), outdated.getHiddenNames())
+        ? runFirstValid(withDeclaredNames, () -> runWithGroupNames(statement, run, false))
+        : withDeclaredNames.get();
+  }
+
+  /** See {@link LocalTransaction#useGroupNames}. */
+  void useGroupNames() {
+    if (removed == null
+        && !store.hasDeclaredSchema()
+        && !store.getCatalog().getOutdatedDeclarations().getObjectNames().isEmpty()) {
+      removeDeclarations();
+    }
+  }
+
+  void keepDeclaredNames() {
+    dependsOnDeclarations = true;
   }
 
   /** Call when the app has declared its schema again. */
   void forgetRemoval() {
-    removal = null;
+    removed = null;
+    isRemovalTentative = false;
+    dependsOnDeclarations = false;
   }
 
-  /** Restores the declarations, unless the transaction was a migration. */
-  void finishTransaction() {
-    if (removal != null
-        && !removal.required()
-        && schema.getChanges().stream()
-            .allMatch(change -> change.action() == SchemaChange.Action.DEFINE)) {
-      Map<String, Definition> definitions = new LinkedHashMap<>(removal.initial().definitions());
-      store.getCatalog().getOverride().definitions().forEach(definitions::putIfAbsent);
-      schema.editSchema(editor -> store.setOverride(new SchemaOverride(definitions)));
+  /** Call at the end of the transaction. */
+  void checkRemoval() {
+    if (isRemovalTentative) {
+      throw createRefusal(requireNonNull(removed));
     }
   }
 
   /** Returns an action that restores the present state. */
   Runnable markState() {
-    Removal initial = removal;
-    return () -> removal = initial;
+    OutdatedDeclarations initial = removed;
+    boolean wasTentative = isRemovalTentative;
+    return () -> {
+      removed = initial;
+      isRemovalTentative = wasTentative;
+    };
   }
 
-  private boolean isMigration(ParsedStatement statement) {
-    if (statement.kind() != ParsedStatement.Kind.SCHEMA_CHANGE) {
-      CatalogTable target = store.getCatalog().findTable(statement.table());
-      return statement.source() != null && target != null && copies.isNewTable(target.getId());
+  private StatementResult runWithGroupNames(
+      ParsedStatement statement,
+      Function<ParsedStatement, StatementResult> run,
+      boolean isTentative) {
+    List<StatementResult> results = new ArrayList<>();
+    savepoints.runAtomically(
+        () -> {
+          OutdatedDeclarations outdated = removeDeclarations();
+          isRemovalTentative = isTentative;
+          results.add(runAfterRemoval(statement, outdated, run));
+          if (dependsOnDeclarations) {
+            throw createRefusal(outdated);
+          }
+        });
+    return results.get(0);
+  }
+
+  private OutdatedDeclarations removeDeclarations() {
+    OutdatedDeclarations outdated = store.getCatalog().getOutdatedDeclarations();
+    schema.editSchema(editor -> store.setOverride(outdated.toCurrentOverride()));
+    removed = outdated;
+    return outdated;
+  }
+
+  private StatementResult runAfterRemoval(
+      ParsedStatement statement,
+      OutdatedDeclarations outdated,
+      Function<ParsedStatement, StatementResult> run) {
+    SchemaStatement parsed = parseSchemaStatement(statement);
+    if (dropsRemovedObject(parsed, outdated)) {
+      return StatementResult.EMPTY;
     }
-    SchemaStatement parsed = SchemaStatement.parse(statement.sql());
-    return (parsed instanceof SchemaStatement.Alteration
-            && !(parsed instanceof SchemaStatement.AddColumn))
-        || parsed instanceof SchemaStatement.Drop;
+    StatementResult result =
+        run.apply(StatementNames.replaceDoubleQuotes(statement, outdated.getRestoredNames()));
+    isRemovalTentative =
+        isRemovalTentative
+            && !(parsed instanceof SchemaStatement.Alteration)
+            && !(isMigration(parsed)
+                && StatementNames.containsAny(statement.sql(), outdated.getChangedTableNames()))
+            && !StatementNames.containsAny(statement.sql(), outdated.getHiddenNames());
+    return result;
+  }
+
+  private static UnsupportedSchemaException createRefusal(OutdatedDeclarations outdated) {
+    return new UnsupportedSchemaException(
+        "A migration on another device has changed "
+            + String.join(", ", new TreeSet<>(outdated.getObjectNames()))
+            + " since this device's last ensureSchema, and the transaction has two meanings. First call ensureSchema: with no statements before a migration, or else with the app's schema");
+  }
+
+  private static @Nullable SchemaStatement parseSchemaStatement(ParsedStatement statement) {
+    return statement.kind() == ParsedStatement.Kind.SCHEMA_CHANGE
+        ? SchemaStatement.parse(statement.sql())
+        : null;
+  }
+
+  /** An old app version can repeat a CREATE or an ADD COLUMN at each start. */
+  private static boolean isMigration(@Nullable SchemaStatement statement) {
+    return (statement instanceof SchemaStatement.Alteration
+            && !(statement instanceof SchemaStatement.AddColumn))
+        || statement instanceof SchemaStatement.Drop;
+  }
+
+  private boolean addsUndeclaredColumn(@Nullable SchemaStatement statement) {
+    if (statement instanceof SchemaStatement.AddColumn addition
+        && !store.getCatalog().isLocal(addition.table())
+        && store.getCatalog().findDefinition(addition.table()) instanceof Definition.Table table) {
+      try {
+        return addition.addColumn().apply(table).columns().size() > table.columns().size();
+      } catch (InvalidSqlException e) {
+        return false;
+      }
+    }
+    return false;
+  }
+
+  private boolean fillsNewTable(ParsedStatement statement) {
+    CatalogTable target =
+        statement.source() == null ? null : store.getCatalog().findTable(statement.table());
+    return target != null && copies.isNewTable(target.getId());
   }
 
   /** An index, view or trigger can have existed on this device only. */
-  private boolean dropsRemovedObject(ParsedStatement statement, OutdatedDeclarations outdated) {
-    return statement.kind() == ParsedStatement.Kind.SCHEMA_CHANGE
-        && SchemaStatement.parse(statement.sql()) instanceof SchemaStatement.Drop drop
+  private boolean dropsRemovedObject(
+      @Nullable SchemaStatement statement, OutdatedDeclarations outdated) {
+    return statement instanceof SchemaStatement.Drop drop
         && drop.kind() != Definition.Kind.TABLE
         && outdated.getObjectNames().contains(Names.normalize(drop.name()))
         && store.getCatalog().findDefinition(drop.name()) == null;

@@ -1,7 +1,11 @@
 package app.dunhollow.db.tables.schema;
 
 import app.dunhollow.db.tables.sql.Names;
+import app.dunhollow.db.tables.sql.ParsedStatement;
+import app.dunhollow.db.tables.sql.StatementNames;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,9 +20,15 @@ public final class OutdatedDeclarations {
 
   private final Catalog catalog;
   private final Set<String> objectNames = new HashSet<>();
-  private final Set<String> ambiguousTableNames = new HashSet<>();
+  private final Set<String> changedTableNames = new HashSet<>();
   private final Set<String> hiddenNames = new HashSet<>();
   private final Set<String> restoredNames = new HashSet<>();
+
+  /** By table name, the names that mean another column in the group, or that table name itself. */
+  private final Map<String, Set<String>> reusedNames = new HashMap<>();
+
+  /** The tables that have as many columns as in the group, but another one at some position. */
+  private final Set<String> reorderedTableNames = new HashSet<>();
 
   OutdatedDeclarations(Catalog catalog) {
     this.catalog = catalog;
@@ -30,9 +40,9 @@ public final class OutdatedDeclarations {
     return objectNames;
   }
 
-  /** Returns both names of each table in which a name or a position has two meanings. */
-  public Set<String> getAmbiguousTableNames() {
-    return ambiguousTableNames;
+  /** Returns both names of each table in which a name or a position differs. */
+  public Set<String> getChangedTableNames() {
+    return changedTableNames;
   }
 
   /** Returns the group's table and column names that this device does not show. */
@@ -43,6 +53,29 @@ public final class OutdatedDeclarations {
   /** Returns the table and column names that only this device still has. */
   public Set<String> getRestoredNames() {
     return restoredNames;
+  }
+
+  public boolean hasReusedNames() {
+    return !reusedNames.isEmpty();
+  }
+
+  /** Returns whether {@code statement} may have another result with the group's names. */
+  public boolean isAmbiguous(ParsedStatement statement) {
+    if (!hasReusedNames() && reorderedTableNames.isEmpty()) {
+      return false;
+    }
+    Set<String> names = StatementNames.listNames(statement.sql());
+    boolean hasAsterisk = StatementNames.selectsAllColumns(statement.sql());
+    boolean omitsColumns =
+        statement.kind() == ParsedStatement.Kind.INSERT && statement.insertedColumns().isEmpty();
+    for (String name : names) {
+      boolean usesAllColumns = hasAsterisk || (omitsColumns && name.equals(statement.table()));
+      if (!Collections.disjoint(reusedNames.getOrDefault(name, Set.of()), names)
+          || (usesAllColumns && reorderedTableNames.contains(name))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the override without these declarations, so that the group's definitions apply. */
@@ -82,11 +115,24 @@ public final class OutdatedDeclarations {
       restoredNames.add(name);
     }
     if (!name.equals(sharedName) || !commonColumns.equals(new ArrayList<>(sharedIds.entrySet()))) {
-      ambiguousTableNames.addAll(List.of(name, sharedName));
+      changedTableNames.addAll(List.of(name, sharedName));
     } else if (declaredIds.size() == sharedIds.size()) {
       return;
     }
     objectNames.add(name);
+    Set<String> reused = new HashSet<>(declaredIds.keySet());
+    reused.removeIf(
+        id -> !sharedIds.containsKey(id) || sharedIds.get(id).equals(declaredIds.get(id)));
+    if (!name.equals(sharedName) && catalog.getReplicated().findTable(name) != null) {
+      reused.add(name);
+    }
+    if (!reused.isEmpty()) {
+      reusedNames.put(name, reused);
+    }
+    if (declaredIds.size() == sharedIds.size()
+        && !new ArrayList<>(declaredIds.values()).equals(new ArrayList<>(sharedIds.values()))) {
+      reorderedTableNames.add(name);
+    }
     sharedIds.keySet().stream()
         .filter(id -> !declaredIds.containsKey(id))
         .forEach(hiddenNames::add);

@@ -27,6 +27,16 @@ public final class StatementNames {
     return !names.isEmpty() && !Collections.disjoint(listNames(sql), names);
   }
 
+  /** Returns whether a query in {@code sql} has an asterisk as a result. */
+  public static boolean selectsAllColumns(String sql) {
+    for (TokenStream tokens = new TokenStream(sql); !tokens.isAtEnd(); ) {
+      if (tokens.next().matchesAny("SELECT", "DISTINCT", "ALL", ",", ".") && tokens.accept("*")) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /**
    * Puts the lower-case {@code names} in backticks where {@code statement} has them in double
    * quotes, so that SQLite cannot read them as strings.

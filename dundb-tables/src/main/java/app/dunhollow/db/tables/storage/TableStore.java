@@ -51,6 +51,7 @@ public final class TableStore {
   private final Set<ByteString> emptyTableIds = new HashSet<>();
 
   private boolean checksIgnored;
+  private boolean hasDeclaredSchema;
   private IdDictionary ids;
   private Catalog catalog;
   private Set<ByteString> voidDropIds = Set.of();
@@ -266,6 +267,15 @@ public final class TableStore {
       }
     }
     replaceCatalog(keptChanges);
+  }
+
+  /** Returns whether the app has called ensureSchema since this store was opened. */
+  public boolean hasDeclaredSchema() {
+    return hasDeclaredSchema;
+  }
+
+  public void markSchemaDeclared() {
+    hasDeclaredSchema = true;
   }
 
   /** Stores {@code override}, and migrates the tables. */
