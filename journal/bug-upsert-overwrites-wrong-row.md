@@ -1,16 +1,16 @@
 # An upsert overwrote a row with which it did not conflict
 
-Found by a model that tested SQL independently. One row of an upsert released a unique value and the next took it; the second
-overwrote the first. Also, of two partial indexes on one column, the wrong one selected the row.
-
-**Cause.** SQLite copies an INSERT's source before the first write, so every lookup sees the state before the statement. And
-an index's signature omitted its condition.
-
-**Fix.** The lookup marks the row that it selects, and the BEFORE INSERT trigger fails the statement if that row no longer
-conflicts. That ends the loss, but SQLite accepts the statement, so the refusal remains a known issue; it needs one execution
-per source row. Indexes with equal terms now have their condition in the signature.
-
-**Test.** `UpsertTest.triggerNeverUpdatesARowThatNoLongerConflicts` and `conflictTargetSelectsAPartialIndexByItsCondition`.
-
-**Cost.** One more key lookup per row that is inserted into a table with a unique key. A target that fits several partial
-indexes must repeat the condition, as in SQLite.
+- **Found by:** a model that tested SQL independently.
+- **Symptom:** One row of an upsert released a unique value and the next took it; the second overwrote the first. Of two
+  partial indexes on one column, the wrong one selected the row.
+- **Cause:** SQLite copies an INSERT's source before the first write, so every lookup saw the state before the
+  statement. And an index's signature omitted its condition.
+- **Fix:** The source goes into a temporary table, or in a trigger through a view, and the INSERT runs once per row
+  (`InsertPlan`). If the table has a BEFORE INSERT trigger, a probe fires it before the lookup. Indexes with equal terms
+  have their condition in the signature.
+- **Test:** `UpsertTest`, `DifferentialTest.combinedFeaturesActAsInSqlite`.
+- **Cost:** One execution per row for such an upsert, and a temporary file that keeps its largest size until the group
+  closes. A target that fits several partial indexes must repeat the condition, as in SQLite.
+- **Alternatives:** The first fix refused a row whose lookup was outdated, which rejected valid statements. Repeating
+  the lookup only after a BEFORE trigger had ended the conflict still showed that trigger the wrong key, as the
+  comparison with SQLite found.

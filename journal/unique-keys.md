@@ -15,8 +15,8 @@ Only the last was built; the others fail by reasoning.
 | **A plain index, and temporary triggers for local writes** | A merge is unchanged. Duplicates are a query, as orphans are. |
 
 SQLite then knows no constraint for `ON CONFLICT (name)`. The statement is rewritten to look up the matching row's
-primary key, and to conflict on that. SQLite computes all source rows first, so two new rows of one upsert cannot see
-each other, and fail instead of updating.
+primary key, and to conflict on that. SQLite computes all source rows first, so it [runs once per
+row](bug-upsert-overwrites-wrong-row.md).
 
 A comparison with SQLite over random statements found one more difference: the trigger skips a row for DO NOTHING
 before its CHECK runs. It stays, because no row differs and a fix would evaluate each CHECK twice.

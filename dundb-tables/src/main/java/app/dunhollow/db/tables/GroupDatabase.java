@@ -127,6 +127,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
       keyValues = new KeyValueTable(connection);
       store.getChecksums().loadAndVerify(keyValues, store);
       store.verifyHiddenKeys();
+      SearchIndexes.dropOutdatedIndexes(connection, store.getCatalog());
     } catch (RuntimeException | Error e) {
       connection.close();
       throw e;

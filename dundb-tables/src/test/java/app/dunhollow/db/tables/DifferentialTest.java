@@ -97,6 +97,33 @@ class DifferentialTest {
     compareAccountWrites(seed, directory, schema);
   }
 
+  @ParameterizedTest
+  @MethodSource(Seeds.SOURCE)
+  void combinedFeaturesActAsInSqlite(long seed, @TempDir Path directory) {
+    try (TestCluster cluster = new TestCluster(directory, seed, 2)) {
+      TestDevice author = cluster.devices.get(0);
+      TestDevice replica = cluster.devices.get(1);
+      RandomTreeSql generator = new RandomTreeSql(cluster);
+      tables = RandomTreeSql.TABLES;
+      generator.listSchema(true).forEach(this::runOnSqlite);
+      List<String> schema = generator.listSchema(false);
+      author.execute(schema.toArray(String[]::new));
+      for (int step = 0; step < 100; step++) {
+        String sql = generator.createStatement();
+        author.runTransaction(transaction -> compareStatement(transaction, sql));
+        if (step % 10 == 9) {
+          cluster.syncDevice(replica, List.of(author));
+          for (TestDevice device : cluster.devices) {
+            assertThat(device.query("SELECT id, y FROM search('a') ORDER BY id"))
+                .isEqualTo(author.query("SELECT id, y FROM nodes WHERE y LIKE 'a%' ORDER BY id"));
+          }
+        }
+      }
+      assertThat(replica.dumpDatabase()).isEqualTo(author.dumpDatabase());
+      assertThat(author.commits).hasSizeGreaterThan(5);
+    }
+  }
+
   private void compareAccountWrites(long seed, Path directory, List<String> schema) {
     try (TestCluster cluster = new TestCluster(directory, seed, 2)) {
       TestDevice author = cluster.devices.get(0);

@@ -1,10 +1,18 @@
 package app.dunhollow.db.tables;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.error.InvalidSqlException;
+import app.dunhollow.db.tables.storage.SqlConnection;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Each device maintains its FTS5 indexes from local and remote changes. */
 class SearchIndexTest extends TwoDeviceFixture {
@@ -68,5 +76,31 @@ class SearchIndexTest extends TwoDeviceFixture {
 
     first.execute("DROP TABLE search_data");
     assertSyncedRows(QUERY, "[[a]]");
+  }
+
+  @Test
+  void indexWithoutDetailFindsARowThatFollowsARewrittenOne() {
+    first.execute(
+        "CREATE TABLE notes (id INTEGER PRIMARY KEY, title)",
+        "CREATE VIRTUAL TABLE search USING fts5(title, content='notes', detail=none)",
+        "INSERT INTO notes VALUES (1, 'buy milk')");
+    first.execute("REPLACE INTO notes (id, title) VALUES (1, 'get milk'), (2, 'heat milk')");
+    assertSyncedRows("SELECT rowid FROM search('milk') ORDER BY 1", "[[1], [2]]");
+  }
+
+  @Test
+  void indexOfAnEarlierReleaseIsBuiltAgain(@TempDir Path directory) throws IOException {
+    first.execute(CHORES, INDEX, INSERT);
+    SqlConnection connection = first.database.getTableStore().getConnection();
+    connection.execute("DELETE FROM search");
+    connection.execute("DROP TRIGGER `_dundb_search INSERT search`");
+    connection.execute(
+        "CREATE TRIGGER `_dundb_search INSERT search` AFTER INSERT ON chores BEGIN SELECT 1; END");
+    connection.commit();
+    try (TestDevice clone =
+        first.createClone(
+            directory, new Environment(clock, new Random(2), new VirtualScheduler()))) {
+      assertThat(clone.query(QUERY)).isEqualTo("[[a]]");
+    }
   }
 }

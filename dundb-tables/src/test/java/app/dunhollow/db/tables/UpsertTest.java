@@ -1,13 +1,17 @@
 package app.dunhollow.db.tables;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import app.dunhollow.db.error.ConstraintViolationException;
 import app.dunhollow.db.error.InvalidSqlException;
+import app.dunhollow.db.tables.query.StatementResult;
+import app.dunhollow.db.tables.sql.ParsedStatement;
+import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The INSERTs that DunDB rewrites store what SQLite would store. */
 class UpsertTest extends TwoDeviceFixture {
@@ -51,7 +55,6 @@ class UpsertTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail("The upsert is refused, because it looks up all rows before its first write")
   void rowTakesTheUniqueValueThatAnEarlierRowReleased() {
     first.execute(ITEMS, "INSERT INTO items VALUES (1, 1, 'milk')");
 
@@ -68,10 +71,8 @@ class UpsertTest extends TwoDeviceFixture {
         "CREATE TRIGGER move AFTER INSERT ON moves BEGIN " + MOVE_ITEMS + "; END",
         "INSERT INTO items VALUES (1, 1, 'milk')");
 
-    assertThatThrownBy(() -> first.execute("INSERT INTO moves VALUES (1)"))
-        .isInstanceOf(ConstraintViolationException.class);
-
-    assertSyncedRows("SELECT * FROM items", "[[1, 1, milk]]");
+    first.execute("INSERT INTO moves VALUES (1)");
+    assertSyncedRows("SELECT * FROM items ORDER BY id", "[[1, 2, milk], [2, 1, eggs]]");
   }
 
   @Test
@@ -116,5 +117,106 @@ class UpsertTest extends TwoDeviceFixture {
             + " ON CONFLICT DO UPDATE SET city = excluded.city");
 
     assertSyncedRows(SELECT_CITIES, "[[1, Bern], [2, Rome], [4, Graz]]");
+  }
+
+  @Test
+  void rowUpdatesAnEarlierRowOfTheSameUpsert() {
+    first.execute("CREATE TABLE tags (id INTEGER PRIMARY KEY, name TEXT UNIQUE, n INTEGER)");
+    String sql =
+        "WITH names(name) AS (VALUES (?), (:other), (?1)), steps(step) AS (VALUES (?))"
+            + " INSERT INTO tags (name, n) SELECT name, ? FROM names WHERE true ON CONFLICT (name)"
+            + " DO UPDATE SET n = n + ? + (SELECT step FROM steps) RETURNING name, n, :other";
+    first.runTransaction(
+        transaction -> {
+          StatementResult result =
+              transaction.execute(ParsedStatement.parse(sql), List.of("x", "y", 100, 1, 10));
+          assertThat(Arrays.deepToString(result.rows().toArray()))
+              .isEqualTo("[[x, 1, y], [y, 1, y], [x, 111, y]]");
+          assertThat(result.changedRowCount()).isEqualTo(3);
+        });
+    assertSyncedRows("SELECT name, n FROM tags ORDER BY id", "[[x, 111], [y, 1]]");
+  }
+
+  @Test
+  void failedRowUndoesTheEarlierRows() {
+    first.execute("CREATE TABLE tags (name UNIQUE, n CHECK (n < 2))");
+    first.runTransaction(
+        transaction -> {
+          ParsedStatement upsert =
+              ParsedStatement.parse(
+                  "INSERT INTO tags VALUES ('x', 1), ('x', 1) ON CONFLICT DO UPDATE SET n = n + 1");
+          assertThatThrownBy(() -> transaction.execute(upsert, List.of()))
+              .isInstanceOf(ConstraintViolationException.class);
+          transaction.execute(ParsedStatement.parse("INSERT INTO tags VALUES ('y', 0)"), List.of());
+        });
+    assertSyncedRows("SELECT * FROM tags", "[[y, 0]]");
+  }
+
+  @Test
+  void restartForALargeValueKeepsTheEarlierRows() {
+    first.execute(
+        "CREATE TABLE files (name UNIQUE, content)",
+        "INSERT INTO files VALUES ('a', 1), ('b', 1), ('b', 3000000)"
+            + " ON CONFLICT DO UPDATE SET content = hex(zeroblob(excluded.content))");
+    assertSyncedRows(
+        "SELECT name, length(content) FROM files ORDER BY 1", "[[a, 1], [b, 6000000]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ON CONFLICT (id) DO UPDATE SET title = 'by id' ON CONFLICT DO UPDATE SET title = 'by position'",
+        "ON CONFLICT (position) DO UPDATE SET title = 'by position' ON CONFLICT (id) DO UPDATE SET title = 'by id'"
+      })
+  void eachRowTakesTheFirstClauseWithWhichItConflicts(String clauses) {
+    first.execute(ITEMS, "INSERT INTO items VALUES (1, 1, 'milk'), (2, 2, 'eggs')");
+    first.execute(
+        "INSERT OR REPLACE INTO items VALUES (1, 7, ''), (8, 2, ''), (3, 3, 'tea') " + clauses);
+    first.execute(
+        "INSERT OR REPLACE INTO items VALUES (9, 3, '') ON CONFLICT (id) DO UPDATE SET title = ''"
+            + " ON CONFLICT DO NOTHING");
+    assertSyncedRows(
+        "SELECT * FROM items ORDER BY id", "[[1, 1, by id], [2, 2, by position], [3, 3, tea]]");
+  }
+
+  @Test
+  void rowIsInsertedIfABeforeTriggerEndsItsConflict() {
+    first.execute(
+        ITEMS,
+        "INSERT INTO items VALUES (1, 1, 'milk')",
+        "CREATE TRIGGER shift BEFORE INSERT ON items BEGIN UPDATE items SET position = position + 1; END",
+        "INSERT INTO items VALUES (2, 1, 'eggs') ON CONFLICT DO UPDATE SET title = excluded.title");
+    assertSyncedRows("SELECT * FROM items ORDER BY id", "[[1, 2, milk], [2, 1, eggs]]");
+  }
+
+  @Test
+  void beforeTriggerSeesTheWrittenRowWithItsDefaults() {
+    first.execute(
+        "CREATE TABLE tags (id TEXT PRIMARY KEY DEFAULT (uuid()), name UNIQUE, n)",
+        "CREATE TABLE audit (tag_id)",
+        "CREATE TRIGGER log BEFORE INSERT ON tags BEGIN INSERT INTO audit VALUES (NEW.id); END",
+        "INSERT INTO tags (name) VALUES ('x'), ('x') ON CONFLICT DO UPDATE SET n = 2");
+    assertSyncedRows(
+        "SELECT n FROM audit LEFT JOIN tags ON id = tag_id ORDER BY audit.rowid", "[[2], [null]]");
+  }
+
+  @Test
+  void replaceUpdatesTheRowThatMatchesByAUniqueKey() {
+    first.execute(
+        "CREATE TABLE lists (id INTEGER PRIMARY KEY, name TEXT UNIQUE, color, note)",
+        "CREATE TABLE entries (list_id REFERENCES lists ON DELETE CASCADE ON UPDATE CASCADE, title)",
+        "INSERT INTO lists VALUES (1, 'food', 'red', 'for Sunday')",
+        "INSERT INTO entries VALUES (1, 'milk')");
+    first.execute(
+        "REPLACE INTO lists (name, color) VALUES ('tools', 1), ('tools', 2), ('food', 'blue')",
+        "INSERT INTO entries VALUES (last_insert_rowid(), 'eggs')",
+        "REPLACE INTO lists (id, name) VALUES (NULL, 'food')");
+    assertSyncedRows(
+        "SELECT id = 1, color, note FROM lists ORDER BY id",
+        "[[1, blue, for Sunday], [0, 2, null]]");
+    first.execute("REPLACE INTO lists (id, name) VALUES (2, 'food')");
+    assertSyncedRows(
+        "SELECT id, note, title FROM lists JOIN entries ON id = list_id ORDER BY title",
+        "[[2, for Sunday, eggs], [2, for Sunday, milk]]");
   }
 }

@@ -11,7 +11,9 @@ import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.schema.Definition;
+import app.dunhollow.db.tables.schema.InsertPlan;
 import app.dunhollow.db.tables.schema.InsertRewriter;
+import app.dunhollow.db.tables.sql.InsertSource;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.sql.TokenStream;
@@ -71,10 +73,13 @@ final class AppTrigger {
             + number
             + ", "
             + (columnIds.isEmpty() ? "0" : CaptureTriggers.toChangedSql(columnIds))
-            + ");";
+            + "); SELECT "
+            + TriggerStack.FINISH_FUNCTION
+            + "();";
     String view = Names.APP_TRIGGER_PREFIX + number;
     try {
       new SqlGuard(catalog).checkDefinition(definition);
+      List<String> statements = new ArrayList<>();
       String triggerSql =
           String.format(
               "CREATE TEMP TRIGGER %1$s INSTEAD OF INSERT ON %1$s WHEN %2$s BEGIN %3$s END",
@@ -83,9 +88,10 @@ final class AppTrigger {
               Names.joinSql(
                   definition.statements(),
                   "",
-                  sql -> SearchPatterns.addSizeChecks(toStepSql(sql, checkWrite))));
+                  sql -> SearchPatterns.addSizeChecks(toStepSql(sql, checkWrite, statements))));
       String viewSql = "CREATE TEMP VIEW " + view + " AS SELECT " + String.join(", ", parameters);
-      for (String sql : List.of(viewSql, triggerSql)) {
+      statements.addAll(List.of(viewSql, triggerSql));
+      for (String sql : statements) {
         connection.checkCompiles(sql);
         connection.execute(sql);
       }
@@ -97,11 +103,7 @@ final class AppTrigger {
             connection.checkCompiles("INSERT INTO " + view + " DEFAULT VALUES");
             return true;
           });
-      return call
-          + condition
-          + "SELECT RAISE(IGNORE) WHERE "
-          + TriggerStack.IGNORED_FUNCTION
-          + "(0);";
+      return call + condition;
     } catch (InvalidSqlException | LimitExceededException | UnsupportedSchemaException e) {
       writes.clear();
       if (e instanceof InvalidSqlException && belongsToOlderVersion()) {
@@ -121,7 +123,9 @@ final class AppTrigger {
         && catalog.usesDroppedColumn(definition);
   }
 
-  private String toStepSql(String sql, Consumer<ParsedStatement> checkWrite) {
+  /** Adds the statements that create what the step needs to {@code createStatements}. */
+  private String toStepSql(
+      String sql, Consumer<ParsedStatement> checkWrite, List<String> createStatements) {
     ParsedStatement original = ParsedStatement.parse(sql);
     if (original.isQuery()) {
       return rewriteText(sql) + ";";
@@ -136,12 +140,50 @@ final class AppTrigger {
         new WriteReach(catalog, write).countWritingTriggers(),
         Limits.MAX_CHAINED_TRIGGERS);
     writes.add(write);
+    InsertPlan plan =
+        InsertRewriter.rewriteStatement(
+            write,
+            catalog,
+            new SqlGuard(catalog)::isSafe,
+            columnCount ->
+                "SELECT "
+                    + Names.joinSql(
+                        InsertSource.listColumnNames(columnCount),
+                        ", ",
+                        name -> "NEW.source_" + name + " AS " + name));
+    InsertPlan.Source source = plan.source();
     return String.format(
-        "SELECT %1$s(%2$s, %3$s); %4$s; SELECT %1$s();",
+        "SELECT %1$s(%2$s); %3$s; SELECT %1$s();",
         TriggerStack.STEP_FUNCTION,
-        number,
         writes.size() - 1,
-        InsertRewriter.rewriteStatement(write, catalog, new SqlGuard(catalog)::isSafe));
+        source == null
+            ? plan.statements().get(0)
+            : toLoopSql(source, plan.statements(), createStatements));
+  }
+
+  /**
+   * Returns a statement that passes each row of {@code source} to a trigger with {@code
+   * rowStatements}.
+   */
+  private String toLoopSql(
+      InsertPlan.Source source, List<String> rowStatements, List<String> createStatements) {
+    String view = Names.APP_TRIGGER_PREFIX + number + "_" + writes.size();
+    String body = String.join("; ", rowStatements);
+    List<String> columns = new ArrayList<>(parameters);
+    List<String> values = new ArrayList<>();
+    for (String name : InsertSource.listColumnNames(parameters.size())) {
+      values.add(body.contains("NEW." + name) ? "NEW." + name : "NULL");
+    }
+    InsertSource.listColumnNames(source.columnCount())
+        .forEach(name -> columns.add("NULL AS source_" + name));
+    createStatements.add("CREATE TEMP VIEW " + view + " AS SELECT " + String.join(", ", columns));
+    createStatements.add(
+        String.format(
+            "CREATE TEMP TRIGGER %1$s INSTEAD OF INSERT ON %1$s BEGIN %2$s; END",
+            view, SearchPatterns.addSizeChecks(body)));
+    return String.format(
+        "%s INSERT INTO %s SELECT %s, * FROM (%s)",
+        source.commonTablesSql(), view, String.join(", ", values), source.querySql());
   }
 
   /**
@@ -187,6 +229,10 @@ final class AppTrigger {
               + arguments.size());
       arguments.add(argument);
     }
-    return "NEW.c" + arguments.indexOf(argument);
+    String value = "NEW.c" + arguments.indexOf(argument);
+    // In SQLite, only the rowid keeps its affinity in OLD and NEW.
+    return table.assignsOmittedKey() && table.getKeyColumns().contains(column)
+        ? "CAST( " + value + " AS INTEGER)"
+        : value;
   }
 }

@@ -8,6 +8,8 @@ import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.schema.Definition;
 import app.dunhollow.db.tables.schema.ExcludedIntegers;
+import app.dunhollow.db.tables.schema.ForeignKey;
+import app.dunhollow.db.tables.schema.InsertRewriter;
 import app.dunhollow.db.tables.schema.Relation;
 import app.dunhollow.db.tables.schema.UniqueKey;
 import app.dunhollow.db.tables.sql.Names;
@@ -37,6 +39,12 @@ final class CaptureTriggers {
   private final List<Relation> relations;
   private final Set<@Nullable CatalogTable> parents = new HashSet<>();
   private final Map<Integer, AppTrigger> appTriggers = new HashMap<>();
+
+  /**
+   * The statement that describes each action, by relation index and whether it is for an update.
+   */
+  private final Map<List<Object>, ParsedStatement> actions = new HashMap<>();
+
   private @Nullable ParsedStatement checkedStatement;
 
   CaptureTriggers(TableStore store) {
@@ -57,6 +65,10 @@ final class CaptureTriggers {
 
   AppTrigger getAppTrigger(int number) {
     return requireNonNull(appTriggers.get(number));
+  }
+
+  ParsedStatement getAction(int relationIndex, boolean isForUpdate) {
+    return requireNonNull(actions.get(List.of(relationIndex, isForUpdate)));
   }
 
   Relation getRelation(int index) {
@@ -182,8 +194,19 @@ final class CaptureTriggers {
   private void createBeforeTriggers(CatalogTable table, UniqueChecks uniqueChecks) {
     List<String> keyIds = table.getDefinition().keyIds();
     String keyCheck = toKeyCheckSql(table);
-    createTrigger(table, "BEFORE INSERT", "1", keyCheck);
-    createTrigger(table, "BEFORE UPDATE OF " + Names.quoteAll(keyIds), "1", keyCheck);
+    // A probe lacks the key that a lookup will supply.
+    createTrigger(
+        table,
+        "BEFORE INSERT",
+        InsertRewriter.hasBeforeInsertTrigger(catalog, table)
+            ? "NOT " + ConflictPolicies.PROBE_FUNCTION + "(0)"
+            : "1",
+        keyCheck);
+    createTrigger(
+        table,
+        "BEFORE UPDATE OF " + Names.quoteAll(keyIds),
+        "1",
+        keyCheck + uniqueChecks.toActionCheckSql());
     createTrigger(
         table,
         "BEFORE INSERT",
@@ -219,7 +242,14 @@ final class CaptureTriggers {
         trigger.getWrites().forEach(write -> ensureTriggers(catalog.getTable(write.table())));
       }
     }
-    return calls.toString();
+    // RAISE(IGNORE) after the write would also skip the triggers of search indexes.
+    return calls.length() == 0
+        ? ""
+        : calls
+            + "SELECT "
+            + (before ? "RAISE(IGNORE) WHERE " : "")
+            + TriggerStack.IGNORED_FUNCTION
+            + "(0);";
   }
 
   /** Runs {@code firstSql}, and then reports the constrained columns that stay unchanged. */
@@ -254,8 +284,8 @@ final class CaptureTriggers {
   private String toActionSql(int number, boolean update) {
     Relation relation = relations.get(number);
     String child = Names.quote(relation.child().getName());
-    String applies =
-        (update ? toChangedSql(relation.parentColumns()) : "1") + toLastParentSql(relation);
+    String keyChanged = update ? relation.toChangedSql() : "1";
+    String applies = keyChanged + toLastParentSql(relation);
     // In a subquery, OLD and NEW cannot be mistaken for a child table of that name.
     String children =
         " WHERE (SELECT "
@@ -263,8 +293,6 @@ final class CaptureTriggers {
             + ") AND "
             + relation.toChildCondition(
                 index -> "(SELECT OLD." + Names.quote(relation.parentColumns().get(index)) + ")");
-    List<String> columns = relation.foreignKey().columns();
-    String updateChildren = "UPDATE " + child + " SET ";
     String checkFormerKey =
         !relation.restrictsParent()
             ? ""
@@ -273,40 +301,44 @@ final class CaptureTriggers {
                 number,
                 qualify("OLD", relation.parentColumns()),
                 applies);
-    return switch (update ? relation.foreignKey().onUpdate() : relation.foreignKey().onDelete()) {
-      case NO_ACTION -> checkFormerKey;
-      case RESTRICT ->
-          !relation.restrictsParent()
-              ? ""
-              : "SELECT RAISE(ABORT, 'FOREIGN KEY constraint failed') FROM "
-                  + child
-                  + children
-                  + ";";
-      case SET_NULL ->
-          updateChildren
-              + Names.joinSql(columns, ", ", column -> Names.quote(column) + " = NULL")
-              + children
-              + ";";
-      case SET_DEFAULT ->
-          updateChildren
-              + Names.joinSql(
-                  columns,
-                  ", ",
-                  column -> Names.quote(column) + " = " + toDefaultSql(relation.child(), column))
-              + children
-              + ";"
-              // The default can be the removed key itself.
-              + checkFormerKey;
-      case CASCADE ->
-          (update
-                  ? updateChildren
-                      + relation.joinPairs(
-                          ", ",
-                          (column, parentColumn) -> column + " = (SELECT NEW." + parentColumn + ")")
-                  : "DELETE FROM " + child)
-              + children
-              + ";";
-    };
+    ForeignKey.Action action =
+        update ? relation.foreignKey().onUpdate() : relation.foreignKey().onDelete();
+    if (action == ForeignKey.Action.NO_ACTION) {
+      return checkFormerKey;
+    }
+    if (action == ForeignKey.Action.RESTRICT) {
+      return !relation.restrictsParent()
+          ? ""
+          : "SELECT RAISE(ABORT, 'FOREIGN KEY constraint failed') FROM " + child + children + ";";
+    }
+    List<String> columns = relation.foreignKey().columns();
+    boolean deletes = !update && action == ForeignKey.Action.CASCADE;
+    String assignments =
+        action == ForeignKey.Action.CASCADE
+            ? relation.joinPairs(
+                ", ", (column, parentColumn) -> column + " = (SELECT NEW." + parentColumn + ")")
+            : Names.joinSql(
+                columns,
+                ", ",
+                column ->
+                    Names.quote(column)
+                        + " = "
+                        + (action == ForeignKey.Action.SET_NULL
+                            ? "NULL"
+                            : toDefaultSql(relation.child(), column)));
+    actions.put(
+        List.of(number, update),
+        ParsedStatement.forAction(relation.child().getName(), deletes ? List.of() : columns));
+    // The default can be the removed key itself, and an inherited OR IGNORE can skip a child.
+    return String.format(
+        "SELECT %1$s(%2$s, %3$s) WHERE %4$s; %5$s; SELECT %6$s() WHERE %4$s; %7$s",
+        TriggerStack.ACTION_FUNCTION,
+        number,
+        update ? "1" : "0",
+        keyChanged,
+        (deletes ? "DELETE FROM " + child : "UPDATE " + child + " SET " + assignments) + children,
+        TriggerStack.STEP_FUNCTION,
+        update || action == ForeignKey.Action.SET_DEFAULT ? checkFormerKey : "");
   }
 
   /** The children of a unique key keep their parent while a merged duplicate of it remains. */
@@ -322,7 +354,7 @@ final class CaptureTriggers {
         Names.joinSql(
             relation.parentColumns(),
             " AND ",
-            id -> Names.quote(id) + " = OLD." + Names.quote(id) + " COLLATE BINARY"));
+            id -> Names.quote(id) + " = OLD." + Names.quote(id)));
   }
 
   private static String toDefaultSql(CatalogTable table, String columnId) {

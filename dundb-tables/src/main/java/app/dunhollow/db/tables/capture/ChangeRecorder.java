@@ -51,7 +51,6 @@ public final class ChangeRecorder {
   /** The hash of the former value in the value column at {@code index}. */
   record ColumnHash(int index, int hash) {}
 
-  private final Set<String> unchangedColumnIds;
   private final TriggerStack stack;
   private int mode;
   private boolean constraintsSkipped;
@@ -67,16 +66,15 @@ public final class ChangeRecorder {
 
   /** Registers the functions on {@code connection}. */
   public ChangeRecorder(SqlConnection connection) {
-    stack = new TriggerStack(connection, number -> requireNonNull(triggers).getAppTrigger(number));
+    stack = new TriggerStack(connection, () -> requireNonNull(triggers));
     new ConflictPolicies(stack).registerFunctions(connection);
-    UnchangedColumns unchangedColumns = new UnchangedColumns();
-    unchangedColumnIds = unchangedColumns.getColumnIds();
-    connection.createFunction(UnchangedColumns.FUNCTION, unchangedColumns);
+    connection.createFunction(UnchangedColumns.FUNCTION, new UnchangedColumns(stack));
     connection.createFunction(
         Names.MODE_FUNCTION,
         new Function() {
           @Override
           protected void xFunc() throws SQLException {
+            Set<String> unchangedColumnIds = stack.getFrame().getUnchangedColumnIds();
             boolean isExempt =
                 !unchangedColumnIds.isEmpty()
                     && args() == 1
@@ -111,7 +109,9 @@ public final class ChangeRecorder {
     mode = newMode;
     listener = newListener;
     sourceLimits = new SourceLimits(newMode == MODE_SEED || statement.insertsIfAbsent());
-    resetCounts();
+    byteCount = 0;
+    valueCount = 0;
+    previousHashes = new ArrayList<>();
     try {
       return execution.get();
     } catch (InvalidSqlException e) {
@@ -133,15 +133,20 @@ public final class ChangeRecorder {
     constraintsSkipped = true;
   }
 
-  /** Forgets the rows of the present statement, which SQLite has undone. */
-  void resetCounts() {
-    stack.truncateTo(0);
-    unchangedColumnIds.clear();
-    byteCount = 0;
-    valueCount = 0;
-    previousHashes = new ArrayList<>();
-    values.clear();
-    sourceLimits.resetCounts();
+  /** Returns an action that forgets the rows since this call, which SQLite has undone. */
+  Runnable markState() {
+    Runnable restoreStack = stack.markState();
+    Runnable restoreSource = sourceLimits.markState();
+    long initialByteCount = byteCount;
+    long initialValueCount = valueCount;
+    return () -> {
+      restoreStack.run();
+      restoreSource.run();
+      byteCount = initialByteCount;
+      valueCount = initialValueCount;
+      previousHashes = new ArrayList<>();
+      values.clear();
+    };
   }
 
   private final class CountFunction extends Function {
@@ -196,7 +201,7 @@ public final class ChangeRecorder {
         return;
       }
       try {
-        unchangedColumnIds.clear();
+        stack.getFrame().getUnchangedColumnIds().clear();
         int argumentCount = args();
         rowByteCount = values.isEmpty() ? 0 : rowByteCount;
         for (int index = 2; index < argumentCount; index++) {

@@ -7,7 +7,7 @@ import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import java.sql.SQLException;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.Function;
 import org.sqlite.core.Codes;
@@ -15,16 +15,22 @@ import org.sqlite.core.Codes;
 /** The SQL functions through which triggers ask how the running write handles conflicts. */
 final class ConflictPolicies {
   /**
-   * Takes a table, a unique key's signature and policy, and whether the row is new. Returns the
-   * policy in effect.
+   * Takes a unique key's signature and policy, and whether the row is new. Returns the policy in
+   * effect.
    */
   static final String POLICY_FUNCTION = Names.INTERNAL_PREFIX + "policy";
 
   /**
-   * Takes a signature, which is empty for no target, and returns whether the upsert has that
-   * target.
+   * Takes a signature, and returns whether the upsert has that target. Without an argument, it
+   * returns whether the write is an upsert or a REPLACE that updates an existing row.
    */
   static final String TARGET_FUNCTION = Names.INTERNAL_PREFIX + "target";
+
+  /** Takes whether to finish a probe, and returns whether one was running. */
+  static final String PROBE_FUNCTION = Names.INTERNAL_PREFIX + "probe";
+
+  /** Returns whether the running write is a foreign key action. */
+  static final String IN_ACTION_FUNCTION = Names.INTERNAL_PREFIX + "in_action";
 
   private final TriggerStack stack;
 
@@ -38,9 +44,7 @@ final class ConflictPolicies {
         new Function() {
           @Override
           protected void xFunc() throws SQLException {
-            result(
-                resolvePolicy(
-                    value_text(0), value_text(1), value_text(2), value_int(args() - 1) != 0));
+            result(resolvePolicy(value_text(0), value_text(1), value_int(2) != 0));
           }
         });
     connection.createFunction(
@@ -48,28 +52,58 @@ final class ConflictPolicies {
         new Function() {
           @Override
           protected void xFunc() throws SQLException {
-            InsertClauses.Upsert upsert = findUpsert();
-            result(upsert != null && upsert.namesKey(value_text(0)) ? 1 : 0);
+            InsertClauses.Upsert upsert = stack.getFrame().findUpsert();
+            boolean matches =
+                args() == 0
+                    ? upsert != null || stack.getCurrent().replacesColumns()
+                    : upsert != null && upsert.namesKey(value_text(0));
+            result(matches ? 1 : 0);
           }
         });
     connection.createFunction(
-        InsertRewriter.MATCHED_FUNCTION,
+        IN_ACTION_FUNCTION,
         new Function() {
           @Override
           protected void xFunc() throws SQLException {
-            Set<Long> rowNumbers = stack.getFrame().matchedRowNumbers();
-            if (value_int(1) != 0) {
-              rowNumbers.add(value_long(0));
-            }
-            result(rowNumbers.contains(value_long(0)) ? 1 : 0);
+            result(stack.getFrame().isAction() ? 1 : 0);
           }
         });
+    registerUpsertFunctions(connection);
+  }
+
+  private void registerUpsertFunctions(SqlConnection connection) {
+    connection.createFunction(
+        InsertRewriter.SELECT_CLAUSE_FUNCTION,
+        new Function() {
+          @Override
+          protected void xFunc() throws SQLException {
+            result(stack.getFrame().selectClause(value_int(0), value_int(1) != 0) ? 1 : 0);
+          }
+        });
+    connection.createFunction(
+        InsertRewriter.START_PROBE_FUNCTION,
+        new Function() {
+          @Override
+          protected void xFunc() throws SQLException {
+            result(stack.tryStartProbe() ? 1 : 0);
+          }
+        });
+    connection.createFunction(
+        PROBE_FUNCTION,
+        new Function() {
+          @Override
+          protected void xFunc() throws SQLException {
+            WriteFrame frame = stack.getFrame();
+            result((value_int(0) != 0 ? frame.finishProbe() : frame.isProbing()) ? 1 : 0);
+          }
+        });
+    connection.createFunction(InsertRewriter.WRITTEN_KEY_FUNCTION, new WrittenKeyFunction());
     connection.createFunction(
         ExcludedIntegers.FUNCTION,
         new Function() {
           @Override
           protected void xFunc() throws SQLException {
-            Map<String, Long> integers = stack.getFrame().excludedIntegers();
+            Map<String, Long> integers = stack.getFrame().getExcludedIntegers();
             if (args() == 1) {
               Long integer = integers.get(value_text(0));
               if (integer != null) {
@@ -84,21 +118,46 @@ final class ConflictPolicies {
         });
   }
 
-  private InsertClauses.@Nullable Upsert findUpsert() {
-    InsertClauses clauses = stack.getCurrent().clauses();
-    return clauses == null ? null : clauses.upsert();
-  }
-
-  private String resolvePolicy(String table, String signature, String keyPolicy, boolean isInsert) {
-    if (!stack.getCurrent().table().equals(table)) {
+  private String resolvePolicy(String signature, String keyPolicy, boolean isInsert) {
+    if (stack.getFrame().isAction()) {
       // A foreign key action must neither skip nor delete a row.
       return "abort";
     }
-    InsertClauses.Upsert upsert = findUpsert();
+    InsertClauses.Upsert upsert = stack.getFrame().findUpsert();
     if (upsert != null && (!isInsert || upsert.handlesKey(signature))) {
       return upsert.updatesRow() ? "abort" : "ignore";
     }
     String policy = stack.getConflictPolicy();
     return policy.isEmpty() ? keyPolicy : policy;
+  }
+
+  private final class WrittenKeyFunction extends Function {
+    @Override
+    protected void xFunc() throws SQLException {
+      Map<String, @Nullable Object> key = stack.getFrame().getWrittenKey();
+      if (args() > 1) {
+        key.put(
+            value_text(0),
+            switch (value_type(1)) {
+              case Codes.SQLITE_INTEGER -> value_long(1);
+              case Codes.SQLITE_FLOAT -> value_double(1);
+              case Codes.SQLITE_TEXT -> value_text(1);
+              case Codes.SQLITE_BLOB -> Optional.ofNullable(value_blob(1)).orElse(new byte[0]);
+              default -> null;
+            });
+        result(1);
+        return;
+      }
+      Object value = key.get(value_text(0));
+      if (value instanceof Long integer) {
+        result(integer.longValue());
+      } else if (value instanceof Double real) {
+        result(real.doubleValue());
+      } else if (value instanceof String text) {
+        result(text);
+      } else if (value instanceof byte[] bytes) {
+        result(bytes);
+      }
+    }
   }
 }

@@ -146,7 +146,7 @@ public final class LocalTransaction {
     insertedKeyColumns = List.of();
     insertedKeys = List.of();
     if (statement.isQuery()) {
-      return runner.runStatement(statement, parameters, memory, () -> {});
+      return runner.runStatement(statement, parameters, memory, () -> () -> {});
     }
     if (statement.kind() != ParsedStatement.Kind.SCHEMA_CHANGE) {
       if (store.getCatalog().findDefinition(statement.table())
@@ -244,7 +244,7 @@ public final class LocalTransaction {
           ChangeRecorder.MODE_SEED,
           statement,
           events::add,
-          () -> runner.runStatement(statement, parameters, memory, events::clear));
+          () -> runner.runStatement(statement, parameters, memory, () -> markEvents(events)));
     } finally {
       trial.rollback();
     }
@@ -379,6 +379,11 @@ public final class LocalTransaction {
     return updates;
   }
 
+  private static Runnable markEvents(List<ChangeRecorder.Event> events) {
+    int eventCount = events.size();
+    return () -> events.subList(eventCount, events.size()).clear();
+  }
+
   private CaptureTriggers prepareTriggers(CatalogTable table) {
     CaptureTriggers triggers = recorder.getTriggers(store);
     if (store.hasTriggers(table)) {
@@ -421,15 +426,13 @@ public final class LocalTransaction {
         insertedKeys = new ArrayList<>();
         for (RowEvent event : pendingChanges.listStagedWrites(statement, table)) {
           insertedKeys.add(event.key());
-          if (event.operation() == ChangeRecorder.INSERTED) {
-            lastInsertKey = table.hasLocalRowid() ? null : event.rowNumber();
-          }
         }
       }
       pendingChanges.addStagedEvents();
       if (pendingChanges.isLarge()) {
         connection.prepareForLargeTransaction();
       }
+      lastInsertKey = connection.getLastInsert().getKey();
       return result;
     } finally {
       connection.getLastInsert().setKey(lastInsertKey);
@@ -446,7 +449,8 @@ public final class LocalTransaction {
       recorder.getStack().checkChange(table, event.operation());
       pendingChanges.stageEvent(statement, table, event);
       if (event.operation() == ChangeRecorder.INSERTED
-          && statement.kind() == ParsedStatement.Kind.INSERT) {
+          ? statement.kind() == ParsedStatement.Kind.INSERT
+          : event.operation() == ChangeRecorder.UPDATED && statement.replacesColumns()) {
         connection
             .getLastInsert()
             .setKey(table.hasLocalRowid() ? null : (Long) event.values().get(0));
@@ -483,7 +487,7 @@ public final class LocalTransaction {
     StatementResult result;
     ImportedRows rows;
     try {
-      result = runner.runStatement(copy.statement(), parameters, memory, () -> {});
+      result = runner.runStatement(copy.statement(), parameters, memory, () -> () -> {});
       rows =
           ImportedRows.readTable(connection, store.getCatalog().getTable(copy.statement().table()));
     } finally {

@@ -116,6 +116,18 @@ final class PendingChanges {
     return stagedEvents;
   }
 
+  /** Returns an action that discards the events that are staged after this call. */
+  Runnable markStagedEvents() {
+    int eventCount = stagedEvents.size();
+    long initialByteCount = stagedByteCount;
+    long initialValueCount = stagedValueCount;
+    return () -> {
+      stagedEvents.subList(eventCount, stagedEvents.size()).clear();
+      stagedByteCount = initialByteCount;
+      stagedValueCount = initialValueCount;
+    };
+  }
+
   void discardStagedEvents() {
     stagedEvents.clear();
     stagedByteCount = 0;

@@ -117,10 +117,7 @@ final class ReferenceChecks {
   private void runCheck(Check check) {
     Relation relation = check.relation();
     String parentCondition =
-        Names.joinSql(
-            relation.parentColumns(),
-            " AND ",
-            column -> Names.quote(column) + " = ? COLLATE BINARY");
+        Names.joinSql(relation.parentColumns(), " AND ", column -> Names.quote(column) + " = ?");
     boolean hasParent =
         relation.parent() != null && hasRow(relation.parent(), parentCondition, check.values());
     if (!hasParent

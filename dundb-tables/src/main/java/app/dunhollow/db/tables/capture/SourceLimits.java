@@ -16,9 +16,14 @@ final class SourceLimits {
     maxByteCount = skipsRows ? Limits.MAX_SOURCE_BYTES : Limits.MAX_COMMIT_BYTES;
   }
 
-  void resetCounts() {
-    rowCount = 0;
-    byteCount = 0;
+  /** Returns an action that restores the present counts. */
+  Runnable markState() {
+    long initialRowCount = rowCount;
+    long initialByteCount = byteCount;
+    return () -> {
+      rowCount = initialRowCount;
+      byteCount = initialByteCount;
+    };
   }
 
   void addRow(long rowBytes) {

@@ -5,6 +5,7 @@ import app.dunhollow.db.tables.guard.GuardCache;
 import app.dunhollow.db.tables.guard.GuardCache.CheckedStatement;
 import app.dunhollow.db.tables.query.StatementResult;
 import app.dunhollow.db.tables.schema.Catalog;
+import app.dunhollow.db.tables.schema.InsertPlan;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.storage.MemoryBudget;
 import app.dunhollow.db.tables.storage.SearchIndexes;
@@ -13,6 +14,7 @@ import app.dunhollow.db.tables.storage.SqlErrors;
 import app.dunhollow.db.tables.storage.TableStore;
 import app.dunhollow.db.tables.storage.UserExecution;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the queries and row changes of a {@link LocalTransaction} within the guard's limits. */
@@ -50,10 +52,11 @@ final class StatementRunner {
       List<? extends @Nullable Object> parameters,
       MemoryBudget.Reservation memory) {
     Catalog catalog = store.getCatalog();
+    Runnable restoreRecorder = recorder.markState();
     CheckedStatement checked = connection.getGuardCache().checkStatement(statement, catalog);
     try {
       return runCheckedStatement(
-          statement, checked, parameters, memory, this::discardStagedChanges);
+          statement, checked, parameters, memory, pendingChanges::markStagedEvents);
     } catch (LimitExceededException e) {
       if (!SqlErrors.isValueTooLarge(e) || connection.isAborted()) {
         throw e;
@@ -62,7 +65,8 @@ final class StatementRunner {
       if (maxValueBytes <= checked.maxValueBytes()) {
         throw e;
       }
-      CheckedStatement unconstrained = new CheckedStatement(checked.sql(), maxValueBytes);
+      restoreRecorder.run();
+      CheckedStatement unconstrained = new CheckedStatement(checked.plan(), maxValueBytes);
       return connection
           .getPatternFunction()
           .callWithLimit(
@@ -79,24 +83,26 @@ final class StatementRunner {
       CheckedStatement checked,
       List<? extends @Nullable Object> parameters,
       MemoryBudget.Reservation memory) {
-    recorder.resetCounts();
+
     discardStagedChanges();
     DeferredChecks checks = new DeferredChecks(connection, store.getCatalog());
     recorder.skipConstraints();
     StatementResult result =
-        runCheckedStatement(statement, checked, parameters, memory, this::discardStagedChanges);
+        runCheckedStatement(
+            statement, checked, parameters, memory, pendingChanges::markStagedEvents);
     pendingChanges.getStagedEvents().forEach(checks::checkRow);
     return result;
   }
 
+  /** {@code markEvents} returns an action that discards the events that follow its call. */
   StatementResult runStatement(
       ParsedStatement statement,
       List<? extends @Nullable Object> parameters,
       MemoryBudget.Reservation memory,
-      Runnable discardEvents) {
+      Supplier<Runnable> markEvents) {
     CheckedStatement checked =
         connection.getGuardCache().checkStatement(statement, store.getCatalog());
-    return runCheckedStatement(statement, checked, parameters, memory, discardEvents);
+    return runCheckedStatement(statement, checked, parameters, memory, markEvents);
   }
 
   private StatementResult runCheckedStatement(
@@ -104,10 +110,35 @@ final class StatementRunner {
       CheckedStatement checked,
       List<? extends @Nullable Object> parameters,
       MemoryBudget.Reservation memory,
-      Runnable discardEvents) {
+      Supplier<Runnable> markEvents) {
+    InsertPlan.Source source = checked.plan().source();
+    if (source == null) {
+      return runSingleStatement(statement, checked, parameters, memory, markEvents);
+    }
+    UpsertLoop loop =
+        new UpsertLoop(
+            connection,
+            (sql, values) ->
+                runSingleStatement(
+                    statement,
+                    new CheckedStatement(sql, checked.maxValueBytes()),
+                    values,
+                    memory,
+                    markEvents));
+    return store.runAtomically(() -> loop.runRows(source, checked.plan().statements(), parameters));
+  }
+
+  private StatementResult runSingleStatement(
+      ParsedStatement statement,
+      CheckedStatement checked,
+      List<? extends @Nullable Object> parameters,
+      MemoryBudget.Reservation memory,
+      Supplier<Runnable> markEvents) {
+    Runnable restoreRecorder = recorder.markState();
+    Runnable discardEvents = markEvents.get();
     Runnable prepareRestart =
         () -> {
-          recorder.resetCounts();
+          restoreRecorder.run();
           discardEvents.run();
         };
     try {

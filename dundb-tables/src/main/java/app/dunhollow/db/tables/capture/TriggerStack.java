@@ -3,61 +3,84 @@ package app.dunhollow.db.tables.capture;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Definition;
+import app.dunhollow.db.tables.schema.InsertRewriter;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
+import app.dunhollow.db.tables.storage.LastInsertFunction;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.sqlite.Function;
 
 /**
- * The running write and the writes of the application's triggers inside it, which SQL functions
- * report.
+ * The running write, and the writes of the application's triggers and of foreign key actions inside
+ * it, which SQL functions report.
  */
 final class TriggerStack {
   /** Takes a trigger's number, and whether one of its UPDATE OF columns changes. */
   static final String FIRES_FUNCTION = Names.INTERNAL_PREFIX + "fires";
 
+  /** Follows each call of {@link #FIRES_FUNCTION}, once that trigger has ended or has not fired. */
+  static final String FINISH_FUNCTION = Names.INTERNAL_PREFIX + "finish_trigger";
+
   /**
-   * Takes the numbers of a trigger and of its write that starts, or nothing at the end of that
-   * write.
+   * Takes the index of the running trigger's write that starts, or nothing at the end of a write or
+   * an action.
    */
   static final String STEP_FUNCTION = Names.INTERNAL_PREFIX + "step";
 
-  /** Sets whether RAISE(IGNORE) has ended a trigger, and returns the previous setting. */
+  /** Takes the index of the relation whose action starts, and whether that is for an update. */
+  static final String ACTION_FUNCTION = Names.INTERNAL_PREFIX + "action";
+
+  /**
+   * Sets whether RAISE(IGNORE) has ended a trigger, and returns the previous setting. While it is
+   * set, no trigger fires.
+   */
   static final String IGNORED_FUNCTION = Names.INTERNAL_PREFIX + "ignored";
 
-  /** A running write, with the state of its upsert. */
-  record Frame(
-      ParsedStatement statement, Set<Long> matchedRowNumbers, Map<String, Long> excludedIntegers) {
-    Frame(ParsedStatement statement) {
-      this(statement, new HashSet<>(), new HashMap<>());
-    }
-  }
+  /** A running trigger, with the state to restore at its end. */
+  private record Invocation(AppTrigger trigger, int frameCount, @Nullable Long lastInsertKey) {}
 
-  private final List<Frame> frames = new ArrayList<>();
+  private final LastInsertFunction lastInsert;
 
-  /** The trigger of each statement but the first. */
-  private final List<AppTrigger> triggers = new ArrayList<>();
+  /** Serves the statements that run without capture. */
+  private final WriteFrame idleFrame =
+      new WriteFrame(ParsedStatement.parse(ParsedStatement.NO_OPERATION_SQL), false);
 
+  private final List<WriteFrame> frames = new ArrayList<>();
+  private final List<Invocation> invocations = new ArrayList<>();
   private boolean enabled;
   private int ignored;
 
-  TriggerStack(SqlConnection connection, IntFunction<AppTrigger> getTrigger) {
+  TriggerStack(SqlConnection connection, Supplier<CaptureTriggers> getTriggers) {
+    lastInsert = connection.getLastInsert();
     connection.createFunction(
         FIRES_FUNCTION,
         new Function() {
           @Override
           protected void xFunc() throws SQLException {
             result(
-                enabled && shouldFire(getTrigger.apply(value_int(0)), value_int(1) != 0) ? 1 : 0);
+                enabled
+                        && startTrigger(
+                            getTriggers.get().getAppTrigger(value_int(0)), value_int(1) != 0)
+                    ? 1
+                    : 0);
+          }
+        });
+    connection.createFunction(
+        FINISH_FUNCTION,
+        new Function() {
+          @Override
+          protected void xFunc() {
+            if (enabled) {
+              Invocation invocation = invocations.remove(invocations.size() - 1);
+              frames.subList(invocation.frameCount(), frames.size()).clear();
+              lastInsert.setKey(invocation.lastInsertKey());
+            }
           }
         });
     connection.createFunction(
@@ -66,12 +89,21 @@ final class TriggerStack {
           @Override
           protected void xFunc() throws SQLException {
             if (args() == 0) {
-              truncateTo(triggers.size() - 1);
+              frames.remove(frames.size() - 1);
+              ignored = 0;
             } else {
-              AppTrigger trigger = getTrigger.apply(value_int(0));
-              triggers.add(trigger);
-              frames.add(new Frame(trigger.getWrites().get(value_int(1))));
+              AppTrigger trigger = invocations.get(invocations.size() - 1).trigger();
+              frames.add(new WriteFrame(trigger.getWrites().get(value_int(0)), false));
             }
+          }
+        });
+    connection.createFunction(
+        ACTION_FUNCTION,
+        new Function() {
+          @Override
+          protected void xFunc() throws SQLException {
+            frames.add(
+                new WriteFrame(getTriggers.get().getAction(value_int(0), value_int(1) != 0), true));
           }
         });
     connection.createFunction(
@@ -86,43 +118,60 @@ final class TriggerStack {
   }
 
   void startStatement(ParsedStatement statement, boolean firesTriggers) {
-    frames.add(new Frame(statement));
+    frames.add(new WriteFrame(statement, false));
     enabled = firesTriggers;
   }
 
   void finishStatement() {
     frames.clear();
-    triggers.clear();
+    invocations.clear();
     enabled = false;
-  }
-
-  /** Ends all but the outermost {@code triggerCount} triggers. */
-  void truncateTo(int triggerCount) {
-    while (triggers.size() > triggerCount) {
-      triggers.remove(triggers.size() - 1);
-      frames.remove(frames.size() - 1);
-    }
     ignored = 0;
   }
 
+  /** Call while no trigger runs. Returns an action that restores the present state. */
+  Runnable markState() {
+    int frameCount = frames.size();
+    Long lastInsertKey = lastInsert.getKey();
+    Runnable restoreFrame = getFrame().markState();
+    return () -> {
+      frames.subList(frameCount, frames.size()).clear();
+      invocations.clear();
+      ignored = 0;
+      lastInsert.setKey(lastInsertKey);
+      restoreFrame.run();
+    };
+  }
+
+  /** See {@link InsertRewriter#START_PROBE_FUNCTION}. */
+  boolean tryStartProbe() {
+    if (enabled) {
+      getFrame().startProbe();
+    }
+    return enabled;
+  }
+
   ParsedStatement getCurrent() {
-    return getFrame().statement();
+    return getFrame().getStatement();
   }
 
-  Frame getFrame() {
-    return frames.get(frames.size() - 1);
+  WriteFrame getFrame() {
+    return frames.isEmpty() ? idleFrame : frames.get(frames.size() - 1);
   }
 
-  /** As in SQLite, a statement's OR clause overrides those in its triggers, up to a DELETE. */
+  /**
+   * As in SQLite, a statement's OR clause overrides those in its triggers, up to a DELETE or an
+   * action.
+   */
   String getConflictPolicy() {
     if (!enabled) {
       // A seed yields to every other row.
       return "ignore";
     }
     String policy = "";
-    for (Frame frame : frames) {
-      ParsedStatement statement = frame.statement();
-      if (policy.isEmpty() || statement.kind() == ParsedStatement.Kind.DELETE) {
+    for (WriteFrame frame : frames) {
+      ParsedStatement statement = frame.getStatement();
+      if (policy.isEmpty() || frame.isAction() || statement.kind() == ParsedStatement.Kind.DELETE) {
         policy = statement.conflictPolicy();
       }
     }
@@ -134,8 +183,8 @@ final class TriggerStack {
    * values.
    */
   void checkChange(CatalogTable table, int operation) {
-    for (AppTrigger trigger : triggers) {
-      Definition.Trigger definition = trigger.getDefinition();
+    for (Invocation invocation : invocations) {
+      Definition.Trigger definition = invocation.trigger().getDefinition();
       boolean outdatesRow =
           definition.event() == ParsedStatement.Kind.UPDATE
               ? operation != ChangeRecorder.DELETED
@@ -152,12 +201,21 @@ final class TriggerStack {
     }
   }
 
+  private boolean startTrigger(AppTrigger trigger, boolean changesColumn) {
+    boolean fires = ignored == 0 && shouldFire(trigger, changesColumn);
+    invocations.add(new Invocation(trigger, frames.size(), lastInsert.getKey()));
+    return fires;
+  }
+
   /** As by default in SQLite, no trigger fires inside itself, or for a row that REPLACE deletes. */
   private boolean shouldFire(AppTrigger trigger, boolean changesColumn) {
     Definition.Trigger definition = trigger.getDefinition();
     ParsedStatement statement = getCurrent();
     boolean isTarget = statement.table().equals(definition.table());
-    if (triggers.contains(trigger)
+    if (invocations.stream().anyMatch(invocation -> invocation.trigger() == trigger)
+        || (definition.before()
+            && definition.event() == ParsedStatement.Kind.INSERT
+            && getFrame().hasFinishedProbe())
         || (isTarget
             && definition.event() == ParsedStatement.Kind.DELETE
             && statement.kind() != ParsedStatement.Kind.DELETE)) {
@@ -165,6 +223,7 @@ final class TriggerStack {
     }
     return definition.columnIds().isEmpty()
         || changesColumn
-        || (isTarget && !Collections.disjoint(definition.columnIds(), statement.assignedColumns()));
+        || (isTarget
+            && !Collections.disjoint(definition.columnIds(), getFrame().getAssignedColumns()));
   }
 }

@@ -5,7 +5,6 @@ import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.schema.GeneratedColumn;
 import app.dunhollow.db.tables.sql.Names;
 import java.sql.SQLException;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.sqlite.Function;
@@ -19,7 +18,11 @@ import org.sqlite.Function;
 final class UnchangedColumns extends Function {
   static final String FUNCTION = Names.INTERNAL_PREFIX + "unchanged";
 
-  private final Set<String> columnIds = new HashSet<>();
+  private final TriggerStack stack;
+
+  UnchangedColumns(TriggerStack stack) {
+    this.stack = stack;
+  }
 
   /** Returns the body of the BEFORE UPDATE trigger that reports the constrained {@code columns}. */
   static String toTriggerSql(CatalogTable table, List<Column> columns) {
@@ -61,12 +64,9 @@ final class UnchangedColumns extends Function {
         Names.quote(column.id()));
   }
 
-  Set<String> getColumnIds() {
-    return columnIds;
-  }
-
   @Override
   protected void xFunc() throws SQLException {
+    Set<String> columnIds = stack.getFrame().getUnchangedColumnIds();
     if (args() == 0) {
       columnIds.clear();
     } else {

@@ -15,6 +15,7 @@ final class UniqueChecks {
   private final List<UniqueKey> keys;
   private final String tableSql;
   private final String rowNumber;
+  private final boolean hasProbe;
 
   UniqueChecks(TableStore store, CatalogTable table) {
     this.table = table;
@@ -22,36 +23,58 @@ final class UniqueChecks {
     keys.removeIf(key -> !store.getConnection().canEvaluateKey(key));
     tableSql = Names.quote(table.getName());
     rowNumber = table.getRowNumberColumn();
-  }
-
-  /** Returns the statements that skip a conflicting row under the policy IGNORE. */
-  String toBeforeSql(boolean isInsert) {
-    StringBuilder sql = new StringBuilder(isInsert && !keys.isEmpty() ? toMatchCheckSql() : "");
-    for (UniqueKey key : keys) {
-      String matches = key.terms().toMatchSql(table.getName(), toRowSource("NEW", key));
-      if (isInsert) {
-        sql.append(toPrimaryKeyCheckSql(key, matches));
-      }
-      sql.append("SELECT RAISE(IGNORE)")
-          .append(matches)
-          .append(
-              isInsert
-                  ? " AND NOT EXISTS (SELECT 1" + toSameKeySql() + ")"
-                  : " AND " + rowNumber + " <> OLD." + rowNumber + toChangedSql(key))
-          .append(toPolicySql(key, isInsert, "ignore"));
-    }
-    return sql.toString();
+    hasProbe = InsertRewriter.hasBeforeInsertTrigger(store.getCatalog(), table);
   }
 
   /**
-   * Returns the statements that delete the conflicting rows under the policy REPLACE, or else fail.
+   * Returns the statements that skip a conflicting row under the policy IGNORE, and that delete the
+   * rows with which a new row conflicts under REPLACE.
+   */
+  String toBeforeSql(boolean isInsert) {
+    StringBuilder upsertSql =
+        new StringBuilder(
+            isInsert && hasProbe
+                ? "SELECT RAISE(IGNORE) WHERE " + ConflictPolicies.PROBE_FUNCTION + "(1);"
+                : "");
+    StringBuilder ignoreSql = new StringBuilder();
+    StringBuilder replaceSql = new StringBuilder();
+    String isNewKey = "NOT EXISTS (SELECT 1" + toSameKeySql() + ")";
+    for (UniqueKey key : keys) {
+      String matches = key.terms().toMatchSql(table.getName(), toRowSource("NEW", key));
+      ignoreSql
+          .append("SELECT RAISE(IGNORE)")
+          .append(matches)
+          .append(
+              isInsert
+                  ? " AND " + isNewKey
+                  : " AND " + rowNumber + " <> OLD." + rowNumber + toChangedSql(key))
+          .append(" AND " + toPolicySql(key, isInsert, "ignore") + ";");
+      if (isInsert) {
+        upsertSql.append(toPrimaryKeyCheckSql(key, matches));
+        replaceSql.append(
+            toDeleteSql(
+                String.format(
+                    "%s AND NOT (%s) AND %s AND (NOT %s() OR %s)",
+                    matches,
+                    toSameKeyCondition(),
+                    toPolicySql(key, true, "replace"),
+                    ConflictPolicies.TARGET_FUNCTION,
+                    isNewKey)));
+      }
+    }
+    return upsertSql.append(ignoreSql).append(replaceSql).toString();
+  }
+
+  /**
+   * Returns the statements that delete the rows with which an update conflicts under the policy
+   * REPLACE, and fail if a conflict remains.
    */
   String toAfterSql(boolean isInsert) {
     StringBuilder sql = new StringBuilder();
+    String storedRow =
+        String.format(
+            "(SELECT * FROM %1$s AS _dundb_row WHERE %2$s = NEW.%2$s)", tableSql, rowNumber);
     for (UniqueKey key : keys) {
-      String storedRow =
-          String.format(
-              "(SELECT * FROM %1$s AS _dundb_row WHERE %2$s = NEW.%2$s)", tableSql, rowNumber);
       String others =
           key.terms().toMatchSql(table.getName(), storedRow)
               + " AND "
@@ -59,75 +82,80 @@ final class UniqueChecks {
               + " <> NEW."
               + rowNumber
               + (isInsert ? "" : toChangedSql(key));
+      if (!isInsert) {
+        sql.append(toDeleteSql(others + " AND " + toPolicySql(key, false, "replace")));
+      }
       sql.append(
-              String.format(
-                  "DELETE FROM %1$s WHERE %2$s IN (SELECT %2$s%3$s)", tableSql, rowNumber, others))
-          .append(toPolicySql(key, isInsert, "replace"))
-          .append(
-              String.format(
-                  "SELECT RAISE(ABORT, %s)%s;", Names.quoteText(key.describeViolation()), others));
+          String.format(
+              "SELECT RAISE(ABORT, %s)%s;", Names.quoteText(key.describeViolation()), others));
+    }
+    if (!isInsert && !keys.isEmpty() && !table.getDefinition().foreignKeys().isEmpty()) {
+      // The deletion can cascade to the updated row.
+      sql.append(
+          "SELECT RAISE(ABORT, 'FOREIGN KEY constraint failed') WHERE NOT EXISTS "
+              + storedRow
+              + ";");
     }
     return sql.toString();
   }
 
-  /**
-   * An upsert on {@code key} runs without its target, and must still fail if only the primary key
-   * conflicts.
-   */
-  private String toPrimaryKeyCheckSql(UniqueKey key, String matches) {
-    List<String> keyIds = table.getDefinition().keyIds();
+  private String toDeleteSql(String matches) {
     return String.format(
-        "SELECT RAISE(ABORT, %s)%s AND %s(%s) AND NOT EXISTS (SELECT 1%s);",
-        Names.quoteText(
-            "UNIQUE constraint failed: "
-                + Names.joinSql(keyIds, ", ", id -> table.getName() + "." + id)),
-        toSameKeySql(),
-        ConflictPolicies.TARGET_FUNCTION,
-        Names.quoteText(key.terms().signature()),
-        matches);
+        "DELETE FROM %1$s WHERE %2$s IN (SELECT %2$s%3$s);", tableSql, rowNumber, matches);
   }
 
   /**
-   * An upsert looks up all of its rows before its first write, which can end a later row's
-   * conflict.
+   * An upsert on {@code key} runs without its target. If only the primary key conflicts, the
+   * statement's policy must still apply.
    */
-  private String toMatchCheckSql() {
-    return String.format(
-        "SELECT RAISE(ABORT, %s)%s AND %s(%s, 0)%s;",
-        Names.quoteText(
-            "UNIQUE constraint failed: the upsert changes a row of "
-                + table.getName()
-                + " with which another of its rows conflicts; use one statement per row"),
-        toSameKeySql(),
-        InsertRewriter.MATCHED_FUNCTION,
-        rowNumber,
-        Names.joinSql(
-            keys,
-            "",
-            key ->
-                String.format(
-                    " AND NOT EXISTS (SELECT 1%1$s AND %2$s = _dundb_row.%2$s AND (%3$s('') OR %3$s(%4$s)))",
-                    key.terms().toMatchSql(table.getName(), toRowSource("NEW", key)),
-                    rowNumber,
-                    ConflictPolicies.TARGET_FUNCTION,
-                    Names.quoteText(key.terms().signature()))));
+  private String toPrimaryKeyCheckSql(UniqueKey key, String matches) {
+    String conflicts =
+        String.format(
+            "%s AND %s(%s) AND NOT EXISTS (SELECT 1%s)",
+            toSameKeySql(),
+            ConflictPolicies.TARGET_FUNCTION,
+            Names.quoteText(key.terms().signature()),
+            matches);
+    String policy = ConflictPolicies.POLICY_FUNCTION + "('', 'abort', 1)";
+    return toDeleteSql(conflicts + " AND " + policy + " = 'replace'")
+        + String.format(
+            "SELECT CASE %s WHEN 'ignore' THEN RAISE(IGNORE) ELSE %s END%s;",
+            policy, toKeyViolationSql(), conflicts);
+  }
+
+  /** SQLite applies a statement's OR clause to an action, where it would delete or skip a child. */
+  String toActionCheckSql() {
+    return table.getDefinition().foreignKeys().isEmpty()
+        ? ""
+        : String.format(
+            "SELECT %1$s%2$s AND %3$s <> OLD.%3$s AND %4$s();",
+            toKeyViolationSql(), toSameKeySql(), rowNumber, ConflictPolicies.IN_ACTION_FUNCTION);
+  }
+
+  private String toKeyViolationSql() {
+    return "RAISE(ABORT, "
+        + Names.quoteText(
+            "UNIQUE constraint failed: "
+                + Names.joinSql(
+                    table.getDefinition().keyIds(), ", ", id -> table.getName() + "." + id))
+        + ")";
   }
 
   private String toSameKeySql() {
-    return " FROM "
-        + tableSql
-        + " AS _dundb_row WHERE "
-        + Names.joinSql(
-            table.getDefinition().keyIds(),
-            " AND ",
-            id -> Names.quote(id) + " = NEW." + Names.quote(id));
+    return " FROM " + tableSql + " AS _dundb_row WHERE " + toSameKeyCondition();
+  }
+
+  private String toSameKeyCondition() {
+    return Names.joinSql(
+        table.getDefinition().keyIds(),
+        " AND ",
+        id -> Names.quote(id) + " = NEW." + Names.quote(id));
   }
 
   private static String toPolicySql(UniqueKey key, boolean isInsert, String expectedPolicy) {
     return String.format(
-        " AND %s(%s, %s, '%s', %s) = '%s';",
+        "%s(%s, '%s', %s) = '%s'",
         ConflictPolicies.POLICY_FUNCTION,
-        Names.quoteText(key.index().table()),
         Names.quoteText(key.terms().signature()),
         key.conflictPolicy(),
         isInsert ? "1" : "0",

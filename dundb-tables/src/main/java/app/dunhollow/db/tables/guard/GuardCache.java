@@ -1,6 +1,7 @@
 package app.dunhollow.db.tables.guard;
 
 import app.dunhollow.db.tables.schema.Catalog;
+import app.dunhollow.db.tables.schema.InsertPlan;
 import app.dunhollow.db.tables.schema.InsertRewriter;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.sql.StatementCache;
@@ -13,8 +14,12 @@ public final class GuardCache {
   private static final int MAX_STATEMENT_COUNT = 400;
   private static final int MAX_CACHED_SQL_LENGTH = 16 * 1024;
 
-  /** The text that SQLite runs for a statement, and the value size up to which that is safe. */
-  public record CheckedStatement(String sql, int maxValueBytes) {}
+  /** What SQLite runs for a statement, and the value size up to which that is safe. */
+  public record CheckedStatement(InsertPlan plan, int maxValueBytes) {
+    public CheckedStatement(String sql, int maxValueBytes) {
+      this(InsertPlan.forStatement(sql), maxValueBytes);
+    }
+  }
 
   private final Map<String, CheckedStatement> statementsBySql = new HashMap<>();
   private @Nullable Catalog checkedCatalog;
@@ -39,7 +44,8 @@ public final class GuardCache {
               sql,
               () ->
                   new CheckedStatement(
-                      InsertRewriter.rewriteStatement(statement, catalog, guard::isSafe),
+                      InsertRewriter.rewriteStatement(
+                          statement, catalog, guard::isSafe, InsertPlan::toBufferRowSql),
                       guard.checkStatement(statement)));
       if (sql.length() <= MAX_CACHED_SQL_LENGTH) {
         statementsBySql.put(sql, checked);

@@ -290,6 +290,15 @@ public final class CatalogTable {
         && key.defaultSql().isEmpty();
   }
 
+  /** Returns whether the key is an INTEGER PRIMARY KEY, whose constant default has no effect. */
+  public boolean assignsOmittedKey() {
+    Column key = keyColumns.get(0);
+    return hasAssignedKey()
+        || (!hasLocalRowid()
+            && Names.normalize(key.type()).equals("integer")
+            && key.constantDefault());
+  }
+
   /**
    * Adds to the changed {@code columnIds} all value columns that CHECK constraints connect them
    * with.

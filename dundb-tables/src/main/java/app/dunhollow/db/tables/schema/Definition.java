@@ -336,7 +336,8 @@ public sealed interface Definition {
 
     @Override
     public String toStorageSql() {
-      return toCreateSql(arguments);
+      // With secure-delete, SQLite 3.51 loses rows of an index with detail=none.
+      return toCreateSql(arguments.replace(", detail='none'", ", detail='column'"));
     }
 
     /** Returns the lower-case names of the tables in which SQLite stores this index. */

@@ -1,14 +1,21 @@
 package app.dunhollow.db.tables.schema;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.sql.IndexTerms;
 import app.dunhollow.db.tables.sql.InsertClauses;
 import app.dunhollow.db.tables.sql.InsertSource;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
+import app.dunhollow.db.tables.sql.Placeholders;
 import app.dunhollow.db.tables.sql.TokenStream;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
 /**
@@ -19,23 +26,40 @@ import java.util.function.Predicate;
  */
 public final class InsertRewriter {
   /**
-   * Takes a row number and whether to mark it. Returns whether a unique key has selected that row
-   * for the running upsert.
+   * Takes the index of an ON CONFLICT clause, and whether it applies. Returns whether it is the
+   * first that applies to the present source row.
    */
-  public static final String MATCHED_FUNCTION = Names.INTERNAL_PREFIX + "matched";
+  public static final String SELECT_CLAUSE_FUNCTION = Names.INTERNAL_PREFIX + "select_clause";
+
+  /**
+   * Starts a probe, and returns whether triggers are enabled. A probe is an INSERT of the present
+   * source row that only fires the BEFORE triggers, which can change the result of a lookup.
+   */
+  public static final String START_PROBE_FUNCTION = Names.INTERNAL_PREFIX + "start_probe";
+
+  /**
+   * Takes the id of a key column and its value in the source row, and returns true. With only the
+   * id, it returns that value, or NULL if the INSERT omits the column.
+   */
+  public static final String WRITTEN_KEY_FUNCTION = Names.INTERNAL_PREFIX + "written_key";
 
   private final ParsedStatement statement;
   private final InsertClauses clauses;
   private final CatalogTable table;
+  private final List<UniqueKey> uniqueKeys;
   private final List<String> columnIds;
 
   /** The expression for each of {@link #columnIds}. */
   private final List<String> values = new ArrayList<>();
 
-  private InsertRewriter(ParsedStatement statement, InsertClauses clauses, CatalogTable table) {
+  private String assignedKeySql = Names.NEXT_KEY_FUNCTION + "()";
+
+  private InsertRewriter(
+      ParsedStatement statement, CatalogTable table, List<UniqueKey> uniqueKeys) {
     this.statement = statement;
-    this.clauses = clauses;
     this.table = table;
+    this.uniqueKeys = uniqueKeys;
+    clauses = requireNonNull(statement.clauses());
     columnIds = listTargetColumns(statement, table);
   }
 
@@ -51,50 +75,66 @@ public final class InsertRewriter {
   }
 
   /**
-   * Returns the text for any {@code statement}. It evaluates only the indexes that pass {@code
+   * Returns the plan for any {@code statement}. It evaluates only the indexes that pass {@code
    * isSafe}.
+   *
+   * @param toRowSql takes the column count of the plan's source, and returns a query for its
+   *     present row
    */
-  public static String rewriteStatement(
-      ParsedStatement statement, Catalog catalog, Predicate<Definition> isSafe) {
-    InsertClauses clauses = statement.clauses();
-    if (clauses == null) {
-      return statement.sql();
+  public static InsertPlan rewriteStatement(
+      ParsedStatement statement,
+      Catalog catalog,
+      Predicate<Definition> isSafe,
+      IntFunction<String> toRowSql) {
+    if (statement.clauses() == null) {
+      return InsertPlan.forStatement(statement.sql());
     }
     CatalogTable table = catalog.getTable(statement.table());
-    InsertClauses.Upsert upsert = clauses.upsert();
-    List<IndexTerms> targets = new ArrayList<>();
-    if (upsert != null) {
-      for (UniqueKey key : UniqueKey.listEnforcedKeys(catalog, table)) {
-        if (upsert.handlesKey(key.terms().signature()) && isSafe.test(key.index())) {
-          targets.add(key.terms());
-        }
-      }
+    List<UniqueKey> keys = new ArrayList<>();
+    if (statement.replacesColumns() || !statement.getUpserts().isEmpty()) {
+      keys.addAll(UniqueKey.listEnforcedKeys(catalog, table));
+      keys.removeIf(key -> !isSafe.test(key.index()));
     }
-    return new InsertRewriter(statement, clauses, table).toSql(targets);
+    InsertRewriter rewriter = new InsertRewriter(statement, table, keys);
+    boolean hasProbe = hasBeforeInsertTrigger(catalog, table);
+    boolean isPerRow =
+        (!keys.isEmpty() && statement.getUpserts().size() > 1)
+            || (!rewriter.listLookups(0).isEmpty() && (statement.source() != null || hasProbe));
+    return isPerRow
+        ? rewriter.createRowPlan(hasProbe, toRowSql)
+        : InsertPlan.forStatement(rewriter.toSql());
   }
 
-  private String toSql(List<IndexTerms> targets) {
+  /** Returns whether the plan of an upsert on a unique key of {@code table} has a probe. */
+  public static boolean hasBeforeInsertTrigger(Catalog catalog, CatalogTable table) {
+    return catalog.getTriggers().stream()
+        .anyMatch(
+            trigger ->
+                trigger.before()
+                    && trigger.event() == ParsedStatement.Kind.INSERT
+                    && catalog.findTable(trigger.table()) == table);
+  }
+
+  private String toSql() {
     String sql = statement.sql();
-    String tail = sql.substring(clauses.sourceEnd());
-    InsertClauses.Upsert upsert = clauses.upsert();
-    List<IndexTerms> lookups = new ArrayList<>();
-    if (upsert != null && !targets.isEmpty()) {
-      tail = " ON CONFLICT " + sql.substring(upsert.actionStart());
-      if (upsert.updatesRow()) {
-        refuseExcludedKey(tail);
-        List<String> keyIds = table.getDefinition().keyIds();
-        if (upsert.targetSignature().isEmpty() && columnIds.containsAll(keyIds)) {
-          lookups.add(getKeyTerms());
-        }
-        lookups.addAll(targets);
-      }
-    }
-    tail = ExcludedIntegers.rewriteReferences(tail, table);
-    if (statement.source() == null && lookups.isEmpty() && !assignsKey()) {
+    List<IndexTerms> lookups = listLookups(0);
+    String tail = toTailSql(0, sql::substring);
+    if (statement.source() == null && lookups.isEmpty() && !table.assignsOmittedKey()) {
       return sql.substring(0, clauses.sourceEnd()) + tail;
     }
-    String source =
-        rewriteSource(sql.substring(clauses.sourceStart(), clauses.sourceEnd()), lookups);
+    String source;
+    if (statement.source() == null && lookups.isEmpty()) {
+      // SQLite would copy the result of a query into a temporary table.
+      readSingleRow(new TokenStream(getSourceText()));
+      supplyKey(lookups);
+      source = "VALUES (" + String.join(", ", values) + ")";
+    } else {
+      int columnCount = columnIds.size();
+      addSourceValues();
+      String condition = lookups.isEmpty() ? "" : "AND " + toSelectionSql(0, "1");
+      supplyKey(lookups);
+      source = getSource().toCountedSql(columnCount, String.join(", ", values)) + condition;
+    }
     return sql.substring(0, clauses.targetEnd())
         + " ("
         + Names.quoteAll(columnIds)
@@ -103,21 +143,220 @@ public final class InsertRewriter {
         + tail;
   }
 
-  private String rewriteSource(String sourceSql, List<IndexTerms> lookups) {
-    InsertSource source = statement.source();
-    if (source == null && lookups.isEmpty()) {
-      // SQLite would copy the result of a query into a temporary table.
-      readSingleRow(new TokenStream(sourceSql));
-      supplyKey(lookups);
-      return "VALUES (" + String.join(", ", values) + ")";
+  /** Returns a plan with one statement per clause, after the probe if there is one. */
+  private InsertPlan createRowPlan(boolean hasProbe, IntFunction<String> toRowSql) {
+    int writtenCount = columnIds.size();
+    addSourceValues();
+    // All statements of a row must see the same volatile defaults and assigned key.
+    for (Column column : table.getDefinition().listOrdinaryColumns()) {
+      if (!column.constantDefault()
+          && !column.defaultSql().isEmpty()
+          && !columnIds.contains(column.id())) {
+        columnIds.add(column.id());
+        values.add(column.toDefaultSql());
+      }
     }
-    int columnCount = columnIds.size();
-    while (values.size() < columnCount) {
+    List<String> results = new ArrayList<>(values);
+    if (table.assignsOmittedKey()) {
+      int keyIndex = columnIds.indexOf(table.getKeyColumns().get(0).id());
+      results.add(
+          keyIndex < 0
+              ? assignedKeySql
+              : "iif(" + values.get(keyIndex) + " ISNULL, " + assignedKeySql + ", NULL)");
+    }
+    Placeholders placeholders = new Placeholders(statement.sql());
+    String rowSql = toRowSql.apply(results.size());
+    List<String> statements = new ArrayList<>();
+    if (hasProbe) {
+      InsertRewriter probe = createRowRewriter();
+      probe.supplyKey(List.of());
+      statements.add(
+          probe.toRowInsertSql(
+              placeholders.getText(clauses.start(), clauses.targetEnd()),
+              rowSql,
+              START_PROBE_FUNCTION + "()"));
+    }
+    for (int index = 0; index < Math.max(1, clauses.upserts().size()); index++) {
+      statements.add(createRowRewriter().toClauseStatement(index, rowSql, placeholders));
+    }
+    return new InsertPlan(
+        new InsertPlan.Source(
+            statement.sql().substring(0, clauses.start()),
+            getSource().toCountedSql(writtenCount, String.join(", ", results)),
+            results.size(),
+            placeholders.countParameters(clauses.sourceEnd()),
+            placeholders.countParameters(statement.sql().length())),
+        statements);
+  }
+
+  /**
+   * Returns a rewriter that reads {@link #columnIds}, and then the assigned key, from the source.
+   */
+  private InsertRewriter createRowRewriter() {
+    InsertRewriter rewriter = new InsertRewriter(statement, table, uniqueKeys);
+    rewriter.columnIds.clear();
+    rewriter.columnIds.addAll(columnIds);
+    rewriter.addSourceValues();
+    rewriter.assignedKeySql = InsertSource.getColumnSql(columnIds.size());
+    return rewriter;
+  }
+
+  private String toRowInsertSql(String head, String rowSql, String condition) {
+    return String.format(
+        "%s (%s) SELECT %s FROM (%s LIMIT -1 OFFSET 0) AS %s WHERE %s",
+        head,
+        Names.quoteAll(columnIds),
+        String.join(", ", values),
+        rowSql,
+        InsertSource.TABLE_NAME,
+        condition);
+  }
+
+  private String toClauseStatement(int clauseIndex, String rowSql, Placeholders placeholders) {
+    String applies = "1";
+    if (clauseIndex < clauses.upserts().size() - 1) {
+      List<IndexTerms> targets = listTargets(clauseIndex);
+      if (targets.isEmpty()) {
+        targets.add(getKeyTerms());
+      }
+      String row = toRowSource(targets);
+      applies =
+          Names.joinSql(
+              targets,
+              " OR ",
+              terms -> "EXISTS (SELECT 1" + terms.toMatchSql(table.getName(), row) + ")");
+    }
+    String condition = toSelectionSql(clauseIndex, applies);
+    String tail = toTailSql(clauseIndex, placeholders::getText);
+    supplyKey(listLookups(clauseIndex));
+    String head =
+        placeholders.getText(mayReadCommonTable() ? 0 : clauses.start(), clauses.targetEnd());
+    return toRowInsertSql(head, rowSql, condition) + tail;
+  }
+
+  /** The WITH clause can hold the whole source, which each row would then have to bind. */
+  private boolean mayReadCommonTable() {
+    Set<String> names = new HashSet<>();
+    for (TokenStream tokens = new TokenStream(statement.sql().substring(0, clauses.start()));
+        tokens.accept("WITH", "RECURSIVE") || tokens.accept("WITH") || tokens.accept(",");
+        tokens.skipUntil(",")) {
+      names.add(Names.normalize(tokens.next().value()));
+    }
+    for (TokenStream tokens = new TokenStream(statement.sql().substring(clauses.sourceEnd()));
+        !tokens.isAtEnd(); ) {
+      if (names.contains(Names.normalize(tokens.next().value()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the WHERE condition that selects a clause, and saves the key of the source row. */
+  private String toSelectionSql(int clauseIndex, String applies) {
+    StringBuilder sql =
+        new StringBuilder(
+            String.format("%s(%s, %s)", SELECT_CLAUSE_FUNCTION, clauseIndex, applies));
+    for (String id : table.getDefinition().keyIds()) {
+      if (columnIds.contains(id)) {
+        sql.append(
+            String.format(
+                " AND %s(%s, %s)",
+                WRITTEN_KEY_FUNCTION, Names.quoteText(id), values.get(columnIds.indexOf(id))));
+      }
+    }
+    return sql.append(' ').toString();
+  }
+
+  /** Returns the unique keys whose conflicts a clause handles. */
+  private List<IndexTerms> listTargets(int clauseIndex) {
+    List<IndexTerms> targets = new ArrayList<>();
+    for (UniqueKey key : uniqueKeys) {
+      if (statement.replacesColumns()
+          || clauses.upserts().get(clauseIndex).handlesKey(key.terms().signature())) {
+        targets.add(key.terms());
+      }
+    }
+    return targets;
+  }
+
+  /** Returns the keys by which a clause finds the row to update. */
+  private List<IndexTerms> listLookups(int clauseIndex) {
+    List<IndexTerms> lookups = listTargets(clauseIndex);
+    if (lookups.isEmpty()) {
+      return lookups;
+    }
+    if (!statement.replacesColumns()) {
+      InsertClauses.Upsert upsert = clauses.upserts().get(clauseIndex);
+      if (!upsert.updatesRow()) {
+        return List.of();
+      }
+      if (!upsert.targetSignature().isEmpty()) {
+        return lookups;
+      }
+    }
+    if (table.getKeyColumns().stream()
+        .allMatch(
+            key ->
+                columnIds.contains(key.id())
+                    || (key.constantDefault() && !table.assignsOmittedKey()))) {
+      lookups.add(0, getKeyTerms());
+    }
+    return lookups;
+  }
+
+  /** Returns what follows the source. On a table with a unique key, that has only one clause. */
+  private String toTailSql(int clauseIndex, BiFunction<Integer, Integer, String> getText) {
+    List<InsertClauses.Upsert> upserts = clauses.upserts();
+    int end = statement.sql().length();
+    String tail = getText.apply(clauses.sourceEnd(), end);
+    if (!uniqueKeys.isEmpty() && !upserts.isEmpty()) {
+      InsertClauses.Upsert upsert = upserts.get(clauseIndex);
+      tail =
+          (listTargets(clauseIndex).isEmpty()
+                  ? " " + getText.apply(upsert.start(), upsert.end())
+                  : " ON CONFLICT " + getText.apply(upsert.actionStart(), upsert.end()))
+              + getText.apply(upserts.get(upserts.size() - 1).end(), end);
+    }
+    if (listLookups(clauseIndex).isEmpty()) {
+      return ExcludedIntegers.rewriteReferences(tail, table);
+    }
+    if (!statement.replacesColumns()) {
+      refuseExcludedKey(tail);
+      return ExcludedIntegers.rewriteReferences(tail, table);
+    }
+    // The key of excluded is that of the matching row, which a written key replaces.
+    TokenStream tokens = new TokenStream(tail);
+    tokens.skipUntil("RETURNING");
+    return " ON CONFLICT DO UPDATE SET "
+        + Names.joinSql(
+            statement.insertedColumns(),
+            ", ",
+            name -> Names.quote(name) + " = " + toReplacementSql(name))
+        + " "
+        + tokens.readRemainingText();
+  }
+
+  private String toReplacementSql(String columnName) {
+    String id = table.resolveColumn(columnName).id();
+    return table.getDefinition().keyIds().contains(id)
+        ? String.format(
+            "coalesce(%s(%s), %s)", WRITTEN_KEY_FUNCTION, Names.quoteText(id), Names.quote(id))
+        : ExcludedIntegers.rewriteReferences("excluded." + Names.quote(id), table);
+  }
+
+  private String getSourceText() {
+    return statement.sql().substring(clauses.sourceStart(), clauses.sourceEnd());
+  }
+
+  private InsertSource getSource() {
+    InsertSource source = statement.source();
+    return source == null ? InsertSource.parse(getSourceText()) : source;
+  }
+
+  private void addSourceValues() {
+    while (values.size() < columnIds.size()) {
       values.add(InsertSource.getColumnSql(values.size()));
     }
-    supplyKey(lookups);
-    return (source == null ? InsertSource.parse(sourceSql) : source)
-        .toCountedSql(columnCount, String.join(", ", values));
   }
 
   private void readSingleRow(TokenStream tokens) {
@@ -142,7 +381,7 @@ public final class InsertRewriter {
     for (Column key : table.getKeyColumns()) {
       if (!columnIds.contains(key.id())) {
         columnIds.add(key.id());
-        values.add(assignsKey() ? "NULL" : key.toDefaultSql());
+        values.add(table.assignsOmittedKey() ? "NULL" : key.toDefaultSql());
       }
       int index = columnIds.indexOf(key.id());
       if (index != columnIds.lastIndexOf(key.id())) {
@@ -152,18 +391,14 @@ public final class InsertRewriter {
       for (IndexTerms terms : lookups) {
         candidates.add(
             "(SELECT "
-                + (terms.equals(getKeyTerms())
-                    ? Names.quote(key.id())
-                    : String.format(
-                        "iif(%s(%s, 1), %s, NULL)",
-                        MATCHED_FUNCTION, table.getRowNumberColumn(), Names.quote(key.id())))
+                + Names.quote(key.id())
                 + terms.toMatchSql(table.getName(), row)
                 + order
                 + ")");
       }
       candidates.add(values.get(index));
-      if (assignsKey()) {
-        candidates.add(Names.NEXT_KEY_FUNCTION + "()");
+      if (table.assignsOmittedKey()) {
+        candidates.add(assignedKeySql);
       }
       if (candidates.size() > 1) {
         values.set(index, "coalesce(" + String.join(", ", candidates) + ")");
@@ -173,15 +408,6 @@ public final class InsertRewriter {
 
   private IndexTerms getKeyTerms() {
     return IndexTerms.parse("(" + Names.quoteAll(table.getDefinition().keyIds()) + ")");
-  }
-
-  /** As in SQLite, the constant default of an INTEGER PRIMARY KEY has no effect. */
-  private boolean assignsKey() {
-    Column key = table.getKeyColumns().get(0);
-    return table.hasAssignedKey()
-        || (!table.hasLocalRowid()
-            && Names.normalize(key.type()).equals("integer")
-            && key.constantDefault());
   }
 
   /**

@@ -82,13 +82,28 @@ public record Relation(
       // The range selects only text, so that an index on an untyped column stays usable.
       String format =
           mayReferenceIntegerByText(index)
-              ? "(%1$s = %2$s COLLATE BINARY OR (unlikely(%1$s >= '') AND typeof(%2$s) = 'integer' AND %1$s = CAST(%2$s AS INTEGER)))"
-              : "%1$s = %2$s COLLATE BINARY";
+              ? "(%1$s = %2$s COLLATE %3$s OR (unlikely(%1$s >= '') AND typeof(%2$s) = 'integer' AND %1$s = CAST(%2$s AS INTEGER)))"
+              : "%1$s = %2$s COLLATE %3$s";
       conditions.add(
           String.format(
-              format, Names.quote(foreignKey.columns().get(index)), toValueSql.apply(index)));
+              format,
+              Names.quote(foreignKey.columns().get(index)),
+              toValueSql.apply(index),
+              parent == null ? "BINARY" : getCollation(parentColumns.get(index))));
     }
     return String.join(" AND ", conditions);
+  }
+
+  /** Returns the condition under which an update of the parent changes the referenced key. */
+  public String toChangedSql() {
+    return "("
+        + Names.joinSql(
+            parentColumns,
+            " OR ",
+            id ->
+                String.format(
+                    "NEW.%1$s IS NOT OLD.%1$s COLLATE %2$s", Names.quote(id), getCollation(id)))
+        + ")";
   }
 
   /** Joins the SQL that {@code toSql} gives for each quoted child column and its parent column. */
@@ -109,6 +124,13 @@ public record Relation(
         && List.of(Affinity.INTEGER, Affinity.NUMERIC)
             .contains(getAffinity(parent, parentColumns.get(index)))
         && (childAffinity == Affinity.TEXT || childAffinity == Affinity.BLOB);
+  }
+
+  private String getCollation(String parentColumnId) {
+    String collation =
+        requireNonNull(requireNonNull(parent).getDefinition().findColumn(parentColumnId))
+            .collation();
+    return collation.isEmpty() ? "BINARY" : collation;
   }
 
   private static Affinity getAffinity(CatalogTable table, String columnId) {

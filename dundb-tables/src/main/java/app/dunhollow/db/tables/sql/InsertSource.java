@@ -66,12 +66,10 @@ public record InsertSource(String subquery) {
 
   /**
    * Returns a query for {@code resultsSql} that calls {@link #COUNT_FUNCTION} for each source row.
+   * It ends in its WHERE clause.
    */
   public String toCountedSql(int columnCount, String resultsSql) {
-    List<String> columns = new ArrayList<>();
-    while (columns.size() < columnCount) {
-      columns.add("c" + columns.size());
-    }
+    List<String> columns = listColumnNames(columnCount);
     // OFFSET stops SQLite from moving the call into the query, ahead of its joins and filters.
     return " WITH "
         + TABLE_NAME
@@ -92,5 +90,13 @@ public record InsertSource(String subquery) {
         + "-"
         + MAX_NUMBER_EXCESS_BYTES * columnCount
         + ") ";
+  }
+
+  public static List<String> listColumnNames(int columnCount) {
+    List<String> columns = new ArrayList<>();
+    while (columns.size() < columnCount) {
+      columns.add("c" + columns.size());
+    }
+    return columns;
   }
 }

@@ -52,13 +52,25 @@ public record ParsedStatement(
     return kind == Kind.QUERY || kind == Kind.QUERY_PLAN;
   }
 
+  /** Returns the ON CONFLICT clauses that the application wrote. */
+  public List<InsertClauses.Upsert> getUpserts() {
+    return clauses == null ? List.of() : clauses.upserts();
+  }
+
+  /** Returns whether this is a REPLACE with a column list, which updates an existing row. */
+  public boolean replacesColumns() {
+    return conflictPolicy.equals("replace") && !insertedColumns.isEmpty() && getUpserts().isEmpty();
+  }
+
   /** Returns this statement with {@code newSql}, which is {@link #sql} with other expressions. */
   public ParsedStatement withSql(String newSql) {
     ParsedStatement parsed = parse(newSql);
-    InsertClauses parsedClauses = parsed.clauses();
-    if (clauses == null
-        || clauses.upsert() != null
-        || requireNonNull(parsedClauses).upsert() == null) {
+
+    if (!replacesColumns()) {
+      return parsed;
+    }
+    InsertClauses parsedClauses = requireNonNull(parsed.clauses());
+    if (parsedClauses.upserts().isEmpty()) {
       return parsed;
     }
     // The upsert stands for a REPLACE, which replicates differently.
@@ -72,6 +84,24 @@ public record ParsedStatement(
             + newSql.substring(head.peek().start(), parsedClauses.sourceEnd())
             + " "
             + tail.readRemainingText());
+  }
+
+  /**
+   * Describes a foreign key action on {@code tableName}: a DELETE if {@code columnIds} is empty.
+   */
+  public static ParsedStatement forAction(String tableName, List<String> columnIds) {
+    return new ParsedStatement(
+        columnIds.isEmpty() ? Kind.DELETE : Kind.UPDATE,
+        "",
+        Names.normalize(tableName),
+        new HashSet<>(columnIds),
+        List.of(),
+        false,
+        false,
+        false,
+        null,
+        columnIds.isEmpty() ? "" : "abort",
+        null);
   }
 
   /** Classifies {@code sql}, and refuses what cannot replicate. */
@@ -169,6 +199,7 @@ public record ParsedStatement(
 
   private static ParsedStatement parseInsert(String sql, TokenStream tokens, boolean returnsRows) {
     String commonTables = tokens.getTextFrom(0);
+    int start = tokens.peek().start();
     String policy = tokens.next().matches("REPLACE") ? "replace" : readConflictPolicy(tokens);
     int targetIndex = tokens.getIndex();
     tokens.expect("INTO");
@@ -185,21 +216,23 @@ public record ParsedStatement(
     int sourceStart = tokens.peek().start();
     boolean hasManyRows = skipSource(tokens);
     String source = tokens.getTextFrom(sourceIndex);
-    InsertClauses.Upsert upsertClause = InsertClauses.Upsert.readFrom(tokens);
-    boolean isUpsert = upsertClause != null;
+    List<InsertClauses.Upsert> upserts = InsertClauses.Upsert.readClauses(tokens);
+    boolean isUpsert = !upserts.isEmpty();
+    Set<String> assignedColumns = new HashSet<>();
+    upserts.forEach(clause -> assignedColumns.addAll(clause.assignedColumns()));
     if (isUpsert || !policy.equals("replace") || columns.isEmpty()) {
       return new ParsedStatement(
           Kind.INSERT,
           sql,
           table,
-          isUpsert ? readAssignedColumns(tokens) : Set.of(),
+          assignedColumns,
           columns,
           returnsRows,
           isUpsert || policy.equals("ignore"),
           isOverride(policy),
           hasManyRows ? InsertSource.parse(source) : null,
           policy,
-          new InsertClauses(targetEnd, sourceStart, sourceStart + source.length(), upsertClause));
+          new InsertClauses(start, targetEnd, sourceStart, sourceStart + source.length(), upserts));
     }
     // As an upsert, REPLACE keeps the columns that this version of the app does not know.
     String prefix = head + target + " ";
@@ -223,7 +256,11 @@ public record ParsedStatement(
         hasManyRows ? InsertSource.parse(source) : null,
         policy,
         new InsertClauses(
-            upsertTargetEnd, prefix.length(), prefix.length() + source.length(), null));
+            commonTables.length(),
+            upsertTargetEnd,
+            prefix.length(),
+            prefix.length() + source.length(),
+            List.of()));
   }
 
   /** Skips the source of an INSERT, and returns whether it can have more than one row. */
@@ -255,17 +292,15 @@ public record ParsedStatement(
     return policy;
   }
 
-  private static Set<String> readAssignedColumns(TokenStream tokens) {
+  static Set<String> readAssignedColumns(TokenStream tokens) {
     Set<String> columns = new HashSet<>();
-    // An INSERT can have several ON CONFLICT clauses.
-    for (tokens.skipUntil("SET"); tokens.accept("SET"); tokens.skipUntil("SET")) {
-      do {
-        columns.addAll(
-            tokens.peek().matches("(")
-                ? tokens.readNameList()
-                : List.of(Names.normalize(tokens.readName())));
-        tokens.skipUntil(",", "FROM", "WHERE", "RETURNING", "ON", "ORDER", "LIMIT");
-      } while (tokens.accept(","));
+    tokens.skipUntil("SET");
+    for (boolean hasNext = tokens.accept("SET"); hasNext; hasNext = tokens.accept(",")) {
+      columns.addAll(
+          tokens.peek().matches("(")
+              ? tokens.readNameList()
+              : List.of(Names.normalize(tokens.readName())));
+      tokens.skipUntil(",", "FROM", "WHERE", "RETURNING", "ON", "ORDER", "LIMIT");
     }
     return columns;
   }

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.error.DunDbException;
-import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.tables.row.Values;
+import app.dunhollow.db.tables.sql.Placeholders;
 import java.sql.SQLException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -180,14 +180,7 @@ public final class RowCursor implements AutoCloseable {
     }
     NativeStatement started = connection.takeStatement(sql);
     statement = started;
-    if (started.getParameterCount() != values.length) {
-      throw new InvalidRequestException(
-          "The statement has "
-              + started.getParameterCount()
-              + " placeholders, but "
-              + values.length
-              + " parameters");
-    }
+    Placeholders.checkCount(started.getParameterCount(), values.length);
     if (execution != null) {
       execution.prepareStart(started);
     }

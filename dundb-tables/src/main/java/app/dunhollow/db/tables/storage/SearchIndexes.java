@@ -24,6 +24,9 @@ public final class SearchIndexes {
   private static final Map<String, List<String>> ROWS_BY_EVENT =
       Map.of("INSERT", List.of("NEW"), "UPDATE", List.of("OLD", "NEW"), "DELETE", List.of("OLD"));
 
+  /** Marks the triggers of an index. One without this mark may lack rows, or have deleted ones. */
+  private static final String REVISION_MARK = "/* revision 2 */";
+
   private SearchIndexes() {}
 
   /** Throws {@link InvalidSqlException} unless {@code index} can exist in {@code catalog}. */
@@ -69,14 +72,30 @@ public final class SearchIndexes {
     for (Definition.SearchIndex index : listUsableIndexes(oldCatalog)) {
       if (!kept.contains(index)
           || !describeTable(oldCatalog, index).equals(describeTable(newCatalog, index))) {
-        ROWS_BY_EVENT
-            .keySet()
-            .forEach(
-                event ->
-                    connection.execute("DROP TRIGGER IF EXISTS " + toTriggerName(index, event)));
-        connection.execute("DROP TABLE IF EXISTS " + Names.quote(index.name()));
+        dropIndex(connection, index);
       }
     }
+  }
+
+  /** Drops the indexes without {@link #REVISION_MARK}, and commits that. */
+  public static void dropOutdatedIndexes(SqlConnection connection, Catalog catalog) {
+    for (Definition.SearchIndex index : listUsableIndexes(catalog)) {
+      if (connection.queryValue(
+              "SELECT 1 FROM sqlite_master WHERE name = ? COLLATE NOCASE AND NOT instr(sql, ?)",
+              getTriggerName(index, "INSERT"),
+              REVISION_MARK)
+          != null) {
+        dropIndex(connection, index);
+        connection.commit();
+      }
+    }
+  }
+
+  private static void dropIndex(SqlConnection connection, Definition.SearchIndex index) {
+    for (String event : ROWS_BY_EVENT.keySet()) {
+      connection.execute("DROP TRIGGER IF EXISTS " + toTriggerName(index, event));
+    }
+    connection.execute("DROP TABLE IF EXISTS " + Names.quote(index.name()));
   }
 
   /**
@@ -153,7 +172,9 @@ public final class SearchIndexes {
         (event, rows) ->
             connection.execute(
                 String.format(
-                    "CREATE TRIGGER %1$s AFTER %2$s ON %3$s BEGIN DELETE FROM %4$s WHERE rowid IN (%5$s); %6$s WHERE %7$s IN (%5$s); END",
+                    "CREATE TRIGGER %1$s AFTER %2$s ON %3$s BEGIN "
+                        + REVISION_MARK
+                        + " DELETE FROM %4$s WHERE rowid IN (%5$s); %6$s WHERE %7$s IN (%5$s); END",
                     toTriggerName(index, event),
                     event,
                     Names.quote(table.getName()),
@@ -206,6 +227,10 @@ public final class SearchIndexes {
   }
 
   private static String toTriggerName(Definition.SearchIndex index, String event) {
-    return Names.quote(Names.INTERNAL_PREFIX + "search " + event + " " + index.name());
+    return Names.quote(getTriggerName(index, event));
+  }
+
+  private static String getTriggerName(Definition.SearchIndex index, String event) {
+    return Names.INTERNAL_PREFIX + "search " + event + " " + index.name();
   }
 }

@@ -19,9 +19,11 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -60,6 +62,9 @@ public final class SqlConnection implements AutoCloseable {
 
   /** The statements that are not in use, least recently used first. */
   private final Map<String, NativeStatement> idleStatements = new LinkedHashMap<>();
+
+  /** Statements that stay in the cache whatever their length. */
+  private Set<String> retainedStatements = Set.of();
 
   private @Nullable UserExecution timedExecution;
   private boolean rolledBack;
@@ -436,6 +441,23 @@ public final class SqlConnection implements AutoCloseable {
     }
   }
 
+  /**
+   * Keeps {@code statements} compiled until the next call, because each is about to run many times.
+   */
+  public void retainStatements(List<String> statements) {
+    Set<String> released = retainedStatements;
+    retainedStatements = new HashSet<>(statements);
+    try {
+      for (String sql : released) {
+        if (sql.length() > MAX_CACHED_SQL_LENGTH && idleStatements.containsKey(sql)) {
+          requireNonNull(idleStatements.remove(sql)).close();
+        }
+      }
+    } catch (SQLException e) {
+      throw SqlErrors.toStorageException(e);
+    }
+  }
+
   NativeStatement takeStatement(String sql) throws SQLException {
     if (rolledBack) {
       throw StorageException.forFailure(
@@ -447,7 +469,7 @@ public final class SqlConnection implements AutoCloseable {
 
   void returnStatement(String sql, NativeStatement statement) throws SQLException {
     statement.reset();
-    if (sql.length() > MAX_CACHED_SQL_LENGTH
+    if ((sql.length() > MAX_CACHED_SQL_LENGTH && !retainedStatements.contains(sql))
         || idleStatements.putIfAbsent(sql, statement) != null) {
       statement.close();
     } else if (idleStatements.size() > MAX_CACHED_STATEMENTS) {

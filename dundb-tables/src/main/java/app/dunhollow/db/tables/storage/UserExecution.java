@@ -63,7 +63,7 @@ public final class UserExecution {
     this.schema = schema;
     this.prepareRestart = prepareRestart;
     maxSafeValueBytes = checked.maxValueBytes();
-    sql = checked.sql();
+    sql = checked.plan().statements().get(0);
   }
 
   /**
