@@ -698,7 +698,7 @@ components:
         connected_peers: {type: integer}
         caught_up: {type: boolean, description: "Connected, and holds all that its peers have announced."}
         last_synced_at: {type: [string, 'null'], format: date-time}
-        unreplicated_commits: {type: integer, description: "Own commits that no other machine has stored."}
+        unreplicated_commits: {type: integer, description: "Own commits that no other machine has stored or, on a former member, that the members cannot get or decrypt."}
         replicated: {type: boolean, description: "A majority of the hosts, or one other writer without hosts, has stored all that this device has to send."}
         last_error: {$ref: '#/components/schemas/SyncError'}
         recovery_key: {type: string, description: "Only in the response that creates a recoverable group."}

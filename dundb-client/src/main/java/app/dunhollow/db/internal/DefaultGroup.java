@@ -334,10 +334,7 @@ final class DefaultGroup implements Group {
   CompletableFuture<GroupStatus> whenSynced() {
     return statusPublisher.whenStatus(
         engine.requestExchange(),
-        status ->
-            endsCaughtUpWait(status)
-                && endsReplicatedWait(status)
-                && status.unreplicatedCommitCount() == 0);
+        status -> endsCaughtUpWait(status) && engine.getReplica().getStatus().delivered());
   }
 
   void close() {

@@ -29,6 +29,12 @@ public record ReplicaError(String code, String message) {
           "AWAITING_KEY",
           "Some rows are missing until a member that holds their content key is online");
 
+  /** The error of a device that holds commits whose key only former members have. */
+  public static final ReplicaError KEY_UNAVAILABLE =
+      new ReplicaError(
+          "KEY_UNAVAILABLE",
+          "Some rows are missing, because only a former member has their content key; they appear if that device joins again");
+
   /** A join has made no progress; the message says what it waits for. */
   public static final String JOIN_STALLED = "JOIN_STALLED";
 

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastSyncedAtMillis the device holds all that a peer held at this wall time
  * @param exchangeNumber the latest exchange that was complete while {@code caughtUp} held
  * @param replicatedPosition every {@link LocalCommit} up to this position is replicated
+ * @param delivered the device has nothing left to send; on a member, equal to {@code replicated}
  */
 public record ReplicaStatus(
     JoinState state,
@@ -21,10 +22,12 @@ public record ReplicaStatus(
     long unreplicatedCommitCount,
     boolean replicated,
     long replicatedPosition,
+    boolean delivered,
     @Nullable ReplicaError lastError) {
   /** The status of a replica that has not been loaded. */
   public static final ReplicaStatus INITIAL =
-      new ReplicaStatus(JoinState.CONNECTING, null, 0, null, 0, false, null, 0, 0, false, 0, null);
+      new ReplicaStatus(
+          JoinState.CONNECTING, null, 0, null, 0, false, null, 0, 0, false, 0, false, null);
 
   /** Returns whether the device has caught up after the request of {@code exchange}. */
   public boolean isCaughtUpSince(long exchange) {
@@ -45,6 +48,7 @@ public record ReplicaStatus(
         unreplicatedCommitCount,
         replicated,
         replicatedPosition,
+        delivered,
         error);
   }
 }

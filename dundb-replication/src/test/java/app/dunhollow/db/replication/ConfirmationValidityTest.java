@@ -62,7 +62,7 @@ class ConfirmationValidityTest {
     author.powerOff();
     author.start();
 
-    assertThat(author.replica.hasUnvouchedCommit()).isTrue();
+    assertThat(author.replica.findForgetRefusal()).isNotNull();
     assertThat(author.getStatus().replicated()).isFalse();
     assertThat(author.getStatus().unreplicatedCommitCount()).isOne();
     group.founder.start();
@@ -88,6 +88,89 @@ class ConfirmationValidityTest {
     assertThat(phone.getStatus().lastError())
         .extracting(ReplicaError::code)
         .isEqualTo("WRITES_REFUSED");
+  }
+
+  @Test
+  void majorityIsRecountedAfterAChangeOfTheHosts() {
+    TestGroup group = new TestGroup(3, 50);
+    group.waitUntilQuiet();
+    group.network.isolateMachine(group.hosts.get(1).transport);
+    group.partition(List.of(group.founder), group.hosts.subList(0, 1));
+    group.founder.writeRow("row");
+    group.waitUntilQuiet();
+    assertThat(group.founder.getStatus().replicated()).isTrue();
+
+    TestMachine added = group.replaceHosts(1, 1).get(0);
+    added.powerOff();
+    group.waitUntilQuiet();
+
+    assertThat(group.founder.getStatus().replicated()).isFalse();
+    assertThat(group.founder.getStatus().replicatedPosition()).isZero();
+    added.start();
+    group.assertWithin(TIMEOUT_MILLIS, () -> group.founder.getStatus().replicated());
+  }
+
+  @Test
+  void closedInvitationThatEveryHostHasStoredNeedsOnlyAMajority() {
+    TestGroup group = new TestGroup(3, 50);
+    group.founder.createInvitation(new InvitationOptions(Role.WRITER, 10_000, 0, false));
+    group.waitUntilQuiet();
+    group.hosts.get(0).powerOff();
+    group.hosts.get(1).restartWith(group.hosts.get(1).disk.copy());
+
+    group.founder.writeRow("row");
+
+    group.assertWithin(TIMEOUT_MILLIS, () -> group.founder.getStatus().replicated());
+  }
+
+  @Test
+  void writeUnderAKeyThatNoMemberHoldsStaysUnreplicated() {
+    TestGroup group = new TestGroup(3, 50);
+    TestMachine author = group.addMember();
+    group.addMember().applyEdit(MembershipEditor::createLeave);
+    group.waitUntilQuiet();
+    group.partition(
+        List.of(author, group.hosts.get(0)),
+        List.of(group.founder, group.hosts.get(1), group.hosts.get(2)));
+    TestMachine survivor =
+        group.startJoin(
+            group.founder.createInvitation(new InvitationOptions(Role.ADMIN, 600_000, 0, false)));
+    group.partition(List.of(survivor), List.of(author, group.hosts.get(0)));
+    group.waitUntilQuiet();
+    group.founder.applyEdit(MembershipEditor::createLeave);
+    group.waitUntilQuiet();
+    survivor.removeDevice(author);
+    author.writeRow("row");
+    group.waitUntilQuiet();
+    author.powerOff();
+    group.healAfterQuietPeriod();
+    author.start();
+    group.waitUntilQuiet();
+    author.restartWith(author.disk.copy());
+
+    assertThat(author.replica.findForgetRefusal()).contains("No member has the key");
+    assertThat(author.getStatus().unreplicatedCommitCount()).isOne();
+    assertThat(author.getStatus().delivered()).isFalse();
+    assertThat(survivor.getStatus().lastError()).isEqualTo(ReplicaError.KEY_UNAVAILABLE);
+
+    author.replica.join(survivor.createInvitation());
+    group.assertWithin(TIMEOUT_MILLIS, () -> survivor.disk.getRows().contains("row"));
+    group.waitUntilQuiet();
+    assertThat(author.replica.findForgetRefusal()).isNull();
+    assertThat(survivor.getStatus().lastError()).isNull();
+  }
+
+  @Test
+  void departureIsDeliveredOnlyOnceAPeerHasStoredIt() {
+    TestGroup group = new TestGroup(1, 50);
+    TestMachine member = group.addMember();
+    group.network.isolateMachine(member.transport);
+
+    member.applyEdit(MembershipEditor::createLeave);
+
+    assertThat(member.getStatus().delivered()).isFalse();
+    group.healAfterQuietPeriod();
+    assertThat(member.getStatus().delivered()).isTrue();
   }
 
   @Test

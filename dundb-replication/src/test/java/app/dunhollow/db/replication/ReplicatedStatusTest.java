@@ -37,11 +37,11 @@ class ReplicatedStatusTest {
 
     assertThat(reader.disk.getRows()).contains("row");
     assertThat(author.getStatus().replicated()).isFalse();
-    assertThat(author.replica.hasUnvouchedCommit()).isTrue();
+    assertThat(author.replica.findForgetRefusal()).contains("Only readers");
 
     author.changeRole(reader, Role.WRITER);
     group.assertWithin(5_000, () -> author.getStatus().replicated());
-    assertThat(author.replica.hasUnvouchedCommit()).isFalse();
+    assertThat(author.replica.findForgetRefusal()).isNull();
   }
 
   @Test

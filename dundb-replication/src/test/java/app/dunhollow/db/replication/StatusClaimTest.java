@@ -9,6 +9,8 @@ import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.membership.Role;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A confirmed write reaches the remaining members, and a caught-up device lacks none. */
@@ -16,7 +18,6 @@ class StatusClaimTest {
   private static final long TIMEOUT_MILLIS = 60_000;
 
   @Test
-  @ExpectedToFail("A demoted holder discards a removed author's write that it had confirmed")
   void writeSurvivesTheDemotionOfItsOnlyHolder() {
     TestGroup group = new TestGroup(0, 50);
     TestMachine author = group.addMember();
@@ -27,6 +28,8 @@ class StatusClaimTest {
     group.founder.removeDevice(author);
     group.founder.changeRole(holder, Role.READER);
     group.healAfterQuietPeriod();
+    assertThat(holder.getStatus().lastError().code()).isEqualTo("WRITES_REFUSED");
+    assertThat(holder.replica.findForgetRefusal()).contains("last copy");
     group.founder.changeRole(holder, Role.WRITER);
     group.waitUntilQuiet();
 
@@ -66,10 +69,10 @@ class StatusClaimTest {
     assertThat(group.founder.disk.getRows()).contains("row");
   }
 
-  @Test
-  @ExpectedToFail("A writer that has left grants its key to no device that joined meanwhile")
-  void writeBeforeAnOfflineDepartureIsReadableByANewAdmin() {
-    TestGroup group = new TestGroup(1, 50);
+  @ParameterizedTest
+  @CsvSource({"0, 50", "1, 50", "3, 1", "3, 50"})
+  void writeBeforeAnOfflineDepartureIsReadableByANewAdmin(int hostCount, long delayMillis) {
+    TestGroup group = new TestGroup(hostCount, delayMillis);
     TestMachine author = group.addMember();
     group.addMember().applyEdit(MembershipEditor::createLeave);
     group.waitUntilQuiet();
@@ -84,10 +87,10 @@ class StatusClaimTest {
     group.waitUntilQuiet();
 
     assertThat(admin.disk.getRows()).contains("row");
+    assertThat(author.replica.findForgetRefusal()).isNull();
   }
 
   @Test
-  @ExpectedToFail("A rotation omits a member that only a partitioned host has admitted")
   void writeIsReadableByAMemberThatAPartitionedHostAdmitted() {
     TestGroup group = new TestGroup(3, 50);
     Invitation invitation =
@@ -100,10 +103,13 @@ class StatusClaimTest {
     group.scheduler.advanceTime(120_000);
     group.founder.writeRow("row");
     group.waitUntilQuiet();
-    if (group.founder.getStatus().replicated()) {
-      group.founder.powerOff();
-    }
-    group.healAfterQuietPeriod();
+    assertThat(group.founder.getStatus().replicated()).isFalse();
+    assertThat(group.founder.getStatus().lastError().message()).contains("every host");
+    group.network.healAllLinks();
+    group.partition(List.of(group.founder), List.of(joiner, group.hosts.get(0)));
+    group.assertWithin(TIMEOUT_MILLIS, () -> group.founder.getStatus().replicated());
+    group.founder.powerOff();
+    group.waitUntilQuiet();
 
     assertThat(joiner.disk.getRows()).contains("row");
   }
@@ -151,7 +157,6 @@ class StatusClaimTest {
   }
 
   @Test
-  @ExpectedToFail("An author may forget the group after its only holder has done so")
   void authorAndOnlyHolderCannotBothForget() {
     TestGroup group = new TestGroup(0, 50);
     TestMachine author = group.addMember();
@@ -159,16 +164,15 @@ class StatusClaimTest {
     group.founder.powerOff();
     writeReplicatedRow(group, author);
     group.waitUntilQuiet();
-    boolean holderRefuses = holder.replica.mayHoldLastCopy();
+    assertThat(author.replica.findForgetRefusal()).isNull();
+    assertThat(holder.replica.findForgetRefusal()).isNull();
     holder.powerOff();
     group.waitUntilQuiet();
 
-    assertThat(
-            List.of(
-                holderRefuses,
-                author.replica.hasUnvouchedCommit(),
-                author.replica.mayHoldLastCopy()))
-        .contains(true);
+    assertThat(author.replica.findForgetRefusal()).contains("last copy");
+    group.founder.start();
+    group.assertWithin(TIMEOUT_MILLIS, () -> author.replica.findForgetRefusal() == null);
+    assertThat(group.founder.disk.getRows()).contains("row");
   }
 
   private static void writeReplicatedRow(TestGroup group, TestMachine author) {

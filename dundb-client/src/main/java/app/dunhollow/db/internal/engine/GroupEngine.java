@@ -361,32 +361,16 @@ public final class GroupEngine {
     return membership;
   }
 
-  /** Closes the group, unless it has commits that no other machine has stored. */
+  /** Closes the group, unless its erasure could lose changes that other members need. */
   public void closeIfReplicated() {
     awaitRevocationsSent();
     lock.runExclusively(
         () -> {
           replica.flush();
 
-          long commitCount = replica.getStatus().unreplicatedCommitCount();
-          if (commitCount > 0) {
-            throw new InvalidRequestException(
-                "Only this device has "
-                    + commitCount
-                    + " of its commits; wait for their replication, or set discardUnreplicated");
-          }
-          if (replica.hasUnvouchedCommit()) {
-            throw new InvalidRequestException(
-                "Only readers have this device's latest commits; wait for their replication, or set discardUnreplicated");
-          }
-          // Their author may have forgotten the group, because this device had stored them.
-          if (hasEntriesForHosts()) {
-            throw new InvalidRequestException(
-                "The hosts lack changes that this device holds; wait for their replication, or set discardUnreplicated");
-          }
-          if (replica.mayHoldLastCopy()) {
-            throw new InvalidRequestException(
-                "This device may hold the last copy of changes or keys that other members lack; sync with another writer, or set discardUnreplicated");
+          String refusal = replica.findForgetRefusal();
+          if (refusal != null) {
+            throw new InvalidRequestException(refusal + ", or set discardUnreplicated");
           }
 
           releaseResources();
@@ -427,13 +411,6 @@ public final class GroupEngine {
       replica.open();
     }
     return hasRecord.get();
-  }
-
-  private boolean hasEntriesForHosts() {
-    ReplicaStatus status = replica.getStatus();
-    return (status.state() == JoinState.WRITABLE || status.state() == JoinState.READ_ONLY)
-        && !status.replicated()
-        && !replica.getMembership().getHosts().isEmpty();
   }
 
   private void scheduleWalErasure() {

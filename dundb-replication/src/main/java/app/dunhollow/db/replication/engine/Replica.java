@@ -21,6 +21,7 @@ import app.dunhollow.db.replication.keys.KeyRing;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.MembershipEditor;
+import app.dunhollow.db.replication.session.ForgetCheck;
 import app.dunhollow.db.replication.state.Gate;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
@@ -223,6 +224,11 @@ public final class Replica {
       switchToLinkedKey();
     }
     recoveryKey.createRecoveryRecords(getMembership(), getId()).forEach(this::appendControl);
+    loop.changeEngine(
+        engine -> {
+          engine.redemption.grantRecoveredKeys(recoveryKey);
+          return engine;
+        });
     flush();
   }
 
@@ -299,18 +305,11 @@ public final class Replica {
     return loop.whenRevocationsSent();
   }
 
-  /**
-   * Returns whether a commit of this device has no copy that would survive the device's removal.
-   */
-  public boolean hasUnvouchedCommit() {
-    return loop.getEngine().progress.hasUnvouchedCommit();
-  }
-
-  /** Returns whether other members may need a key or a commit that only this device can send. */
-  public boolean mayHoldLastCopy() {
+  /** See {@link ForgetCheck#findRefusal}. */
+  public @Nullable String findForgetRefusal() {
     SyncEngine engine = loop.getEngine();
-    return engine.progress.isKeyGrantOwed()
-        || engine.progress.mayHoldLastCopy(engine.sessions.findResponsivePeers());
+    return new ForgetCheck(engine.state, engine.progress, engine.sessions.findResponsivePeers())
+        .findRefusal();
   }
 
   /** Closes the replica if it has no stream and no pending work. */

@@ -5,6 +5,7 @@ import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.channel.ChannelTable;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.join.Joiner;
+import app.dunhollow.db.replication.membership.InvitationClosures;
 import app.dunhollow.db.replication.session.DialTable;
 import app.dunhollow.db.replication.session.OutgoingHandshake;
 import app.dunhollow.db.replication.session.Progress;
@@ -118,11 +119,16 @@ final class StallDetector {
           ? createSyncError("the hosts to store a snapshot for an open invitation")
           : null;
     }
-    return createSyncError(
-        (state.getMembership().getHosts().isEmpty()
-                ? "another writer or admin"
-                : "a majority of the hosts")
-            + " to store this device's changes");
+    return createSyncError(describeRequiredPeers() + " to store this device's changes");
+  }
+
+  private String describeRequiredPeers() {
+    if (state.getMembership().getHosts().isEmpty()) {
+      return "another writer or admin";
+    }
+    return new InvitationClosures(state.getMembership()).hasSingleKeyHolder()
+        ? "every host to report who joined with a closed invitation, or for a majority of the hosts"
+        : "a majority of the hosts";
   }
 
   private @Nullable String describeUnansweredDial() {

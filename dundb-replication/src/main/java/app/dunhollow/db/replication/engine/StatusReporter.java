@@ -91,6 +91,7 @@ final class StatusReporter {
         progress.countUnreplicatedCommits(),
         joiner == null && joinState != JoinState.REJECTED && progress.isReplicated(),
         progress.isKeyGrantOwed() ? 0 : progress.getReplicatedPosition(),
+        progress.isDelivered(),
         readError != null ? readError : findError(joinState, stall));
   }
 
@@ -109,10 +110,26 @@ final class StatusReporter {
       return refusal;
     }
     ReplicaError failure = lastError.get() != null ? lastError.get() : digests.getFault();
+    for (Session session : sessions) {
+      failure = failure != null ? failure : session.getRefusedItems().findError();
+    }
     if (failure == null || stall == null) {
-      return failure == null ? stall : failure;
+      return failure != null ? failure : stall != null ? stall : findUnreadableCommitError();
     }
     return new ReplicaError(failure.code(), failure.message() + ". " + stall.message());
+  }
+
+  /**
+   * A key that no member holds may never arrive, so its absence does not delay {@code caughtUp}.
+   */
+  private @Nullable ReplicaError findUnreadableCommitError() {
+    LogApplier applier = state.getApplier();
+    return applier != null
+            && state.getGate().isSynced()
+            && state.isTrusted(state.getSelf())
+            && applier.isWaitingForKey(keyId -> true)
+        ? ReplicaError.KEY_UNAVAILABLE
+        : null;
   }
 
   /** Returns why this member cannot read all that it receives, or null. */

@@ -4,6 +4,7 @@ import app.dunhollow.db.error.ErrorCode;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.keys.KeyRing;
 import app.dunhollow.db.replication.membership.MemberInvitations;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -63,6 +64,20 @@ public final class MemberRedemption {
         && invitation.isRecordedIn(state.getMembership())
         && (applyIfRecoveryKey(invitation) || findRefusal(invitation) == null)) {
       earlyInvitation = null;
+      if (invitation.isRecoveryKeyOf(state.getMembership())) {
+        grantRecoveredKeys(invitation);
+      }
+    }
+  }
+
+  /** Seals the content keys of {@code recoveryKey}, which is not stored, to this member. */
+  public void grantRecoveredKeys(Invitation recoveryKey) {
+    KeyRing recovered =
+        new KeyRing(state.getMembership(), state.getMachine().identity(), List.of(recoveryKey));
+    if (recovered.getHeadKeys().stream()
+        .anyMatch(key -> state.getKeyRing().findKey(key.getId()) == null)) {
+      state.appendControl(
+          recovered.createOwnGrantRecord(state.getMachine().environment().random()));
     }
   }
 

@@ -14,7 +14,6 @@ import app.dunhollow.db.replication.membership.wire.KeyShares;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -43,7 +42,7 @@ public final class KeyRing {
   private final Membership membership;
   private final MachineId self;
   private final KeyDeriver deriver;
-  private final Map<ByteString, Boolean> obtainableByKeyId = new HashMap<>();
+  private Set<ByteString> obtainableKeyIds = Set.of();
   private long obtainableVersion = NO_VERSION;
   private long selectionVersion = NO_VERSION;
   private @Nullable ByteString encryptionKeyId;
@@ -108,9 +107,9 @@ public final class KeyRing {
   public boolean isObtainable(ByteString keyId) {
     if (obtainableVersion != access.getVersion()) {
       obtainableVersion = access.getVersion();
-      obtainableByKeyId.clear();
+      obtainableKeyIds = access.findKeysHeldByMembers();
     }
-    return obtainableByKeyId.computeIfAbsent(keyId, access::isHeldByMember);
+    return obtainableKeyIds.contains(keyId);
   }
 
   /**
@@ -172,13 +171,13 @@ public final class KeyRing {
 
   /**
    * Returns a control record that seals this device's keys to the entitled recipients that lack
-   * them. Returns null if there are none, or if this device is not a member.
+   * them. Returns null if there are none, or if this device was removed.
    */
   public @Nullable ByteString createGrantRecord(Random random) {
     List<KeyShares> grants = new ArrayList<>();
     findMissingRecipients()
         .forEach((key, recipients) -> grants.add(key.createShares(recipients, List.of(), random)));
-    return grants.isEmpty() ? null : editor.createKeyRecord(grants);
+    return grants.isEmpty() ? null : access.createGrantRecord(self, grants);
   }
 
   /** Returns a control record after which this device derives its keys without an invitation. */
@@ -192,7 +191,7 @@ public final class KeyRing {
     if (fullyGrantedVersion == access.getVersion()) {
       return Map.of();
     }
-    if (membership.getRole(self) == null) {
+    if (membership.getRole(self) == null && !access.hasLeft(self)) {
       return Map.of();
     }
     Map<ContentKey, List<MachineId>> missing = new LinkedHashMap<>();

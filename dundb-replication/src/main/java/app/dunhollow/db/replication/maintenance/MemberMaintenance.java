@@ -48,6 +48,7 @@ public final class MemberMaintenance {
     closer.updateInvitations();
     listings.updateListings();
     if (state.getMembership().getRole(state.getSelf()) == null) {
+      scheduleGrant();
       return;
     }
     if (!started) {
@@ -66,6 +67,10 @@ public final class MemberMaintenance {
     }
     redemption.retryEarlyInvitation();
     appendIfPresent(state.getKeyRing().createRequestRecord());
+    scheduleGrant();
+  }
+
+  private void scheduleGrant() {
 
     if (grantMillis == Long.MAX_VALUE && state.getKeyRing().isGrantNeeded()) {
       int rangeMillis =

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toList;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.membership.wire.ClosureRecord;
+import app.dunhollow.db.replication.membership.wire.ControlRecord;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,24 @@ public final class InvitationClosures {
         .setClosure(closure)
         .build()
         .toByteString();
+  }
+
+  /** Returns whether an invitation is closed, and at most one device is entitled to new keys. */
+  public boolean hasSingleKeyHolder() {
+    return !graph.closedInvitationIds.isEmpty()
+        && !membership.isDeleted()
+        && graph.grantsByDevice.keySet().stream()
+                .filter(
+                    device ->
+                        membership.getRole(device) != null && !membership.isUnconfirmed(device))
+                .limit(2)
+                .count()
+            < 2;
+  }
+
+  public static boolean isClosure(ByteString payload) {
+    ControlRecord content = Membership.parseRecord(payload);
+    return content != null && content.hasClosure();
   }
 
   private long getEndMillis(InvitationGrant invitation) {

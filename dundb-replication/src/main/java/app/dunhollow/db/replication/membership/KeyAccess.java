@@ -1,7 +1,10 @@
 package app.dunhollow.db.replication.membership;
 
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.membership.wire.ControlRecord;
 import app.dunhollow.db.replication.membership.wire.InvalidShareRecord;
+import app.dunhollow.db.replication.membership.wire.KeyRecord;
 import app.dunhollow.db.replication.membership.wire.KeyShares;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -9,6 +12,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A live view of who may hold content keys, and of the records that distribute them. */
 public final class KeyAccess {
@@ -128,25 +132,66 @@ public final class KeyAccess {
         .toByteString();
   }
 
-  /**
-   * Returns whether a present member holds {@code keyId}, or a key that wraps it, by the records.
-   */
-  public boolean isHeldByMember(ByteString keyId) {
+  /** Returns the keys that a present member holds or can unwrap, according to the records. */
+  public Set<ByteString> findKeysHeldByMembers() {
+    Set<ByteString> memberKeys = new HashSet<>();
+    for (Endpoint device : membership.getDevices()) {
+      getPublicKeys(device.id()).forEach(publicKey -> memberKeys.add(publicKey.bytes()));
+    }
+    Set<ByteString> keyIds = new HashSet<>();
     for (AuthorityGraph.KeyNode node : graph.keys) {
-      KeyShares shares = node.shares();
-      boolean containsKey =
-          shares.getKeyId().equals(keyId)
-              || shares.getPredecessorsList().stream()
-                  .anyMatch(key -> key.getKeyId().equals(keyId));
-      if (containsKey && reachesMember(node.source().author, shares)) {
-        return true;
+      if (reachesMember(node.source().author, node.shares(), memberKeys)) {
+        keyIds.add(node.shares().getKeyId());
       }
     }
-    return false;
+    // A key arrives after the keys that it wraps.
+    for (int index = graph.keys.size() - 1; index >= 0; index--) {
+      KeyShares shares = graph.keys.get(index).shares();
+      if (keyIds.contains(shares.getKeyId())) {
+        shares.getPredecessorsList().forEach(key -> keyIds.add(key.getKeyId()));
+      }
+    }
+    return keyIds;
+  }
+
+  /** Returns whether {@code device} has ended its own membership, and nobody has removed it. */
+  public boolean hasLeft(MachineId device) {
+    return findDepartedAuthority(device) != null;
+  }
+
+  /** Returns a record that distributes {@code keys}, by a member or a device that has left. */
+  public ByteString createGrantRecord(MachineId self, List<KeyShares> keys) {
+    Authority departed = findDepartedAuthority(self);
+    return departed == null
+        ? new MembershipEditor(membership, self).createKeyRecord(keys)
+        : membership
+            .createRecordBuilder(departed)
+            .setKeys(KeyRecord.newBuilder().addAllKeys(keys))
+            .build()
+            .toByteString();
+  }
+
+  /** Returns whether the control record {@code payload} distributes keys. */
+  public static boolean isKeyRecord(ByteString payload) {
+    ControlRecord content = Membership.parseRecord(payload);
+    return content != null && content.hasKeys();
+  }
+
+  private @Nullable Authority findDepartedAuthority(MachineId device) {
+    if (!membership.isRemoved(device) || membership.isRemovedByOther(device)) {
+      return null;
+    }
+    return graph.revocations.stream()
+        .filter(revocation -> revocation.source().author.equals(device))
+        .filter(revocation -> revocation.devices().containsAll(graph.getGrants(device)))
+        .map(Revocation::author)
+        .findFirst()
+        .orElse(null);
   }
 
   /** The shares of a former member count for nothing once a writer has reported one of them. */
-  private boolean reachesMember(MachineId distributor, KeyShares shares) {
+  private boolean reachesMember(
+      MachineId distributor, KeyShares shares, Set<ByteString> memberKeys) {
     if (membership.getRole(distributor) != null) {
       return true;
     }
@@ -157,10 +202,7 @@ public final class KeyAccess {
                     && membership.isTrustedForwarder(report.getKey()))) {
       return false;
     }
-    Set<ByteString> recipients = new HashSet<>();
-    shares.getSharesList().forEach(share -> recipients.add(share.getRecipient()));
-    return membership.getDevices().stream()
-        .flatMap(device -> getPublicKeys(device.id()).stream())
-        .anyMatch(publicKey -> recipients.contains(publicKey.bytes()));
+    return shares.getSharesList().stream()
+        .anyMatch(share -> memberKeys.contains(share.getRecipient()));
   }
 }

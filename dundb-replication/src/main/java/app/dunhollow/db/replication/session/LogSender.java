@@ -79,6 +79,8 @@ public final class LogSender {
 
   private boolean restarted;
   private boolean endAnnounced;
+  private long attachmentPosition;
+  private List<ByteString> attachedEntries = List.of();
 
   public LogSender(
       ReplicaState state,
@@ -180,6 +182,12 @@ public final class LogSender {
       byteCount += item.getEntry().size();
     }
     return parts;
+  }
+
+  /** Sends the later {@code entries} in one batch with the entry at {@code entryPosition}. */
+  void attachEntries(long entryPosition, List<ByteString> entries) {
+    attachmentPosition = entryPosition;
+    attachedEntries = List.copyOf(entries);
   }
 
   void markHeldByPeer(EntryId id) {
@@ -432,6 +440,9 @@ public final class LogSender {
           return true;
         }
         batch.addEntries(item.getEntry());
+        if (position + 1 == attachmentPosition) {
+          batch.addAllEntries(attachedEntries);
+        }
       }
       position++;
     }

@@ -4,9 +4,11 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.membership.KeyAccess;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.CursorRecord;
+import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.replication.proto.ProgressRecord;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -15,11 +17,10 @@ import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +39,13 @@ public final class Progress {
   /** On a host: the log position up to which devices wait for a majority of the hosts. */
   private long awaitedPosition;
 
-  /** The own commits after the stored position; negative while they have to be counted. */
-  private long unreplicatedCommitCount = -1;
+  /** The hosts at the latest {@link #reviewConfirmations}, or null without a founding record. */
+  private @Nullable Set<MachineId> hostIds;
+
+  /** The own commits between {@link #countStartPosition} and {@link #countedPosition}. */
+  private long unreplicatedCommitCount;
+
+  private long countStartPosition;
 
   private long countedPosition;
 
@@ -47,6 +53,7 @@ public final class Progress {
     this.self = self;
     this.state = state;
     record = loadRecord(KEY, ProgressRecord.parser(), ProgressRecord.getDefaultInstance());
+    hostIds = state.hasFounding() && !state.isHost() ? listHostIds() : null;
   }
 
   public CursorRecord getCursor(MachineId peer) {
@@ -104,7 +111,6 @@ public final class Progress {
             ? majorityPosition
             : membership.getHosts().isEmpty() && membership.isWriter(peer) ? storedPosition : 0;
     if (storedPosition > record.getStoredPosition()) {
-      unreplicatedCommitCount = -1;
       updateRecord(record.toBuilder().setStoredPosition(storedPosition));
     }
     if (membership.isTrustedForwarder(peer) && storedPosition > record.getVouchedPosition()) {
@@ -165,12 +171,52 @@ public final class Progress {
         record.toBuilder()
             .setStoredPosition(Math.min(record.getStoredPosition(), storedPosition))
             .setVouchedPosition(Math.min(record.getVouchedPosition(), vouchedPosition))
-            .setReplicatedPosition(Math.min(record.getReplicatedPosition(), replicatedPosition));
+            .setReplicatedPosition(Math.min(record.getReplicatedPosition(), replicatedPosition))
+            .setUnreadablePosition(findUnreadableCommit(membership));
+    Set<MachineId> previousHostIds = hostIds;
+    hostIds = listHostIds();
+    if (previousHostIds != null && !previousHostIds.equals(hostIds) && getRequiredPosition() > 0) {
+      lowered.setHostChangePosition(state.getLog().getEnd());
+    }
     if (!lowered.build().equals(record)) {
-      unreplicatedCommitCount = -1;
       updateRecord(lowered);
       saveRecords();
     }
+  }
+
+  /** Records this device's removal by {@code evidence}, which has records that the log lacks. */
+  void recordRemoval(Membership evidence) {
+    updateRecord(record.toBuilder().setUnreadablePosition(findUnreadableCommit(evidence)));
+    saveRecords();
+  }
+
+  /** Returns the first own commit whose key no member of {@code membership} holds, or 0. */
+  private long findUnreadableCommit(Membership membership) {
+    if (membership.getRole(self) != null) {
+      return 0;
+    }
+    Set<ByteString> heldKeyIds = new KeyAccess(membership).findKeysHeldByMembers();
+    if (state.getKeyRing().getHeadKeys().stream()
+        .allMatch(key -> heldKeyIds.contains(key.getId()))) {
+      return 0;
+    }
+    long endPosition = state.getLastOwnPosition(false);
+    for (long position = 1; position <= endPosition; position++) {
+      LogItem item = state.getLog().findIntactItem(position);
+      if (item != null && !item.getEntry().isEmpty()) {
+        Entry entry = Entry.parse(state.getGroupId(), item.getEntry());
+        if (!entry.isControl()
+            && state.getMachine().hasKey(entry.getAuthor())
+            && !heldKeyIds.contains(entry.getKeyId())) {
+          return position;
+        }
+      }
+    }
+    return 0;
+  }
+
+  private Set<MachineId> listHostIds() {
+    return state.getMembership().getHosts().stream().map(Endpoint::id).collect(Collectors.toSet());
   }
 
   /** Returns whether the other members can get and read all that this device has to send. */
@@ -179,7 +225,25 @@ public final class Progress {
         && state.getDetachedItems().countOwnCommits() == 0
         && getUnreplicatedEnd() == 0
         && !areHostsAwaitingSnapshot()
+        && !hasUnreadableCommit()
         && !isKeyGrantOwed();
+  }
+
+  /**
+   * Like {@link #isReplicated}. A former member gets no confirmation from a majority, so one host
+   * or writer suffices for its commits, and one peer for its departure.
+   */
+  public boolean isDelivered() {
+    return isMember() ? isReplicated() : countUnreplicatedCommits() == 0 && !hasUnsentRevocation();
+  }
+
+  boolean isMember() {
+    return state.getGate().isSynced() && state.getMembership().getRole(self) != null;
+  }
+
+  /** Returns whether only this former member has the key of one of its commits. */
+  boolean hasUnreadableCommit() {
+    return record.getUnreadablePosition() > 0;
   }
 
   /** Returns whether a member or an open invitation lacks a key that this device can grant. */
@@ -190,40 +254,8 @@ public final class Progress {
         && state.getKeyRing().isGrantNeeded();
   }
 
-  /**
-   * Returns whether this writer of a group without hosts may hold the last copy of another device's
-   * commit that a third device needs. An author that is not connected does not count as a holder,
-   * because this device's confirmation allowed it to forget the group.
-   */
-  public boolean mayHoldLastCopy(Set<MachineId> connectedPeers) {
-    if (!state.getGate().isSynced()) {
-      return false;
-    }
-    Membership membership = state.getMembership();
-    if (!membership.getHosts().isEmpty() || !membership.isWriter(self) || membership.isDeleted()) {
-      return false;
-    }
-    List<Endpoint> peers = new ArrayList<>(membership.getDevices());
-    peers.removeIf(peer -> peer.id().equals(self) || state.getMachine().hasKey(peer.id()));
-    for (MachineId author : membership.listAdmittedDevices()) {
-      long position = state.getAncestry().getLastPosition(new ChainId(author, false));
-      boolean needed = false;
-      boolean held = membership.isWriter(author) && connectedPeers.contains(author);
-      for (Endpoint peer : peers) {
-        if (!peer.id().equals(author)) {
-          boolean confirmed = getHeldPosition(peer.id()) >= position;
-          needed |= !confirmed;
-          held |= confirmed && membership.isWriter(peer.id());
-        }
-      }
-      if (needed && !held) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private long getHeldPosition(MachineId peer) {
+  /** Returns the prefix of this log that {@code peer} has confirmed. */
+  long getHeldPosition(MachineId peer) {
     CursorRecord cursor = getCursor(peer);
     return Math.max(cursor.getStoredPosition(), cursor.getConfirmedPosition());
   }
@@ -263,12 +295,28 @@ public final class Progress {
   /** A truncation reuses the positions of the detached commits, so those must not be passed. */
   public long getReplicatedPosition() {
     long position = record.getReplicatedPosition();
-    return state.getDetachedItems().hasMovedOwnCommitPast(position) ? 0 : position;
+    return position < record.getHostChangePosition()
+            || state.getDetachedItems().hasMovedOwnCommitPast(position)
+        ? 0
+        : limitToReadable(position);
+  }
+
+  private long limitToReadable(long position) {
+    return hasUnreadableCommit()
+        ? Math.min(position, record.getUnreadablePosition() - 1)
+        : position;
+  }
+
+  /** Returns the prefix of the log that must be replicated. */
+  private long getRequiredPosition() {
+    return Math.max(
+        getLastOwnPosition(),
+        Math.max(record.getForwardedPosition(), record.getHostChangePosition()));
   }
 
   /** On a device: returns the last item that it must send and that is not replicated, or 0. */
   public long getUnreplicatedEnd() {
-    long position = Math.max(getLastOwnPosition(), record.getForwardedPosition());
+    long position = getRequiredPosition();
     return position > record.getReplicatedPosition() ? position : 0;
   }
 
@@ -277,11 +325,14 @@ public final class Progress {
     return Math.max(state.getLastOwnPosition(false), state.getLastOwnPosition(true));
   }
 
+  /** Counts the own commits that no peer stores or, on a former member, can pass on and decrypt. */
   public long countUnreplicatedCommits() {
-
-    if (unreplicatedCommitCount < 0) {
+    long startPosition =
+        isMember() ? record.getStoredPosition() : limitToReadable(getVouchedPosition());
+    if (startPosition != countStartPosition) {
       unreplicatedCommitCount = 0;
-      countedPosition = record.getStoredPosition();
+      countStartPosition = startPosition;
+      countedPosition = startPosition;
     }
     for (ChainId commits : state.listOwnChains(false)) {
       unreplicatedCommitCount += state.getAncestry().countEntriesAfter(commits, countedPosition);
@@ -291,9 +342,12 @@ public final class Progress {
   }
 
   /** Returns whether no host and no other writer has confirmed this device's latest commit. */
-  public boolean hasUnvouchedCommit() {
-    return state.getLastOwnPosition(false)
-        > Math.max(record.getVouchedPosition(), record.getReplicatedPosition());
+  boolean hasUnvouchedCommit() {
+    return state.getLastOwnPosition(false) > getVouchedPosition();
+  }
+
+  private long getVouchedPosition() {
+    return Math.max(record.getVouchedPosition(), record.getReplicatedPosition());
   }
 
   /** Returns whether a revocation or deletion by this device has yet to reach another machine. */

@@ -11,11 +11,13 @@ import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Acts on one peer's report of the commits and snapshots that it has refused. A device never
- * discards its own. A reader cannot deliver those of a former writer, so it keeps them only while a
- * connected host or writer, which can, holds them too. See journal/late-entries.md.
+ * discards its own, or those that it stored as a writer. A reader cannot deliver those of a former
+ * writer, so it keeps the others only while a connected host or writer, which can, holds them too.
+ * See journal/late-entries.md.
  */
 public final class RefusedItems {
   private final ReplicaState state;
@@ -28,6 +30,9 @@ public final class RefusedItems {
   private Map<MachineId, LogItem> firstItems = Map.of();
 
   private long reportedPosition;
+
+  /** Whether the peer refused an item that this device may have confirmed as a writer. */
+  private boolean hasConfirmedItem;
 
   public RefusedItems(
       ReplicaState state,
@@ -57,7 +62,19 @@ public final class RefusedItems {
               "This device became a reader before it sent its last writes; it sends them when it is a writer again"));
     } else if (!state.isHost()) {
       firstItems = state.getRewrite().findItems(report.getHashesList());
+      long writerPosition = ForgetCheck.findLastWriterPosition(state);
+      hasConfirmedItem =
+          firstItems.values().removeIf(item -> item.getPosition().getPosition() <= writerPosition);
     }
+  }
+
+  /** Returns null unless this reader keeps commits of another device that the peer refuses. */
+  public @Nullable ReplicaError findError() {
+    return hasConfirmedItem && !state.getMembership().isWriter(state.getSelf())
+        ? new ReplicaError(
+            "WRITES_REFUSED",
+            "This device became a reader before it forwarded a former writer's writes; it sends them when it is a writer again")
+        : null;
   }
 
   /**

@@ -50,7 +50,9 @@ public final class RemovalNotice {
     return request
         .addAllRemovalEntries(entries.subList(0, removalIndex + 1))
         .addAllHeldCommits(
-            EntryId.toMessages(state.getAncestry().getTips(new ChainId(peer, false))));
+            EntryId.toMessages(state.getAncestry().getTips(new ChainId(peer, false))))
+        .addAllHeldCommits(
+            EntryId.toMessages(state.getAncestry().getTips(new ChainId(peer, true))));
   }
 
   /** Closes the gate and returns true if {@code request} proves that this device was removed. */
@@ -78,6 +80,34 @@ public final class RemovalNotice {
       progress.recordConfirmation(
           peer, state.getAncestry().getLastPosition(commits), 0, /* caughtUp= */ true);
     }
+    progress.recordRemoval(omitUnsentRecords(request, state, evidence));
     return true;
+  }
+
+  /**
+   * Returns the membership by {@code evidence} and the log, without own records that were not sent.
+   */
+  private static Membership omitUnsentRecords(
+      ProofRequest request, ReplicaState state, StagedControls evidence) {
+    ChainId ownRecords = new ChainId(state.getSelf(), true);
+    long heldSequence =
+        EntryId.fromMessages(request.getHeldCommitsList()).stream()
+            .filter(tip -> tip.chain().equals(ownRecords))
+            .mapToLong(EntryId::sequence)
+            .max()
+            .orElse(0);
+    List<Entry> entries = new ArrayList<>();
+    for (LogItem item : state.getLog().readControlItems()) {
+      entries.add(Entry.parse(state.getGroupId(), item.getEntry()));
+    }
+    entries.addAll(evidence.getEntries());
+
+    Membership membership = new Membership(state.getMembership().getFounding());
+    for (Entry entry : entries) {
+      if (!entry.getId().chain().equals(ownRecords) || entry.getId().sequence() <= heldSequence) {
+        membership.addRecord(entry.getId().hash(), entry.getAuthor(), entry.getPayload());
+      }
+    }
+    return membership;
   }
 }

@@ -23,6 +23,7 @@ public final class SendPolicy {
   private final LogSender sender;
   private final RedundancyWindow redundancy;
   private final ForwardingDelay forwardingDelay;
+  private final DepartureDelay departureDelay;
   private long summaryExpiryMillis = Long.MIN_VALUE;
   private boolean sending;
   private long limit = NO_LIMIT;
@@ -43,6 +44,7 @@ public final class SendPolicy {
     this.sender = sender;
     redundancy = new RedundancyWindow(state, loop, sessions, dials, progress);
     forwardingDelay = new ForwardingDelay(state, loop, sessions, dials);
+    departureDelay = new DepartureDelay(state, progress);
   }
 
   /** Returns whether the session is active, and knows well enough what the peer holds. */
@@ -87,7 +89,7 @@ public final class SendPolicy {
         && (limit == NO_LIMIT
             ? !forwardingDelay.isWaiting(session)
             : sender.estimateBacklogBytes() <= MAX_UNLIMITED_BYTES)) {
-      sender.sendItems(Long.MAX_VALUE, awaitedPosition);
+      sender.sendItems(departureDelay.computeSendLimit(session), awaitedPosition);
       targetPosition = logEnd;
     } else if (hasPeerSummary()) {
       long endPosition =
@@ -96,9 +98,14 @@ public final class SendPolicy {
               : Math.max(Math.min(limit, logEnd), redundancy.reservePrefix(session));
       if (endPosition > 0 && !isSentBySibling(session, endPosition)) {
         targetPosition = endPosition;
-        sender.sendItems(endPosition, 0);
+        sendPrefix(session, endPosition);
       }
     }
+  }
+
+  /** Sends the items up to {@code endPosition}, and asks for no confirmation. */
+  void sendPrefix(Session session, long endPosition) {
+    sender.sendItems(Math.min(endPosition, departureDelay.computeSendLimit(session)), 0);
   }
 
   /**

@@ -338,7 +338,7 @@ public final class Session implements ChannelHandler {
       filter.reviewRefusals(isCaughtUp(), receiver.getPeerPosition());
       refusedItems.update(getPeerInstance());
     } else if (provedPosition > 0 && sendPolicy.hasPeerSummary()) {
-      sender.sendItems(provedPosition, 0);
+      sendPolicy.sendPrefix(this, provedPosition);
     }
   }
 

@@ -50,6 +50,7 @@ public final class HostTopology {
   private final BooleanSupplier hasParkedRequest;
   private final BooleanSupplier isVoting;
   private final HostCatchUp catchUp;
+  private final ClosureConfirmations closures;
   private boolean syncRequested;
   private long syncDeadlineMillis;
 
@@ -82,6 +83,7 @@ public final class HostTopology {
     this.catchUp = catchUp;
     this.hasParkedRequest = hasParkedRequest;
     this.isVoting = isVoting;
+    closures = new ClosureConfirmations(state, progress);
     catchUp.updateStage();
     // A group under repair needs only one source.
     if (!catchUp.canAdmit() && !policy.isAwaitingRepair(state.getGroupId())) {
@@ -157,7 +159,9 @@ public final class HostTopology {
       }
     }
     Arrays.sort(positions);
-    return positions.length == 0 ? 0 : positions[(positions.length - 1) / 2];
+    return positions.length == 0
+        ? 0
+        : Math.min(positions[(positions.length - 1) / 2], closures.computeLimit());
   }
 
   public void update() {

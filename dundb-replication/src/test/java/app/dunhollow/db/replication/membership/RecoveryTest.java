@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.JoinState;
@@ -236,6 +237,25 @@ class RecoveryTest {
 
     assertThat(isActive(key, admin)).isTrue();
     assertThat(membership.getMembers()).isEqualTo(expected);
+  }
+
+  @Test
+  void recoveryOnAMemberOpensTheSharesOfTheRecoveryKey() {
+    Invitation recoveryKey = createKey(group.founder, null);
+    Invitation invitation = group.founder.createInvitation();
+    group.waitUntilQuiet();
+    group.network.isolateMachine(group.founder.transport);
+    TestMachine member = joinAndWait(invitation);
+    group.founder.applyEdit(
+        editor -> editor.createInvitationRevocation(Bytes.encodeText(invitation.getId())));
+    group.founder.writeRow("row");
+    group.healAfterQuietPeriod();
+    group.founder.powerOff();
+    assertThat(member.disk.getRows()).doesNotContain("row");
+
+    member.replica.recoverAdmin(recoveryKey);
+
+    assertThat(member.disk.getRows()).contains("row");
   }
 
   private Invitation createKey(TestMachine device, Invitation presentKey) {

@@ -1,0 +1,78 @@
+package app.dunhollow.db.replication.session;
+
+import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.membership.KeyAccess;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.state.ReplicaState;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Delays a departure until this device has granted its keys, because a peer that stores the
+ * departure ends the session. With an unreplicated key, it must first learn which members lack it.
+ */
+final class DepartureDelay {
+  private final ReplicaState state;
+  private final Progress progress;
+  private long membershipVersion = -1;
+
+  /** The position of the departure, or 0. */
+  private long departurePosition;
+
+  /** The position of this device's last key record before the departure, or 0. */
+  private long keyPosition;
+
+  private final List<ByteString> laterRecords = new ArrayList<>(0);
+
+  DepartureDelay(ReplicaState state, Progress progress) {
+    this.state = state;
+    this.progress = progress;
+  }
+
+  /** Returns the last position that {@code session} may send now. */
+  long computeSendLimit(Session session) {
+    findDeparture();
+    if (departurePosition == 0) {
+      return Long.MAX_VALUE;
+    }
+    if (progress.isKeyGrantOwed()
+        || (!session.isCaughtUp() && keyPosition > progress.getReplicatedPosition())) {
+      return departurePosition - 1;
+    }
+    session.getSender().attachEntries(departurePosition, laterRecords);
+    return Long.MAX_VALUE;
+  }
+
+  private void findDeparture() {
+    if (state.isHost() || membershipVersion == state.getMembershipVersion()) {
+      return;
+    }
+    membershipVersion = state.getMembershipVersion();
+    departurePosition = 0;
+    laterRecords.clear();
+    Membership membership = state.getMembership();
+    if (!state.canSync() || !new KeyAccess(membership).hasLeft(state.getSelf())) {
+      return;
+    }
+
+    long lastKeyPosition = 0;
+    for (LogItem item : state.getLog().readControlItems()) {
+      Entry entry = Entry.parse(state.getGroupId(), item.getEntry());
+      if (!entry.getAuthor().equals(state.getSelf())) {
+        continue;
+      }
+      if (membership.endsAccess(entry.getPayload())) {
+        departurePosition = item.getPosition().getPosition();
+        keyPosition = lastKeyPosition;
+        laterRecords.clear();
+      } else {
+        laterRecords.add(item.getEntry());
+      }
+      if (KeyAccess.isKeyRecord(entry.getPayload())) {
+        lastKeyPosition = item.getPosition().getPosition();
+      }
+    }
+  }
+}
