@@ -14,7 +14,8 @@ import java.util.TreeSet;
  * @param tables the tables whose rows or definitions changed
  * @param schemaChanged whether a table, a column, an index or a view was added or dropped
  * @param membersChanged whether members, devices, roles or invitations changed
- * @param conflictsChanged whether {@link Group#getConflicts} has new elements
+ * @param conflictsChanged whether {@link Group#getConflicts} has new elements or has lost some. An
+ *     event can follow the one for the rows that caused them.
  * @param primaryKeys by table, the keys of all rows that were inserted, updated or deleted. A table
  *     is absent if its definition changed, or if its keys would exceed the event's limit of 1,000.
  */

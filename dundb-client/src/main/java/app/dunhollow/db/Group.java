@@ -155,13 +155,20 @@ public interface Group {
    * of the query does not exist yet, the first call follows its creation or arrival.
    *
    * @param errorListener gets the failure of a later run, such as an oversized result or a dropped
-   *     table. The query runs again at the next change, and its next result is always reported.
+   *     table. The query runs again at the next change, or by itself after BUSY, and its next
+   *     result is always reported.
    */
   Subscription watchQuery(
       SqlStatement query, Consumer<QueryResult> listener, Consumer<DunDbException> errorListener);
 
   /** Tells {@code listener} what has changed after each local or remote commit. */
   Subscription watchChanges(Consumer<ChangeEvent> listener);
+
+  /**
+   * Calls {@code listener} on a background thread once this object is closed, as by {@link
+   * #forget}. Its other listeners have then ended, also if the device joins the group again.
+   */
+  Subscription watchClose(Runnable listener);
 
   /** Returns what concurrent changes have overridden or left inconsistent, oldest first. */
   List<Conflict> getConflicts();

@@ -43,6 +43,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The Java types that JDBC and the Java API bind and read, in several default time zones. */
 class BoundValueTest {
@@ -274,6 +275,25 @@ class BoundValueTest {
           .isInstanceOf(InvalidRequestException.class);
     }
     assertThat(queryColumn(group, "SELECT id FROM samples")).isEmpty();
+  }
+
+  @Test
+  void getterRefusesANumberBeyondTheRangeOfItsType() {
+    Row row = group.query("SELECT 1e300 AS large, '1e999' AS digits").rows().get(0);
+    assertThatThrownBy(() -> row.getValue("large", Float.class))
+        .isInstanceOf(InvalidRequestException.class);
+    assertThatThrownBy(() -> row.getValue("digits", Double.class))
+        .isInstanceOf(InvalidRequestException.class);
+  }
+
+  @Test
+  @ExpectedToFail("A Timestamp of exactly 10:30 UTC has the stored form of a Date")
+  void timestampHasTheDayOfTheReadersZoneAtEveryTime() throws SQLException {
+    setZone("Pacific/Kiritimati");
+    assertThat(
+            runStatement(
+                true, LocalDate.class, "SELECT ?", Timestamp.valueOf("2027-01-08 00:30:00")))
+        .containsExactly(LocalDate.of(2027, 1, 8));
   }
 
   /** Returns the first result column of {@code sql} as instances of {@code type}. */

@@ -65,7 +65,9 @@ public final class DefaultDevice implements Device {
         threadPools = new ThreadPools();
         resources.addResource(threadPools);
       }
-      executors = CallbackExecutors.create(threadPools::executeCallback, options.listenerExecutor);
+      executors =
+          new CallbackExecutors(
+              threadPools::executeCallback, threadPools.getScheduler(), options.listenerExecutor);
       Environment environment = Environment.forProduction(threadPools.getScheduler());
       Identity identity =
           DeviceKeys.loadIdentity(directory.getPath(), options.keyStore, environment.random());

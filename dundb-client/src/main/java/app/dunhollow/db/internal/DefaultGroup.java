@@ -64,7 +64,7 @@ final class DefaultGroup implements Group {
       Function<EngineListener, GroupEngine> createEngine) {
     this.registry = registry;
     statusPublisher = new StatusPublisher(this::getStatus, executors);
-    changePublisher = new ChangePublisher(executors);
+    changePublisher = new ChangePublisher(executors, () -> getEngine().getReader());
     engine =
         createEngine.apply(
             new EngineListener(statusPublisher::publishStatus, changePublisher::publishChange));
@@ -118,6 +118,19 @@ final class DefaultGroup implements Group {
         statusPublisher.awaitStatus(
             engine.requestExchange(), DefaultGroup::endsCaughtUpWait, timeout);
     return endsCaughtUpWait(status) ? status : engine.getStatus();
+  }
+
+  @Override
+  public Subscription watchClose(Runnable listener) {
+    CompletableFuture<GroupStatus> closed = statusPublisher.whenStatus(status -> false);
+    var unused =
+        closed.whenComplete(
+            (status, failure) -> {
+              if (failure != null) {
+                listener.run();
+              }
+            });
+    return () -> closed.complete(getStatus());
   }
 
   @Override

@@ -26,6 +26,7 @@ import java.util.TimeZone;
 import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Converts SQLite's four value types to the Java types that a statement accepts as parameters. */
@@ -46,10 +47,8 @@ public final class ValueConverter {
     addConverter(Short.class, value -> toDecimal(value).shortValueExact());
     addConverter(Integer.class, value -> toDecimal(value).intValueExact());
     addConverter(Long.class, value -> toDecimal(value).longValueExact());
-    addConverter(
-        Float.class,
-        value -> (value instanceof Number number ? number : toDecimal(value)).floatValue());
-    addConverter(Double.class, value -> toDecimal(value).doubleValue());
+    addConverter(Float.class, value -> (float) toReal(value, Number::floatValue));
+    addConverter(Double.class, value -> toReal(value, Number::doubleValue));
     addConverter(UUID.class, value -> UUID.fromString(toText(value)));
     addConverter(Instant.class, value -> toDateTime(value).toInstant());
     addConverter(OffsetDateTime.class, value -> toDateTime(value).toOffsetDateTime());
@@ -131,6 +130,15 @@ public final class ValueConverter {
             && decimal.round(REAL_PRECISION).doubleValue() == real
         ? decimal.round(REAL_PRECISION).stripTrailingZeros()
         : decimal;
+  }
+
+  private static double toReal(Object value, ToDoubleFunction<Number> conversion) {
+    double real =
+        conversion.applyAsDouble(value instanceof Number number ? number : toDecimal(value));
+    if (Double.isInfinite(real) && !value.equals(real)) {
+      throw new ArithmeticException("The value exceeds the range of its type");
+    }
+    return real;
   }
 
   private static ZonedDateTime toDateTime(Object value) {

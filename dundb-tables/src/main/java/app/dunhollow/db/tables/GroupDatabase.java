@@ -93,6 +93,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   private volatile @Nullable String committedGroupName;
   private Predicate<MachineId> isOwnAuthor;
   private boolean uncommitted;
+  private boolean hasClearedTables;
   private final AtomicLong rowCommitCount = new AtomicLong();
 
   /**
@@ -382,6 +383,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     snapshotMerger = null;
     installedTableNames = Set.of();
     checkpointer.cancelCheckpoint();
+    hasClearedTables = true;
     eraser.clearTables(deletesProperty);
   }
 
@@ -423,6 +425,10 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
       checkpointer.scheduleIfDue();
     }
     TableChanges tableChanges = merger.takeChanges(committedCatalog);
+    if (hasClearedTables) {
+      hasClearedTables = false;
+      tableChanges = createFullChange(tableChanges.tableNames());
+    }
     committedCatalog = store.getCatalog();
     if (snapshotMerger != null) {
       installedTableNames = snapshotMerger.listCompleteTableNames();
@@ -493,9 +499,14 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     rowCommitCount.incrementAndGet();
     connection.discardTemporarySchema();
     rollback();
-    Set<String> tableNames = new TreeSet<>();
-    committedCatalog.getVisibleTables().forEach(table -> tableNames.add(table.getName()));
-    listener.accept(new TableChanges(tableNames, Map.of(), committedCatalog, true, true));
+    listener.accept(createFullChange(Set.of()));
+  }
+
+  /** Returns a change of any row in the present tables and in {@code otherNames}. */
+  private TableChanges createFullChange(Set<String> otherNames) {
+    Set<String> tableNames = new TreeSet<>(otherNames);
+    store.getCatalog().getVisibleTables().forEach(table -> tableNames.add(table.getName()));
+    return new TableChanges(tableNames, Map.of(), store.getCatalog(), true, true);
   }
 
   TableStore getTableStore() {

@@ -23,6 +23,8 @@ import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.row.Values;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.Catalog;
+import app.dunhollow.db.tables.schema.Relation;
+import app.dunhollow.db.tables.schema.UniqueKey;
 import app.dunhollow.db.tables.storage.MemoryBudget;
 import app.dunhollow.db.tables.storage.RowCursor;
 import app.dunhollow.db.tables.storage.TableStore;
@@ -165,6 +167,24 @@ public final class GroupReader {
     return List.copyOf(conflicts);
   }
 
+  /**
+   * Returns whether a change of {@code tables} can cause or end a duplicate, an orphan or a cycle.
+   */
+  public boolean hasConstraints(Set<String> tables) {
+    Catalog catalog = getCatalog();
+    return Relation.listRelations(catalog).stream()
+            .anyMatch(
+                relation ->
+                    tables.contains(relation.child().getName())
+                        || (relation.parent() != null
+                            && tables.contains(relation.parent().getName())))
+        || catalog.getVisibleTables().stream()
+            .anyMatch(
+                table ->
+                    tables.contains(table.getName())
+                        && !UniqueKey.listKeys(catalog, table).isEmpty());
+  }
+
   public Optional<RowChange> getLastChange(String table, List<Object> primaryKey) {
     Version version = getOpenDatabase().findLastChange(table, primaryKey);
     if (version == null) {
@@ -242,7 +262,7 @@ public final class GroupReader {
   }
 
   /** Synchronized, because the thread that closes the group also closes its cursors. */
-  private final class OpenCursor implements Cursor {
+  public final class OpenCursor implements Cursor {
     private final RowCursor rows;
     private final List<String> columns;
 
@@ -254,6 +274,11 @@ public final class GroupReader {
     @Override
     public List<String> getColumns() {
       return columns;
+    }
+
+    /** See {@link RowCursor#readDeclaredType}. */
+    public synchronized String readDeclaredType(int columnIndex) {
+      return rows.readDeclaredType(columnIndex);
     }
 
     @Override

@@ -9,6 +9,7 @@ import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.tables.GroupDatabase;
 import app.dunhollow.db.tables.query.ReadSnapshot;
 import app.dunhollow.db.tables.schema.Catalog;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -18,7 +19,8 @@ import java.util.function.Function;
  * journal/jdbc-tools.md. Thread-safe: a close waits for the running query.
  */
 public final class ReadTransaction implements AutoCloseable {
-  private record Read(SqlStatement query, QueryResult result) {}
+  /** The app owns the result and can edit its arrays, so only a hash is kept. */
+  private record Read(SqlStatement query, ByteString resultHash) {}
 
   private static final long MAX_RETAINED_BYTES = 4 << 20;
   private static final int OBJECT_OVERHEAD_BYTES = 32;
@@ -59,7 +61,7 @@ public final class ReadTransaction implements AutoCloseable {
     readBytes += estimateBytes(List.of(query.sql())) + estimateBytes(query.parameters());
     result.rows().forEach(row -> readBytes += estimateBytes(row.getValues()));
     if (readBytes <= MAX_RETAINED_BYTES) {
-      reads.add(new Read(query, result));
+      reads.add(new Read(query, ResultCodec.hashResult(result)));
     }
     return result;
   }
@@ -117,7 +119,7 @@ public final class ReadTransaction implements AutoCloseable {
 
   private static boolean hasSameResult(Read read, Function<SqlStatement, QueryResult> runQuery) {
     try {
-      return runQuery.apply(read.query()).rows().equals(read.result().rows());
+      return ResultCodec.hashResult(runQuery.apply(read.query())).equals(read.resultHash());
     } catch (InvalidSqlException e) {
       // The other commit has dropped a definition.
       return false;

@@ -1,42 +1,58 @@
 package app.dunhollow.db.internal.events;
 
 import app.dunhollow.db.ChangeEvent;
+import app.dunhollow.db.Conflict;
 import app.dunhollow.db.QueryResult;
+import app.dunhollow.db.Row;
 import app.dunhollow.db.Subscription;
+import app.dunhollow.db.error.BusyException;
 import app.dunhollow.db.error.DunDbException;
+import app.dunhollow.db.internal.engine.GroupReader;
 import app.dunhollow.db.tables.storage.MemoryBudget;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Passes the committed changes of one group to change listeners and live queries. */
 public final class ChangePublisher {
-  /** A pending call of a live query's listener, whose result counts toward {@code memory}. */
-  private record Delivery(Runnable call, MemoryBudget.Reservation memory) {
-    void callListener() {
-      try (memory) {
-        call.run();
-      }
-    }
+  /** Makes a live query run, and the conflicts be compared. */
+  private static final ChangeEvent ANY_CHANGE = new ChangeEvent(Set.of(), true, false, false);
 
-    void releaseMemory() {
-      memory.close();
-    }
-  }
+  private static final long BUSY_RETRY_DELAY_MILLIS = 1_000;
+
+  /** The pause after a search for conflicts, as a multiple of its duration. */
+  private static final int SEARCH_PAUSE_FACTOR = 10;
 
   private final CallbackExecutors executors;
-  private final Set<MergingQueue<ChangeEvent>> queues = new CopyOnWriteArraySet<>();
+  private final Supplier<GroupReader> reader;
+  private final Set<MergingQueue<ChangeEvent>> listeners = new CopyOnWriteArraySet<>();
+  private final Set<QuerySubscription> queries = new CopyOnWriteArraySet<>();
+  private final MergingQueue<ChangeEvent> conflictSearches;
 
-  private volatile boolean closed;
+  /** The kind, table and key of each conflict that the latest search derived from the rows. */
+  private Set<Row> derivedConflicts = Set.of();
 
-  public ChangePublisher(CallbackExecutors executors) {
+  public ChangePublisher(CallbackExecutors executors, Supplier<GroupReader> reader) {
     this.executors = executors;
+    this.reader = reader;
+    conflictSearches = MergingQueue.createBackgroundQueue(executors, this::searchConflicts);
   }
 
   public Subscription addListener(Consumer<ChangeEvent> listener) {
-    return addQueue(new MergingQueue<>(executors.listeners(), ChangeEvent::mergeWith, listener));
+    MergingQueue<ChangeEvent> queue =
+        new MergingQueue<>(executors::callListener, ChangeEvent::mergeWith, listener);
+    listeners.add(queue);
+    conflictSearches.publishEvent(ANY_CHANGE);
+    return () -> {
+      listeners.remove(queue);
+      queue.close();
+    };
   }
 
   /**
@@ -44,67 +60,115 @@ public final class ChangePublisher {
    */
   public Subscription addLiveQuery(
       LiveQuery query, Consumer<QueryResult> listener, Consumer<DunDbException> errorListener) {
-    MergingQueue<Delivery> results =
-        MergingQueue.keepLatest(
-            executors.listeners(), Delivery::callListener, Delivery::releaseMemory);
-    MergingQueue<ChangeEvent> changes =
-        new MergingQueue<>(
-            executors.background(),
-            ChangeEvent::mergeWith,
-            event ->
-                refreshQuery(query, event, listener, errorListener)
-                    .ifPresent(results::publishEvent));
-    Subscription subscription = addQueue(changes);
-    changes.publishEvent(new ChangeEvent(Set.of(), true, false, false));
-    return () -> {
-      subscription.close();
-      results.close();
-    };
+    QuerySubscription subscription = new QuerySubscription(query, listener, errorListener);
+    queries.add(subscription);
+    subscription.changes.publishEvent(ANY_CHANGE);
+    return subscription;
   }
 
   /** Calls {@code createEvent} only if there is a listener. Never runs the app's code. */
   public void publishChange(Supplier<ChangeEvent> createEvent) {
-    if (!queues.isEmpty()) {
-      ChangeEvent event = createEvent.get();
-      queues.forEach(queue -> queue.publishEvent(event));
+    if (listeners.isEmpty() && queries.isEmpty()) {
+      return;
+    }
+    ChangeEvent event = createEvent.get();
+    queries.forEach(query -> query.changes.publishEvent(event));
+    listeners.forEach(queue -> queue.publishEvent(event));
+    if (!listeners.isEmpty()) {
+      conflictSearches.publishEvent(event);
     }
   }
 
   public void close() {
-    closed = true;
-    queues.forEach(MergingQueue::close);
-    queues.clear();
+    conflictSearches.close();
+    queries.forEach(QuerySubscription::close);
+    listeners.forEach(MergingQueue::close);
+    listeners.clear();
   }
 
-  private Optional<Delivery> refreshQuery(
-      LiveQuery query,
-      ChangeEvent event,
-      Consumer<QueryResult> listener,
-      Consumer<DunDbException> errorListener) {
-    MemoryBudget.Reservation memory = MemoryBudget.RESULTS.createReservation();
-    Optional<Delivery> delivery = Optional.empty();
-    try {
-      delivery =
-          query
-              .refreshResult(event, memory)
-              .map(result -> new Delivery(() -> listener.accept(result), memory));
-      return delivery;
-    } catch (DunDbException e) {
-      return closed
-          ? Optional.empty()
-          : Optional.of(new Delivery(() -> errorListener.accept(e), memory));
-    } finally {
-      if (!delivery.isPresent()) {
-        memory.close();
+  /** A merge reports only the conflicts that it stores, which have positive ids. */
+  private void searchConflicts(ChangeEvent event) {
+    if (!event.schemaChanged() && !reader.get().hasConstraints(event.tables())) {
+      return;
+    }
+    long startNanos = System.nanoTime();
+    Set<Row> found = new HashSet<>();
+    for (Conflict conflict : reader.get().getConflicts()) {
+      if (conflict.id() < 0) {
+        Object[] values =
+            Stream.concat(
+                    Stream.of(conflict.kind(), conflict.table()), conflict.primaryKey().stream())
+                .toArray();
+        found.add(new Row(Collections.nCopies(values.length, ""), values));
       }
     }
+    if (!found.equals(derivedConflicts)) {
+      derivedConflicts = found;
+      listeners.forEach(queue -> queue.publishEvent(new ChangeEvent(Set.of(), false, false, true)));
+    }
+    conflictSearches.pauseDelivery();
+    executors.executeLater(
+        SEARCH_PAUSE_FACTOR * TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+        conflictSearches::resumeDelivery);
   }
 
-  private Subscription addQueue(MergingQueue<ChangeEvent> queue) {
-    queues.add(queue);
-    return () -> {
-      queues.remove(queue);
-      queue.close();
-    };
+  /** A pending call of a live query's listener, whose result counts toward {@code memory}. */
+  private record Delivery(Runnable call, MemoryBudget.Reservation memory) {}
+
+  /** Runs its query only after the previous result has been delivered and has left the memory. */
+  private final class QuerySubscription implements Subscription {
+    private final LiveQuery query;
+    private final Consumer<QueryResult> listener;
+    private final Consumer<DunDbException> errorListener;
+    private final MergingQueue<ChangeEvent> changes =
+        MergingQueue.createBackgroundQueue(executors, this::refreshQuery);
+    private final MergingQueue<Delivery> deliveries =
+        MergingQueue.keepLatest(
+            executors::callListener, this::callListener, delivery -> delivery.memory().close());
+
+    QuerySubscription(
+        LiveQuery query, Consumer<QueryResult> listener, Consumer<DunDbException> errorListener) {
+      this.query = query;
+      this.listener = listener;
+      this.errorListener = errorListener;
+    }
+
+    @Override
+    public void close() {
+      queries.remove(this);
+      changes.close();
+      deliveries.close();
+    }
+
+    private void refreshQuery(ChangeEvent event) {
+      MemoryBudget.Reservation memory = MemoryBudget.RESULTS.createReservation();
+      Optional<Runnable> call = Optional.empty();
+      try {
+        call = query.refreshResult(event, memory).map(result -> () -> listener.accept(result));
+      } catch (DunDbException e) {
+        memory.close();
+        call = Optional.of(() -> errorListener.accept(e));
+        if (e instanceof BusyException) {
+          executors.executeLater(BUSY_RETRY_DELAY_MILLIS, () -> changes.publishEvent(ANY_CHANGE));
+        }
+      } finally {
+        if (!call.isPresent()) {
+          memory.close();
+        }
+      }
+      if (call.isPresent()) {
+        changes.pauseDelivery();
+        deliveries.publishEvent(new Delivery(call.get(), memory));
+      }
+    }
+
+    private void callListener(Delivery delivery) {
+      try {
+        delivery.call().run();
+      } finally {
+        delivery.memory().close();
+        changes.resumeDelivery();
+      }
+    }
   }
 }

@@ -9,8 +9,11 @@ import app.dunhollow.db.error.NotYetSyncedException;
 import app.dunhollow.db.internal.engine.GroupReader;
 import app.dunhollow.db.internal.engine.ResultCodec;
 import app.dunhollow.db.tables.sql.Names;
+import app.dunhollow.db.tables.sql.Parameters;
 import app.dunhollow.db.tables.storage.MemoryBudget;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -29,7 +32,14 @@ public final class LiveQuery {
   /** Throws if {@code query} is invalid for a reason that no later commit can remove. */
   public LiveQuery(GroupReader reader, SqlStatement query) {
     this.reader = reader;
-    this.query = query;
+    List<@Nullable Object> parameters = new ArrayList<>(query.parameters());
+    // The app may edit an array or a date while the query is watched.
+    parameters.replaceAll(
+        value ->
+            value instanceof byte[] bytes
+                ? bytes.clone()
+                : value instanceof java.util.Date ? Parameters.toValue(value) : value);
+    this.query = new SqlStatement(query.sql(), parameters);
     searchText = toSearchText(query.sql());
     readIfDefined(() -> reader.openCursor(query)).ifPresent(Cursor::close);
   }

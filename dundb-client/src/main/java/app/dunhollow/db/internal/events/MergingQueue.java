@@ -1,7 +1,8 @@
 package app.dunhollow.db.internal.events;
 
-import java.util.concurrent.Executor;
+import app.dunhollow.db.ChangeEvent;
 import java.util.function.BinaryOperator;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -12,42 +13,60 @@ import org.slf4j.LoggerFactory;
  * one, so a slow listener needs constant memory and never delays the publisher.
  */
 final class MergingQueue<T> {
+  /** Runs a task on another thread. */
+  interface Dispatcher {
+    void dispatchTask(Runnable task, BooleanSupplier isCancelled);
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(MergingQueue.class);
 
-  private final Executor executor;
+  private final Dispatcher dispatcher;
   private final BinaryOperator<T> merger;
   private final Consumer<T> listener;
   private final Consumer<T> discardEvent;
   private @Nullable T pendingEvent;
   private boolean scheduled;
+  private boolean paused;
   private volatile boolean closed;
 
-  MergingQueue(Executor executor, BinaryOperator<T> merger, Consumer<T> listener) {
-    this(executor, merger, listener, event -> {});
+  MergingQueue(Dispatcher dispatcher, BinaryOperator<T> merger, Consumer<T> listener) {
+    this(dispatcher, merger, listener, event -> {});
   }
 
   private MergingQueue(
-      Executor executor, BinaryOperator<T> merger, Consumer<T> listener, Consumer<T> discardEvent) {
+      Dispatcher dispatcher,
+      BinaryOperator<T> merger,
+      Consumer<T> listener,
+      Consumer<T> discardEvent) {
     this.discardEvent = discardEvent;
-    this.executor = executor;
+    this.dispatcher = dispatcher;
     this.merger = merger;
     this.listener = listener;
   }
 
+  /** Creates a queue of changes for a {@code handler} that runs no code of the app. */
+  static MergingQueue<ChangeEvent> createBackgroundQueue(
+      CallbackExecutors executors, Consumer<ChangeEvent> handler) {
+    return new MergingQueue<>(
+        (task, isCancelled) -> executors.background().execute(task),
+        ChangeEvent::mergeWith,
+        handler);
+  }
+
   /** Creates a queue in which a new event replaces the pending one. */
-  static <T> MergingQueue<T> keepLatest(Executor executor, Consumer<T> listener) {
-    return keepLatest(executor, listener, event -> {});
+  static <T> MergingQueue<T> keepLatest(Dispatcher dispatcher, Consumer<T> listener) {
+    return keepLatest(dispatcher, listener, event -> {});
   }
 
   /** Also passes each event that {@code listener} will not get to {@code discardEvent}. */
   static <T> MergingQueue<T> keepLatest(
-      Executor executor, Consumer<T> listener, Consumer<T> discardEvent) {
+      Dispatcher dispatcher, Consumer<T> listener, Consumer<T> discardEvent) {
     BinaryOperator<T> replaceEvent =
         (older, newer) -> {
           discardEvent.accept(older);
           return newer;
         };
-    return new MergingQueue<>(executor, replaceEvent, listener, discardEvent);
+    return new MergingQueue<>(dispatcher, replaceEvent, listener, discardEvent);
   }
 
   void publishEvent(T event) {
@@ -57,12 +76,20 @@ final class MergingQueue<T> {
         return;
       }
       pendingEvent = pendingEvent == null ? event : merger.apply(pendingEvent, event);
-      if (scheduled) {
-        return;
-      }
-      scheduled = true;
     }
-    executor.execute(this::deliverEvent);
+    scheduleDelivery();
+  }
+
+  /** Holds back further events until {@link #resumeDelivery}. Only the listener may call this. */
+  synchronized void pauseDelivery() {
+    paused = true;
+  }
+
+  void resumeDelivery() {
+    synchronized (this) {
+      paused = false;
+    }
+    scheduleDelivery();
   }
 
   synchronized void close() {
@@ -84,9 +111,10 @@ final class MergingQueue<T> {
         LOG.warn("A listener failed; it stays registered", e);
       }
     } finally {
-      if (renewSchedule()) {
-        executor.execute(this::deliverEvent);
+      synchronized (this) {
+        scheduled = false;
       }
+      scheduleDelivery();
     }
   }
 
@@ -96,8 +124,13 @@ final class MergingQueue<T> {
     return event;
   }
 
-  private synchronized boolean renewSchedule() {
-    scheduled = pendingEvent != null && !closed;
-    return scheduled;
+  private void scheduleDelivery() {
+    synchronized (this) {
+      if (scheduled || paused || pendingEvent == null) {
+        return;
+      }
+      scheduled = true;
+    }
+    dispatcher.dispatchTask(this::deliverEvent, () -> closed);
   }
 }

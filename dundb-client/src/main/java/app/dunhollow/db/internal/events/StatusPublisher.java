@@ -39,7 +39,7 @@ public final class StatusPublisher {
   }
 
   public synchronized Subscription addListener(Consumer<GroupStatus> listener) {
-    MergingQueue<GroupStatus> queue = MergingQueue.keepLatest(executors.listeners(), listener);
+    MergingQueue<GroupStatus> queue = MergingQueue.keepLatest(executors::callListener, listener);
     listeners.add(queue);
     queue.publishEvent(statusSource.get());
     return () -> removeListener(queue);

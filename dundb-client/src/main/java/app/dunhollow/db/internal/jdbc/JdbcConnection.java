@@ -11,9 +11,10 @@ import app.dunhollow.db.internal.engine.GroupEngine;
 import app.dunhollow.db.internal.engine.ReadTransaction;
 import app.dunhollow.db.internal.jdbc.JdbcStatement.KeySource;
 import app.dunhollow.db.replication.JoinState;
-import app.dunhollow.db.tables.capture.SavepointStack;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.sql.Names;
+import app.dunhollow.db.tables.sql.Token;
+import app.dunhollow.db.tables.sql.Tokenizer;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
 import java.sql.PreparedStatement;
@@ -29,6 +30,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,10 @@ final class JdbcConnection extends JdbcObject<Connection> {
   private final Set<JdbcStatement<?>> openStatements = ConcurrentHashMap.newKeySet();
   private volatile @Nullable EngineTransaction transaction;
   private volatile @Nullable ReadTransaction readTransaction;
+
+  /** The savepoints that wait for a write transaction, oldest first. */
+  private final List<Savepoint> pendingSavepoints = new CopyOnWriteArrayList<>();
+
   private QueryResult lastInsertedKeys = EMPTY_RESULT;
   private long lastRowid;
   private boolean hasFailedCommit;
@@ -96,7 +102,8 @@ final class JdbcConnection extends JdbcObject<Connection> {
   }
 
   public void setAutoCommit(boolean autoCommit) throws SQLException {
-    if (autoCommit && (transaction != null || readTransaction != null)) {
+    if (autoCommit
+        && (transaction != null || readTransaction != null || !pendingSavepoints.isEmpty())) {
       commit();
     }
     this.autoCommit = autoCommit;
@@ -109,6 +116,7 @@ final class JdbcConnection extends JdbcObject<Connection> {
           "40000");
     }
     endReadTransaction();
+    pendingSavepoints.clear();
     try (EngineTransaction ending = transaction) {
       transaction = null;
       if (ending != null) {
@@ -124,6 +132,7 @@ final class JdbcConnection extends JdbcObject<Connection> {
 
   public void rollback() {
     endReadTransaction();
+    pendingSavepoints.clear();
     EngineTransaction ending = transaction;
     transaction = null;
     hasFailedCommit = false;
@@ -133,7 +142,12 @@ final class JdbcConnection extends JdbcObject<Connection> {
   }
 
   public void rollback(Savepoint savepoint) throws SQLException {
-    useSavepoints(savepoints -> savepoints.rollBackTo(savepoint));
+    if (defersSavepoints()) {
+      endPendingSavepoints(savepoint);
+      pendingSavepoints.add(savepoint);
+    } else {
+      ensureTransaction().useSavepoints(savepoints -> savepoints.rollBackTo(savepoint));
+    }
   }
 
   public Savepoint setSavepoint() throws SQLException {
@@ -142,12 +156,20 @@ final class JdbcConnection extends JdbcObject<Connection> {
 
   public Savepoint setSavepoint(@Nullable String name) throws SQLException {
     Savepoint savepoint = new JdbcSavepoint(++savepointCount, name);
-    useSavepoints(savepoints -> savepoints.addSavepoint(savepoint));
+    if (defersSavepoints()) {
+      pendingSavepoints.add(savepoint);
+    } else {
+      ensureTransaction().useSavepoints(savepoints -> savepoints.addSavepoint(savepoint));
+    }
     return savepoint;
   }
 
   public void releaseSavepoint(Savepoint savepoint) throws SQLException {
-    useSavepoints(savepoints -> savepoints.releaseSavepoint(savepoint));
+    if (defersSavepoints()) {
+      endPendingSavepoints(savepoint);
+    } else {
+      ensureTransaction().useSavepoints(savepoints -> savepoints.releaseSavepoint(savepoint));
+    }
   }
 
   public boolean isReadOnly() {
@@ -216,7 +238,8 @@ final class JdbcConnection extends JdbcObject<Connection> {
     if (transaction != null) {
       return transaction.execute(query);
     }
-    return autoCommit
+    // A pool does not end the transaction of its test query.
+    return autoCommit || !mayReadTable(query)
         ? engine.getReader().runQuery(query)
         : ensureReadTransaction().runQuery(query);
   }
@@ -250,13 +273,18 @@ final class JdbcConnection extends JdbcObject<Connection> {
     if (readOnly) {
       throw new SQLException("Cannot write through a read-only connection", "25006");
     }
+    statements.forEach(SequenceTables::refuseAllocation);
     List<Execution> executions = new ArrayList<>();
     Consumer<EngineTransaction> body =
         target -> {
           executions.clear();
           migrationTool.prepareTransaction(target);
+          long rowid = lastRowid;
           for (SqlStatement statement : statements) {
-            executions.add(new Execution(target.execute(statement), target.getInsertedKeys()));
+            QueryResult result = target.execute(LastInsertQuery.replaceCalls(statement, rowid));
+            QueryResult insertedKeys = target.getInsertedKeys();
+            executions.add(new Execution(result, insertedKeys));
+            rowid = getLastRowid(insertedKeys, rowid);
           }
         };
     if (autoCommit) {
@@ -269,12 +297,7 @@ final class JdbcConnection extends JdbcObject<Connection> {
     for (Execution execution : executions) {
       if (!execution.insertedKeys().columns().isEmpty()) {
         lastInsertedKeys = execution.insertedKeys();
-        for (Row key : lastInsertedKeys.rows()) {
-          lastRowid =
-              key.getValues().size() == 1 && key.getValues().get(0) instanceof Long rowid
-                  ? rowid
-                  : 0;
-        }
+        lastRowid = getLastRowid(lastInsertedKeys, lastRowid);
       }
     }
     return executions;
@@ -328,18 +351,28 @@ final class JdbcConnection extends JdbcObject<Connection> {
       transaction = writes;
       endReadTransaction();
       handleTransactionStart();
+      writes.useSavepoints(savepoints -> pendingSavepoints.forEach(savepoints::addSavepoint));
+      pendingSavepoints.clear();
     }
     return writes;
   }
 
-  /** A connection that cannot write has nothing to undo, so its savepoints have no effect. */
-  private void useSavepoints(Consumer<SavepointStack> action) throws SQLException {
+  /** A connection that may be unable to write takes the write lock only for a write. */
+  private boolean defersSavepoints() throws SQLException {
     if (autoCommit) {
       throw new SQLException("A savepoint needs a transaction; turn auto-commit off");
     }
-    if (transaction != null || canWrite()) {
-      ensureTransaction().useSavepoints(action);
+    return transaction == null && !canWrite();
+  }
+
+  /** Removes {@code savepoint} and the later ones. */
+  private void endPendingSavepoints(Savepoint savepoint) {
+    int index = pendingSavepoints.indexOf(savepoint);
+    if (index < 0) {
+      throw new InvalidRequestException(
+          "The savepoint has ended, or belongs to another transaction");
     }
+    pendingSavepoints.subList(index, pendingSavepoints.size()).clear();
   }
 
   private boolean canWrite() {
@@ -349,6 +382,26 @@ final class JdbcConnection extends JdbcObject<Connection> {
   private <T extends Statement> T registerStatement(JdbcStatement<T> statement) {
     openStatements.add(statement);
     return statement.getProxy();
+  }
+
+  private static boolean mayReadTable(SqlStatement query) {
+    Tokenizer tokenizer = new Tokenizer(query.sql());
+    Token token = tokenizer.readToken();
+    while (token.type() != Token.Type.END && !token.matchesAny("FROM", "IN")) {
+      token = tokenizer.readToken();
+    }
+    return token.type() != Token.Type.END;
+  }
+
+  /** A key that is no rowid leaves the last one, as a table WITHOUT ROWID does in SQLite. */
+  private static long getLastRowid(QueryResult insertedKeys, long previousRowid) {
+    long rowid = previousRowid;
+    for (Row key : insertedKeys.rows()) {
+      if (key.getValues().size() == 1 && key.getValue(0) instanceof Long number) {
+        rowid = number;
+      }
+    }
+    return rowid;
   }
 
   private static void checkResultSetKind(int type, int concurrency) throws SQLException {

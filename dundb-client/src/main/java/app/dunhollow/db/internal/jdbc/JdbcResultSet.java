@@ -12,13 +12,16 @@ import java.sql.Statement;
 import java.sql.Time;
 import java.sql.Timestamp;
 import java.util.Calendar;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A forward-only, read-only JDBC result set. */
 final class JdbcResultSet extends JdbcObject<ResultSet> {
   private final @Nullable Statement statement;
-  private final Cursor cursor;
+  private final BufferedCursor cursor;
+  private final Map<Integer, Boolean> integerColumns = new HashMap<>();
   private final List<String> columns;
   private final int maxRowCount;
 
@@ -34,7 +37,7 @@ final class JdbcResultSet extends JdbcObject<ResultSet> {
   JdbcResultSet(@Nullable Statement statement, Cursor cursor, int maxRowCount) {
     super(ResultSet.class);
     this.statement = statement;
-    this.cursor = cursor;
+    this.cursor = new BufferedCursor(cursor);
     this.maxRowCount = maxRowCount;
     columns = cursor.getColumns();
     try {
@@ -73,7 +76,11 @@ final class JdbcResultSet extends JdbcObject<ResultSet> {
   }
 
   public ResultSetMetaData getMetaData() {
-    return new JdbcResultSetMetaData(columns, row == null ? firstRow : row).getProxy();
+    return new JdbcResultSetMetaData(
+            columns,
+            row == null ? firstRow : row,
+            index -> integerColumns.computeIfAbsent(index, cursor::hasOnlyIntegers))
+        .getProxy();
   }
 
   public @Nullable Statement getStatement() {

@@ -5,9 +5,13 @@ import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** The columns of a result. In SQLite a value has a type, so types are those of one sample row. */
+/**
+ * The columns of a result. In SQLite a value has a type, so types are those of one sample row. An
+ * integer that a fraction may follow has the type OTHER.
+ */
 final class JdbcResultSetMetaData extends JdbcObject<ResultSetMetaData> {
   private enum ValueType {
     BIGINT(Types.BIGINT, Long.class),
@@ -27,11 +31,14 @@ final class JdbcResultSetMetaData extends JdbcObject<ResultSetMetaData> {
 
   private final List<String> columns;
   private final @Nullable Row sampleRow;
+  private final IntPredicate hasOnlyIntegers;
 
-  JdbcResultSetMetaData(List<String> columns, @Nullable Row sampleRow) {
+  JdbcResultSetMetaData(
+      List<String> columns, @Nullable Row sampleRow, IntPredicate hasOnlyIntegers) {
     super(ResultSetMetaData.class);
     this.columns = columns;
     this.sampleRow = sampleRow;
+    this.hasOnlyIntegers = hasOnlyIntegers;
   }
 
   /** Converts a JDBC column {@code index}, which counts from 1. */
@@ -74,6 +81,39 @@ final class JdbcResultSetMetaData extends JdbcObject<ResultSetMetaData> {
     return false;
   }
 
+  public boolean isCaseSensitive(int index) {
+    return true;
+  }
+
+  public boolean isSearchable(int index) {
+    return true;
+  }
+
+  public boolean isCurrency(int index) {
+    return false;
+  }
+
+  public boolean isSigned(int index) throws SQLException {
+    return sampleRow != null && sampleRow.getValue(toListIndex(index, columns)) instanceof Number;
+  }
+
+  public boolean isReadOnly(int index) {
+    return true;
+  }
+
+  public boolean isWritable(int index) {
+    return false;
+  }
+
+  public boolean isDefinitelyWritable(int index) {
+    return false;
+  }
+
+  /** SQLite limits the length of no column. */
+  public int getColumnDisplaySize(int index) {
+    return Integer.MAX_VALUE;
+  }
+
   public int getPrecision(int index) {
     return 0;
   }
@@ -98,7 +138,9 @@ final class JdbcResultSetMetaData extends JdbcObject<ResultSetMetaData> {
     int listIndex = toListIndex(index, columns);
     for (ValueType type : ValueType.values()) {
       if (sampleRow != null && type.javaType.isInstance(sampleRow.getValue(listIndex))) {
-        return type;
+        return type == ValueType.BIGINT && !hasOnlyIntegers.test(listIndex)
+            ? ValueType.OTHER
+            : type;
       }
     }
     return ValueType.OTHER;

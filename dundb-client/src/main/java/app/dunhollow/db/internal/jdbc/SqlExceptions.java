@@ -1,6 +1,7 @@
 package app.dunhollow.db.internal.jdbc;
 
 import app.dunhollow.db.error.DunDbException;
+import app.dunhollow.db.error.ErrorCode;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.sql.SQLIntegrityConstraintViolationException;
@@ -16,7 +17,9 @@ final class SqlExceptions {
   static SQLException translateException(DunDbException failure) {
     String message = failure.getCode() + ": " + failure.getMessage();
     if (failure.isRetryable()) {
-      return new SQLTransientException(message, failure);
+      // Tools run a transaction again after this state, a serialization failure.
+      return new SQLTransientException(
+          message, failure.getCode() == ErrorCode.BUSY ? "40001" : null, failure);
     }
     return switch (failure.getCode()) {
       case CONSTRAINT_VIOLATION ->

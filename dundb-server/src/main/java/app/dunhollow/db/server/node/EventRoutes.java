@@ -44,19 +44,23 @@ final class EventRoutes {
         group.watchStatus(
             status -> events.offerEvent("status", () -> new NamedStatus(group.getName(), status)));
     request.runWhenFinished(statuses::close);
-    return events.startResponse();
+    return startResponse(request, group, events);
   }
 
   private static Response watchQuery(ApiRequest request) {
+    Group group = request.getGroup();
     EventStream events = new EventStream(request.executor());
     Subscription results =
-        request
-            .getGroup()
-            .watchQuery(
-                request.parseBody("sql", "params").toStatement(),
-                result -> events.sendEvent("result", result),
-                failure -> events.sendEvent("error", Responses.createErrorBody(failure, null)));
+        group.watchQuery(
+            request.parseBody("sql", "params").toStatement(),
+            result -> events.sendEvent("result", result),
+            failure -> events.sendEvent("error", Responses.createErrorBody(failure, null)));
     request.runWhenFinished(results::close);
+    return startResponse(request, group, events);
+  }
+
+  private static Response startResponse(ApiRequest request, Group group, EventStream events) {
+    request.runWhenFinished(group.watchClose(events::close)::close);
     return events.startResponse();
   }
 

@@ -69,6 +69,9 @@ final class EventStream implements BodyStream {
     if (event != null) {
       return CompletableFuture.supplyAsync(() -> encodeChunk(event), executor);
     }
+    if (closed) {
+      return CompletableFuture.completedFuture(new byte[0]);
+    }
     if (unsentEvents.isEmpty()) {
       allEventsSent.complete(null);
       eventOffered =
@@ -81,6 +84,7 @@ final class EventStream implements BodyStream {
   @Override
   public synchronized void close() {
     closed = true;
+    unsentEvents.clear();
     allEventsSent.complete(null);
     eventOffered.complete(null);
   }

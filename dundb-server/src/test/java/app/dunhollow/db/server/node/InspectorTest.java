@@ -30,6 +30,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.openqa.selenium.Alert;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
@@ -221,15 +222,16 @@ class InspectorTest extends ApiFixture {
     joined.whenWritable().join();
     group.runTransaction(
         transaction -> {
-          transaction.execute("INSERT INTO notes VALUES ('a', x'01')");
-          joined.execute("INSERT INTO notes VALUES ('a', x'02')");
+          transaction.execute("INSERT INTO notes VALUES ('a', x'01" + "ab".repeat(60) + "')");
+          joined.execute("INSERT INTO notes VALUES ('a', x'02" + "ab".repeat(60) + "')");
         });
     createWait().until(driver -> group.getConflicts().size() + joined.getConflicts().size() > 0);
     boolean founderWon = group.getConflicts().isEmpty();
     browser.get(server.getLocalUrl() + (founderWon ? SECOND : "") + "/#token=" + TOKEN);
 
     waitForText("#conflicts", "A concurrent write replaced");
-    waitForText("#conflicts", "notes 'a' body = " + (founderWon ? "x'02'" : "x'01'"));
+    waitForText(
+        "#conflicts", "notes 'a' body = " + (founderWon ? "x'02" : "x'01") + "ab".repeat(60) + "'");
     clickAndConfirm("#conflicts button");
     waitForText("#conflicts", "None.");
   }
@@ -248,15 +250,152 @@ class InspectorTest extends ApiFixture {
     waitForText("#groups", "(unreadable)");
     findVisible("#unreadable-reason");
 
-    browser.executeScript(
-        """
-        const send = window.fetch;
-        const resumed = new Promise((resolve) => (window.resume = resolve));
-        window.fetch = (url, options) => resumed.then(() => send(url, options));
-        """);
+    pauseRequests();
     WebElement notice = findVisible("#unresponsive");
     browser.executeScript("resume()");
     createWait().until(ExpectedConditions.invisibilityOf(notice));
+  }
+
+  @Test
+  void clickOnAnotherGroupBlocksThePanelAndAnEarlierWriteReportsItsOutcome() {
+    Group other = founder.createGroup("other", List.of(NOTES_TABLE));
+    browser.get(server.getLocalUrl() + "/#token=" + TOKEN);
+    findVisible("#sql").sendKeys("INSERT INTO notes VALUES ('a', 1)");
+    boolean showsOther = findVisible("#title").getText().equals("other");
+    pauseRequests();
+    findVisible("#execute").click();
+
+    findVisible("#groups button[aria-current=false]").click();
+
+    assertThat(browser.findElement(By.id("execute")).isDisplayed()).isFalse();
+    browser.executeScript("resume()");
+    waitForText("#title", showsOther ? "test" : "other");
+    waitForText("#earlier-write", (showsOther ? "other" : "test") + " was committed");
+    assertThat((showsOther ? other : group).query("SELECT * FROM notes").rows()).hasSize(1);
+  }
+
+  @Test
+  void writeWhoseResponseWasLostIsNotRepeated() {
+    browser.get(server.getLocalUrl() + "/#token=" + TOKEN);
+    browser.executeScript(
+        """
+    const send = window.fetch;
+    window.fetch = async (url, options) => {
+      const response = await send(url, options);
+      if (url.endsWith("/execute")) {
+        window.fetch = send;
+        throw new TypeError("Failed to fetch");
+      }
+      return response;
+    };
+    """);
+    findVisible("#sql").sendKeys("INSERT INTO notes VALUES (uuid(), 1)");
+    findVisible("#execute").click();
+    findVisible("#sql-error");
+
+    for (int expectedRowCount : List.of(1, 2)) {
+      findVisible("#execute").click();
+      waitForText("#sql-summary", "Changed rows: 1");
+      assertThat(group.query("SELECT * FROM notes").rows()).hasSize(expectedRowCount);
+    }
+  }
+
+  @Test
+  void pendingCreationIsNotSubmittedAgain() {
+    browser.get(server.getLocalUrl() + "/#token=" + TOKEN);
+    WebElement inviteButton = findVisible("#invite-form button");
+    pauseRequests();
+    findVisible("#group-name").sendKeys("Once", Keys.ENTER, Keys.ENTER);
+    inviteButton.click();
+    browser.executeScript("arguments[0].click()", inviteButton);
+
+    assertThat(
+            browser.executeScript(
+                "return pausedMethods.filter((method) => method === 'POST').length"))
+        .isEqualTo(2L);
+  }
+
+  @Test
+  void revokedInvitationDisappears() {
+    browser.get(server.getLocalUrl() + "/#token=" + TOKEN);
+    findVisible("#invite-form button").click();
+    WebElement invitation = findVisible("#invitation");
+
+    group.revokeInvitation(group.getInvitations().get(0).id());
+
+    createWait().until(ExpectedConditions.invisibilityOf(invitation));
+  }
+
+  @Test
+  void stoppedNodeGetsTheNoticeAndNoState() {
+    browser.get(server.getLocalUrl() + "/#token=" + TOKEN);
+    waitForText("#state", "WRITABLE");
+
+    browser.executeScript("window.fetch = () => Promise.reject(new TypeError('Failed to fetch'))");
+
+    findVisible("#unresponsive");
+    waitForText("#state", "UNKNOWN");
+    assertThat(browser.findElement(By.id("status")).getText()).isEmpty();
+  }
+
+  @Test
+  void tokenThatIsAddedToAnOpenPageSignsIn() {
+    browser.get(server.getLocalUrl() + "/");
+    findVisible("#token");
+
+    browser.executeScript("location.hash = arguments[0]", "token=" + TOKEN);
+
+    waitForText("#state", "WRITABLE");
+    assertThat(browser.getCurrentUrl()).doesNotContain(TOKEN);
+  }
+
+  @Test
+  void queryShowsTheColumnsAndErrorsOfTheApi() {
+    browser.get(server.getLocalUrl() + "/#token=" + TOKEN);
+    for (int rowCount : List.of(1, 50_000)) {
+      submitQuery(
+          "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT "
+              + rowCount
+              + ") SELECT i, i FROM n");
+      waitForText("#sql-summary", "of " + rowCount);
+      assertThat(findVisible("#result thead").getText()).isEqualTo("i i");
+    }
+    submitQuery("SELECT 'abc");
+    waitForText("#sql-error", "character 8");
+    submitQuery("SELECT id FROM notes WHERE id<3) WHERE (1");
+    findVisible("#sql-error");
+  }
+
+  @Test
+  void removedDeviceShowsNoOutdatedMembership() {
+    Group joined = second.joinGroup(group.createInvitation().text());
+    joined.whenWritable().join();
+    browser.get(server.getLocalUrl() + "/#token=" + TOKEN);
+    findVisible("#members button").click();
+    Alert confirmation = createWait().until(ExpectedConditions.alertIsPresent());
+    String question = confirmation.getText();
+    confirmation.accept();
+    createWait().until(driver -> joined.getStatus().state() == GroupState.REMOVED);
+
+    browser.get(server.getLocalUrl() + SECOND + "/#token=" + TOKEN);
+
+    waitForText("#members", "not a member");
+    waitForText("#invitations", "not a member");
+    assertThat(question).contains("revokes all open invitations");
+  }
+
+  /** Holds back every request until the script {@code resume()} runs. */
+  private void pauseRequests() {
+    browser.executeScript(
+        """
+    const send = window.fetch;
+    const resumed = new Promise((resolve) => (window.resume = resolve));
+    window.pausedMethods = [];
+    window.fetch = (url, options) => {
+      pausedMethods.push(options.method);
+      return resumed.then(() => send(url, options));
+    };
+    """);
   }
 
   private void clickAndConfirm(String selector) {

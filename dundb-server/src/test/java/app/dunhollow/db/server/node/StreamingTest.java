@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import app.dunhollow.db.Cursor;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -123,6 +124,32 @@ class StreamingTest extends ApiFixture {
 
     assertThat(events.readChunk().join()).asString(UTF_8).isEqualTo("event: status\ndata: 3\n\n");
     assertThat(events.readChunk().join()).asString(UTF_8).isEqualTo("event: members\ndata: 2\n\n");
+  }
+
+  @Test
+  void eventStreamsEndWhenTheirGroupIsForgotten() throws Exception {
+    Socket events = sendRaw(formatHead("GET " + groupPath + "/events", "Connection: close"));
+    List<Socket> sockets = List.of(events, sendSql("live-query", "SELECT body FROM notes"));
+    for (Socket socket : sockets) {
+      assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 200");
+      socket.setSoTimeout(10_000);
+    }
+
+    group.forget(true);
+
+    for (Socket socket : sockets) {
+      assertThat(readToEnd(socket)).endsWith("0\r\n\r\n");
+    }
+  }
+
+  @Test
+  void cursorDoesNotReportItsEndAfterAFailure() {
+    try (Cursor cursor =
+        group.openCursor(NUMBERS + "SELECT iif(i = 2, json('{' || i), i) FROM n")) {
+      assertThat(cursor.readRow()).isNotNull();
+      assertThatThrownBy(cursor::readRow).hasMessageContaining("malformed JSON");
+      assertThatThrownBy(cursor::readRow).hasMessageContaining("run the query again");
+    }
   }
 
   private Socket sendSql(String resource, String sql) throws IOException {

@@ -64,8 +64,12 @@ final class SqlFunctions {
 
   /** Checks the lower-case {@code name} of a row source that the application has not defined. */
   static void checkSource(String name, boolean hasArguments) {
-    if (hasArguments ? !TABLE_FUNCTIONS.contains(name) : EXTENSION_TABLES.contains(name)) {
+    if (EXTENSION_TABLES.contains(name)) {
       throw createRefusal(name);
+    }
+    if (hasArguments && !TABLE_FUNCTIONS.contains(name)) {
+      // It can be a search index that has not arrived.
+      throw new InvalidSqlException("no such table: " + name);
     }
   }
 

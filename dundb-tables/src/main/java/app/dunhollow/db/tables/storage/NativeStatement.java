@@ -77,6 +77,11 @@ final class NativeStatement {
         (database, pointer) -> readColumn(database, pointer, index, memory));
   }
 
+  @Nullable String readDeclaredType(int index) throws SQLException {
+    return statement.pointer.safeRun(
+        (database, pointer) -> database.column_decltype(pointer, index));
+  }
+
   long readInteger(int index) throws SQLException {
     return statement.pointer.safeRunLong(
         (database, pointer) -> database.column_long(pointer, index));

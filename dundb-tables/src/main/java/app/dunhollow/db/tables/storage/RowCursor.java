@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.error.DunDbException;
+import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.tables.row.Values;
 import app.dunhollow.db.tables.sql.Placeholders;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A running statement and its rows. Different threads may use it in turn. */
@@ -21,6 +23,7 @@ public final class RowCursor implements AutoCloseable {
 
   private final MemoryBudget.@Nullable Reservation rowMemory;
   private @Nullable NativeStatement statement;
+  private @Nullable Throwable statementFailure;
   private boolean hasRow;
   private boolean rowConsumed;
   private int columnCount;
@@ -57,6 +60,15 @@ public final class RowCursor implements AutoCloseable {
     }
   }
 
+  /** Returns the type with which a result column was declared, or an empty string. */
+  public String readDeclaredType(int columnIndex) {
+    try {
+      return statement == null ? "" : Objects.toString(statement.readDeclaredType(columnIndex), "");
+    } catch (SQLException e) {
+      throw handleFailure(e);
+    }
+  }
+
   /** Returns the rows that a statement without a result changed. */
   public long getChangedRowCount() {
     return changedRowCount;
@@ -73,6 +85,10 @@ public final class RowCursor implements AutoCloseable {
 
   /** Like {@link #readRow()}, for a row that counts toward {@code memory}. */
   public @Nullable Object @Nullable [] readRow(MemoryBudget.@Nullable Reservation memory) {
+    if (statement == null && statementFailure != null) {
+      throw new InvalidRequestException(
+          "The cursor has failed before its last row; run the query again", statementFailure);
+    }
     try {
       if (statement != null && hasRow && rowConsumed) {
         advanceToNextRow();
@@ -185,6 +201,7 @@ public final class RowCursor implements AutoCloseable {
       execution.prepareStart(started);
     }
     startStep();
+    statementFailure = null;
     hasRow = started.start(values);
     for (long index = 0; hasRow && index < deliveredRowCount; index++) {
       hasRow = started.stepToNextRow();
@@ -214,6 +231,7 @@ public final class RowCursor implements AutoCloseable {
 
   /** The driver may have finalized the failed statement, so it does not return to the cache. */
   private void discardStatement(Throwable failure) {
+    statementFailure = failure;
     try {
       if (statement != null) {
         statement.close();

@@ -26,11 +26,38 @@ export function setToken(token) {
 
 /** Returns the parsed response, or throws an Error that has the API's error code. */
 export async function sendRequest(method, path, body) {
-  const response = await fetch(`v1/${path}`, {
+  return readResponse(await openResponse(method, path, body));
+}
+
+/** Returns the result of a query, but without `rows` if it is so large that the node streams it. */
+export async function fetchResultHead(path, sql) {
+  const response = await openResponse("POST", `${path}/query`, { sql });
+  if (!response.ok || response.headers.has("Content-Length")) {
+    return readResponse(response);
+  }
+  const rowsStart = ',"rows":[';
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  let text = "";
+  while (!text.includes(rowsStart)) {
+    const { value, done } = await reader.read();
+    if (done) {
+      throw new Error("The response to the query has no rows.");
+    }
+    text += value;
+  }
+  await reader.cancel();
+  return JSON.parse(`${text.slice(0, text.indexOf(rowsStart))}}`);
+}
+
+function openResponse(method, path, body) {
+  return fetch(`v1/${path}`, {
     method,
     headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
     body: JSON.stringify(body),
   });
+}
+
+async function readResponse(response) {
   const result = JSON.parse((await response.text()) || "null", preserveDigits);
   if (response.status === 401) {
     sessionStorage.removeItem(TOKEN_KEY);

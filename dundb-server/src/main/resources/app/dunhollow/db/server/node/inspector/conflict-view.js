@@ -5,6 +5,7 @@ import { createButton, createElement, createNote, createTable, renderIfChanged }
 import { formatLiteral } from "./values.js";
 
 const MAX_DISPLAYED_CONFLICTS = 500;
+const MAX_INLINE_BLOB_BYTES = 1024;
 const EXPLANATIONS = {
   OVERWRITTEN: "A concurrent write replaced this device's values.",
   DELETED: "The row was deleted while this device changed it.",
@@ -31,15 +32,24 @@ export function showConflicts(groupId, conflicts) {
   });
 }
 
+/** The conflict holds the only copy of `value`, so a long BLOB can be downloaded. */
+function createLostValue([column, value], index) {
+  const text = `${column} = ${formatLiteral(value, MAX_INLINE_BLOB_BYTES)}`;
+  const line = createElement("span", {}, index > 0 ? "\n" : "", text);
+  if (value?.base64 !== undefined) {
+    const href = `data:application/octet-stream;base64,${value.base64}`;
+    line.append(" ", createElement("a", { href, download: `${column}.bin` }, "Download"));
+  }
+  return line;
+}
+
 function createConflictRow(groupId, conflict) {
   const path = `groups/${groupId}/conflicts/${conflict.conflict_id}`;
   return [
     createElement("div", {}, `${conflict.kind}\n`, createNote(EXPLANATIONS[conflict.kind] ?? "")),
     conflict.table,
-    conflict.primary_key.map(formatLiteral).join(", "),
-    Object.entries(conflict.lost_values)
-      .map(([column, value]) => `${column} = ${formatLiteral(value)}`)
-      .join("\n"),
+    conflict.primary_key.map((value) => formatLiteral(value, Infinity)).join(", "),
+    createElement("span", {}, ...Object.entries(conflict.lost_values).map(createLostValue)),
     conflict.conflict_id > 0
       ? createButton("Dismiss", "conflict-error", "Dismiss this conflict and its lost values?", () =>
           sendRequest("DELETE", path),

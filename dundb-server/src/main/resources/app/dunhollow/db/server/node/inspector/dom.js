@@ -54,6 +54,19 @@ export function handleSubmit(formId, errorId, action) {
   });
 }
 
+/** Like `handleSubmit`, but disables the form's button while `action` runs. */
+export function handleExclusiveSubmit(formId, errorId, action) {
+  const button = getElement(formId).querySelector("button");
+  handleSubmit(formId, errorId, async (event) => {
+    button.disabled = true;
+    try {
+      await action(event);
+    } finally {
+      button.disabled = false;
+    }
+  });
+}
+
 /** Returns a button that runs `action` once the user has confirmed `question`. */
 export function createButton(label, errorId, question, action) {
   const onclick = () => confirm(question) && runAction(errorId, action);

@@ -21,10 +21,18 @@ let groupId = null;
 export function selectGroupView(newGroupId) {
   if (groupId !== newGroupId) {
     groupId = newGroupId;
+    getElement("group").hidden = true;
     selectSqlGroup(groupId);
     selectMembershipGroup(groupId);
     showLists({}, [], [], [], [], []);
   }
+}
+
+/** Removes the status, which only a node that answers can confirm. */
+export function clearStatus() {
+  getElement("state").className = "";
+  renderIfChanged("state", "UNKNOWN", () => ["UNKNOWN"]);
+  renderIfChanged("status", null, () => []);
 }
 
 export async function showGroup(status) {

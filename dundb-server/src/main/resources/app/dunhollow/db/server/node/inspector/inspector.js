@@ -1,8 +1,16 @@
 // The entry point: the token form, the list of groups, and the periodic refresh.
 
 import { hasToken, sendRequest, setToken } from "./api.js";
-import { createElement, createShortId, getElement, handleSubmit, renderIfChanged } from "./dom.js";
-import { selectGroupView, showGroup } from "./group-view.js";
+import {
+  createElement,
+  createShortId,
+  getElement,
+  handleExclusiveSubmit,
+  handleSubmit,
+  renderIfChanged,
+  runAction,
+} from "./dom.js";
+import { clearStatus, selectGroupView, showGroup } from "./group-view.js";
 
 // Polling, because an event stream per tab would use up the browser's six connections per host.
 const REFRESH_INTERVAL_MILLIS = 500;
@@ -11,16 +19,25 @@ const UNRESPONSIVE_NOTICE_MILLIS = 3000;
 let selectedGroupId = null;
 
 async function refreshGroups() {
+  const requestedGroupId = selectedGroupId;
   const [device, listing] = await Promise.all([
     sendRequest("GET", "device"),
     sendRequest("GET", "groups"),
   ]);
+  if (selectedGroupId !== requestedGroupId) {
+    // The listing can precede the creation of the selected group.
+    return;
+  }
   const groups = [
     ...listing.groups,
     ...listing.unreadable_group_ids.map((id) => ({ group_id: id, state: "UNREADABLE" })),
   ];
   const selected = groups.find((group) => group.group_id === selectedGroupId) ?? groups[0];
-  selectedGroupId ??= selected?.group_id;
+  if (selected?.group_id !== selectedGroupId) {
+    // The statement was meant for a group that the node no longer has.
+    getElement("sql").value = "";
+    selectedGroupId = selected?.group_id;
+  }
   const entries = groups.map((group) => [group.group_id, getLabel(group), group === selected]);
   renderIfChanged("device-id", device.device_id, () => [createShortId(device.device_id)]);
   renderIfChanged("groups", entries, () =>
@@ -32,8 +49,8 @@ async function refreshGroups() {
   getElement("no-groups").hidden = Boolean(selected);
   const isUnreadable = selected?.state === "UNREADABLE";
   getElement("unreadable").hidden = !isUnreadable;
-  getElement("group").hidden = !selected || isUnreadable;
   selectGroupView(selected?.group_id ?? null);
+  getElement("group").hidden = !selected || isUnreadable;
   if (isUnreadable) {
     await sendRequest("GET", `groups/${selected.group_id}/status`).catch(({ message }) =>
       renderIfChanged("unreadable-reason", message, () => [message]),
@@ -51,7 +68,12 @@ function getLabel({ group_id: id, name, state, last_error: error }) {
 
 async function refreshPage() {
   const notice = getElement("unresponsive");
-  const noticeTimer = setTimeout(() => (notice.hidden = false), UNRESPONSIVE_NOTICE_MILLIS);
+  const showNotice = () => {
+    notice.hidden = false;
+    clearStatus();
+  };
+  const noticeTimer = setTimeout(showNotice, UNRESPONSIVE_NOTICE_MILLIS);
+  let isUnreachable = false;
   try {
     if (hasToken()) {
       await refreshGroups();
@@ -59,9 +81,15 @@ async function refreshPage() {
     }
   } catch (error) {
     getElement("refresh-error").textContent = `Cannot load from the node: ${error.message}`;
+    // Only a failure of the network makes fetch throw a TypeError.
+    isUnreachable = error instanceof TypeError;
   }
   clearTimeout(noticeTimer);
-  notice.hidden = true;
+  if (isUnreachable) {
+    showNotice();
+  } else {
+    notice.hidden = true;
+  }
   getElement("token-form").hidden = hasToken();
   if (!hasToken()) {
     selectGroupView(null);
@@ -71,6 +99,7 @@ async function refreshPage() {
 
 function selectGroup(groupId) {
   selectedGroupId = groupId;
+  selectGroupView(groupId);
   getElement("error").textContent = "";
   return refreshPage();
 }
@@ -93,17 +122,22 @@ handleSubmit("token-form", "error", (event) => {
   event.target.reset();
   return refreshPage();
 });
-handleSubmit("join-form", "error", (event) =>
+handleExclusiveSubmit("join-form", "error", (event) =>
   addGroup(event.target, "joins", { invitation: getElement("join-invitation").value }),
 );
-handleSubmit("create-form", "error", (event) =>
+handleExclusiveSubmit("create-form", "error", (event) =>
   addGroup(event.target, "groups", { name: getElement("group-name").value }),
 );
 
-// A link can carry the token in its fragment, which the browser never sends.
-const TOKEN_FRAGMENT = "#token=";
-if (location.hash.startsWith(TOKEN_FRAGMENT) && location.hash !== TOKEN_FRAGMENT) {
-  setToken(location.hash.slice(TOKEN_FRAGMENT.length));
-  history.replaceState(null, "", location.pathname);
+/** A link can carry the token in its fragment, which the browser never sends. */
+function takeTokenFromUrl() {
+  const token = /^#token=(.+)/.exec(location.hash)?.[1];
+  if (token) {
+    history.replaceState(null, "", location.pathname);
+    runAction("error", () => setToken(token));
+  }
 }
+
+addEventListener("hashchange", takeTokenFromUrl);
+takeTokenFromUrl();
 refreshPeriodically();

@@ -8,7 +8,7 @@ import {
   createShortId,
   createTable,
   getElement,
-  handleSubmit,
+  handleExclusiveSubmit,
   renderIfChanged,
   runAction,
 } from "./dom.js";
@@ -20,6 +20,7 @@ const PERMISSIONS_BY_ROLE = {
 };
 
 let groupId = null;
+let shownInvitationId = null;
 
 export function selectMembershipGroup(newGroupId) {
   groupId = newGroupId;
@@ -31,6 +32,16 @@ export function showMembership(status, members, invitations) {
   const ownMember = members.find((member) => member.member_id === status.member_id);
   const isAdmin = ownMember?.role === "admin" && status.state === "WRITABLE";
   getElement("invite-form").hidden = !isAdmin;
+  const shown = invitations.find((invitation) => invitation.invitation_id === shownInvitationId);
+  if (!isAdmin || (shown && getInvitationState(shown))) {
+    getElement("invitation").hidden = true;
+  }
+  if (status.state === "REMOVED" || status.state === "REJECTED") {
+    // The node's lists end before the removal.
+    const note = "Unknown, because this device is not a member.";
+    ["members", "invitations"].forEach((id) => renderIfChanged(id, note, () => [createNote(note)]));
+    return;
+  }
   renderIfChanged("members", [members, ownMember, isAdmin], () => [
     createTable(
       ["Member", "Role", "Devices", ""],
@@ -50,7 +61,9 @@ export function showMembership(status, members, invitations) {
 
 function createMemberRow(member, isOwn, isAdmin) {
   const path = `groups/${groupId}/members/${member.member_id}`;
-  const question = `Remove member ${member.member_id.slice(0, 10)} with all of its devices?`;
+  const question =
+    `Remove member ${member.member_id.slice(0, 10)} with all of its devices?` +
+    " This also revokes all open invitations.";
   const role = isAdmin ? createRoleSelect(member, path) : member.role;
   return [
     createShortId(member.member_id),
@@ -120,12 +133,14 @@ function drawQrCode(rows) {
   );
 }
 
-handleSubmit("invite-form", "invite-error", async () => {
+handleExclusiveSubmit("invite-form", "invite-error", async () => {
   const requestedGroupId = groupId;
   const role = getElement("role").value;
-  const { invitation } = await sendRequest("POST", `groups/${groupId}/invitations`, { role });
+  const path = `groups/${groupId}/invitations`;
+  const { invitation, invitation_id: invitationId } = await sendRequest("POST", path, { role });
   const { rows } = await sendRequest("POST", "qr-code", { text: invitation });
   if (groupId === requestedGroupId) {
+    shownInvitationId = invitationId;
     drawQrCode(rows);
     getElement("invitation-grant").textContent = `Its holder can ${PERMISSIONS_BY_ROLE[role]}.`;
     getElement("invitation-text").value = invitation;

@@ -1,6 +1,6 @@
 // The SQL panel: writes, and one live query whose result is read page by page.
 
-import { sendRequest } from "./api.js";
+import { fetchResultHead, sendRequest } from "./api.js";
 import { createElement, createTable, getElement, handleSubmit, renderIfChanged } from "./dom.js";
 import { createCell } from "./values.js";
 
@@ -17,6 +17,9 @@ let groupId = null;
 
 /** The latest query or write. Only its response is shown. */
 let currentRequest = null;
+
+/** The idempotency key of each write that has not been acknowledged, by its path and its SQL. */
+const idempotencyKeys = new Map();
 
 export function selectSqlGroup(newGroupId) {
   groupId = newGroupId;
@@ -59,16 +62,21 @@ function trimStatement(sql) {
 
 async function fetchPage({ path, sql, pageIndex }) {
   const runQuery = (text) => sendRequest("POST", `${path}/query`, { sql: text });
+  const getOffset = (rowCount) =>
+    Math.min(pageIndex, Math.max(0, Math.ceil(rowCount / PAGE_ROW_COUNT) - 1)) * PAGE_ROW_COUNT;
+  // A subquery would change the column names and the errors.
+  const head = await fetchResultHead(path, sql);
   const subquery = trimStatement(sql);
-  if (!/^(SELECT|VALUES|WITH)\b/i.test(subquery)) {
-    const result = await runQuery(sql);
-    return { result, offset: 0, rowCount: result.rows.length };
+  if (head.rows || !/^(SELECT|VALUES|WITH)\b/i.test(subquery)) {
+    const { columns, rows } = head.rows ? head : await runQuery(sql);
+    const offset = getOffset(rows.length);
+    const result = { columns, rows: rows.slice(offset, offset + PAGE_ROW_COUNT) };
+    return { result, offset, rowCount: rows.length };
   }
   const [[rowCount]] = (await runQuery(`SELECT count(*) FROM (${subquery})`)).rows;
-  const lastPageIndex = Math.max(0, Math.ceil(rowCount / PAGE_ROW_COUNT) - 1);
-  const offset = Math.min(pageIndex, lastPageIndex) * PAGE_ROW_COUNT;
+  const offset = getOffset(rowCount);
   const pageSql = `SELECT * FROM (${subquery}) LIMIT ${PAGE_ROW_COUNT} OFFSET ${offset}`;
-  return { result: await runQuery(pageSql), offset, rowCount };
+  return { result: { ...(await runQuery(pageSql)), ...head }, offset, rowCount };
 }
 
 function renderPage(query, { result, offset, rowCount }) {
@@ -105,22 +113,47 @@ async function watchQuery(query) {
   }
 }
 
+/** Sends `write` with the key of an equal one that has failed, because that may have been committed. */
+async function sendWrite({ path, sql }) {
+  const id = `${path} ${sql}`;
+  const key = idempotencyKeys.get(id) ?? crypto.getRandomValues(new Uint32Array(4)).join("-");
+  idempotencyKeys.set(id, key);
+  const body = { statements: [{ sql }], idempotency_key: key };
+  try {
+    const response = await sendRequest("POST", `${path}/execute`, body);
+    idempotencyKeys.delete(id);
+    return response;
+  } catch (error) {
+    if (error instanceof TypeError || ["STORAGE_FAILURE", "INTERNAL_ERROR"].includes(error.code)) {
+      const advice = "The write may have been committed. Execute it again, unchanged, to have it once.";
+      throw new Error(`${error.message}\n${advice}`);
+    }
+    throw error;
+  }
+}
+
 async function executeWrite(write) {
+  const earlierWrite = `An earlier write to ${getElement("title").textContent}`;
+  getElement("earlier-write").textContent = "";
   getElement("execute").disabled = true;
   try {
-    const body = { statements: [{ sql: write.sql }] };
-    const [result] = (await sendRequest("POST", `${write.path}/execute`, body)).results;
+    const response = await sendWrite(write);
+    const [result] = response.results;
     if (currentRequest === write) {
       const rows = result.rows.slice(0, PAGE_ROW_COUNT);
       const shown = rows.length ? `. Showing ${rows.length} of ${result.rows.length} rows` : "";
-      renderResult({ ...result, rows }, `Committed. Changed rows: ${result.changed_rows}${shown}`);
+      const outcome = response.duplicate ? "Already committed" : "Committed";
+      renderResult({ ...result, rows }, `${outcome}. Changed rows: ${result.changed_rows}${shown}`);
+    } else {
+      getElement("earlier-write").textContent =
+        `${earlierWrite} was committed. Changed rows: ${result.changed_rows}`;
     }
   } catch (error) {
-    if (currentRequest !== write) {
-      throw new Error(`An earlier write failed: ${error.message}`);
+    if (currentRequest === write) {
+      renderResult(null, "");
+      throw error;
     }
-    renderResult(null, "");
-    throw error;
+    getElement("earlier-write").textContent = `${earlierWrite} failed: ${error.message}`;
   } finally {
     getElement("execute").disabled = false;
   }
