@@ -118,9 +118,8 @@ erases after all three owners have confirmed its log, and only if no device had 
 The existing one-shot host sync could not do this. It ended when the *dialer* had caught up, which against an
 empty host is at once, and it did not wait for the snapshot. `HostSync` waits for both.
 
-In seed 903530, only the former host had a commit whose author was removed meanwhile. The owners refused it, and the handover
-repeated forever. Letting a former host vouch would let a stale or distrusted one deliver a removed member's writes. So it keeps
-the group, and ends the task until that group changes.
+In seed 903530, only the former host had a commit whose author was removed meanwhile. So [a former host
+vouches](bug-former-host-cannot-vouch.md) for such commits.
 
 An erasure also loses the host's votes on limited invitations, so it counts as a restart of that group.
 

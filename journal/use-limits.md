@@ -131,6 +131,9 @@ list, and those may admit. A second record by the inviter has the same flaw, bec
 until 10 s after it was opened; a device that has reached no peer by then is offline. That changes no rule of the agreement
 (`StaleHostListTest`). A link that an offline device creates after a majority of its hosts was replaced is still rejected.
 
+Counting a replaced admitter as an erased one would let a restarted admitter recover from the third alone (`RestartedAdmitterTest`).
+That was built and discarded: a restart can be a restored disk image, so one such restore and a replacement would exceed the limit.
+
 ## A data directory that is dated in the future
 
 In seed 516301, a sole host was erased under a clock that was a year fast, and afterwards rejected every limited invitation. It cannot

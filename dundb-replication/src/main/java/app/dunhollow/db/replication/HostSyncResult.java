@@ -8,17 +8,15 @@ import java.util.List;
  *
  * @param hosts the group's latest hosts in this host's fleet; empty if the stored records name none
  * @param confirmedHosts the other hosts that have stored all that this host held at the request
- * @param refusingHosts those that have stored all of it but the commits of former writers, for
- *     which a former host cannot vouch
  * @param usedByOthers whether any machine but a present host had a stream since the request, so
  *     that this host may hold later entries which {@code confirmedHosts} lack
  */
 public record HostSyncResult(
     List<MachineId> hosts,
     List<MachineId> confirmedHosts,
-    List<MachineId> refusingHosts,
+    
     boolean usedByOthers) {
   /** The group is not stored here, or failed to load. */
   public static final HostSyncResult FAILED =
-      new HostSyncResult(List.of(), List.of(), List.of(), true);
+      new HostSyncResult(List.of(), List.of(), true);
 }

@@ -6,9 +6,9 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 
 /**
- * The control record that chose a group's present fleet.
+ * The control record that chose a fleet.
  *
  * @param recordId a prefix of the hash of its entry
- * @param replacedHosts the hosts of the earlier fleets
+ * @param replacedHosts the hosts of the earlier fleets, or those of a void change itself
  */
 public record FleetChange(MachineId author, ByteString recordId, List<Endpoint> replacedHosts) {}

@@ -117,12 +117,12 @@ public final class Membership {
 
   /**
    * Returns whether a commit or snapshot of {@code author} may be stored. If the author is no
-   * longer a writer, {@code forwarder} must be a host or a writer, which vouches that it accepted
+   * longer a writer, {@code forwarder} must be a writer or a present or former host, which vouches that it accepted
    * the entry before it learned of that.
    */
   public boolean acceptsCommit(MachineId author, boolean needsAdmin, MachineId forwarder) {
     return couldCommit(author, needsAdmin)
-        && (isTrustedForwarder(author) || isTrustedForwarder(forwarder));
+        && (isTrustedForwarder(author) || isWriter(forwarder) || hasBeenHost(forwarder));
   }
 
   /** Returns whether {@code author} has ever been granted the role that a commit needs. */
@@ -266,7 +266,13 @@ public final class Membership {
             .collect(toList()));
   }
 
-  /** Returns the present devices in the order of their ids. */
+  /** Returns the fleet changes that a revocation has made void. */
+public List<FleetChange> listVoidFleetChanges() {
+ return graph.fleets.values().stream().filter(fleet -> !getResolution().isValid(fleet.source))
+ .map(fleet -> new FleetChange(fleet.source.author, fleet.source.id, fleet.getHosts())).collect(toList());
+}
+
+/** Returns the present devices in the order of their ids. */
   public Collection<Endpoint> getDevices() {
     List<Endpoint> devices = new ArrayList<>();
     for (MachineId device : graph.grantsByDevice.keySet()) {

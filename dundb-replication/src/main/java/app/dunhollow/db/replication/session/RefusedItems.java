@@ -29,7 +29,7 @@ public final class RefusedItems {
   /** The first refused item of each author. */
   private Map<MachineId, LogItem> firstItems = Map.of();
 
-  private long reportedPosition;
+  
 
   /** Whether the peer refused an item that this device may have confirmed as a writer. */
   private boolean hasConfirmedItem;
@@ -51,7 +51,7 @@ public final class RefusedItems {
     if (!state.getMembership().isTrustedForwarder(peer)) {
       return;
     }
-    reportedPosition = report.getQuotaMessage().isEmpty() ? report.getPosition() : 0;
+    
     if (!report.getQuotaMessage().isEmpty()) {
       lastError.set(new ReplicaError(HostQuota.EXCEEDED_CODE, report.getQuotaMessage()));
     } else if (state.listOwnChains(false).stream()
@@ -77,12 +77,6 @@ public final class RefusedItems {
         : null;
   }
 
-  /**
-   * Returns the log position up to which the peer has stored all but former writers' items, or 0.
-   */
-  public long getReportedPosition() {
-    return reportedPosition;
-  }
 
   /** Runs after each commit, and so after the end of any other session. */
   public void update(PeerInstance peerInstance) {

@@ -277,7 +277,7 @@ public final class Session implements ChannelHandler {
     peerIsHost = trusted && sessions.isHost(peer);
     confirmations.handleRoleChange();
     // A peer that proved its membership may push until its admission has arrived in order.
-    if (!trusted && state.canSync() && (wasTrusted || isCaughtUp())) {
+    if (!trusted && state.canSync() && (wasTrusted || (isCaughtUp() && sessions.getDeliveryPosition(peer) == 0))) {
       channel.close();
     }
   }
@@ -337,9 +337,7 @@ public final class Session implements ChannelHandler {
       sender.sendPositions();
       filter.reviewRefusals(isCaughtUp(), receiver.getPeerPosition());
       refusedItems.update(getPeerInstance());
-    } else if (provedPosition > 0 && sendPolicy.hasPeerSummary()) {
-      sendPolicy.sendPrefix(this, provedPosition);
-    }
+    } else if (sendPolicy.hasPeerSummary()) { long endPosition = Math.max(provedPosition, sessions.getDeliveryPosition(peer)); if (endPosition > 0) { sendPolicy.sendPrefix(this, endPosition); } }
   }
 
   public void sendObjects() {

@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.session;
 
+import java.util.Map;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.channel.Channel;
@@ -19,7 +20,7 @@ public final class SessionTable extends AbstractCollection<Session> {
   private final ReplicaState state;
   private final @Nullable HostPolicy hostPolicy;
   private final List<Session> sessions = new CopyOnWriteArrayList<>();
-  private Route defaultRoute;
+  private Route defaultRoute; private Map<MachineId, Long> deliveryPositions = Map.of();
   private long reconnectMillis;
   private boolean usedByDevice;
 
@@ -92,7 +93,12 @@ public final class SessionTable extends AbstractCollection<Session> {
         : defaultRoute;
   }
 
-  /** Returns when this machine last went from no session to one. */
+  /** Sets the prefix of the log that each of some untrusted peers is to receive. */
+public void setDeliveryPositions(Map<MachineId, Long> positions) { deliveryPositions = positions; }
+
+long getDeliveryPosition(MachineId peer) { return deliveryPositions.getOrDefault(peer, 0L); }
+
+/** Returns when this machine last went from no session to one. */
   public long getReconnectMillis() {
     return reconnectMillis;
   }

@@ -104,7 +104,7 @@ public final class DeviceTopology {
     this.sources = sources;
     this.relief = relief;
     this.dialer = dialer;
-    handover = new FleetHandover(state, loop, progress);
+    handover = new FleetHandover(state, loop, sessions, progress);
     hints = new AddressHints(state, loop, sessions);
     tree = new MemberTree(state, loop);
 
@@ -130,11 +130,11 @@ public final class DeviceTopology {
     selectUpstream(sessionsByPeer);
     history.recordUpstream(upstream);
     memberSelector.update(upstream, sessionsByPeer.values());
-    List<Endpoint> uninformedHosts = handover.listUninformedHosts();
+    List<Candidate> uninformedHosts = handover.listUninformedHosts();
     searchStartMillis = settled ? loop.getNowMillis() : searchStartMillis;
     settled = isSettled();
     List<Candidate> recorded = new ArrayList<>(settled ? List.of() : listCandidates());
-    recorded.addAll(Candidate.listOf(uninformedHosts, DialPriority.NORMAL));
+    recorded.addAll(uninformedHosts);
     List<Candidate> candidates = hints.extendCandidates(recorded);
     dialer.updateDials(
         candidates,

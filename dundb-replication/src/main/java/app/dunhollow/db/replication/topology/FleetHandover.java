@@ -1,5 +1,14 @@
 package app.dunhollow.db.replication.topology;
 
+import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.session.Session;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.DialPriority;
+import app.dunhollow.db.replication.channel.Candidate;
+import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import java.util.Map;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.membership.FleetChange;
@@ -11,8 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Delivers this device's fleet change to the hosts that it replaced. Members that are connected to
- * those hosts would otherwise never learn of the new ones.
+ * Tells the hosts of other fleets that the group is not theirs: those that a fleet change replaced, and those of a change that is void. Members that are connected to them would otherwise never find the others.
  */
 final class FleetHandover {
   /** A confirmation does not cause a topology update, so a timer does. */
@@ -20,35 +28,92 @@ final class FleetHandover {
 
   private final ReplicaState state;
   private final EventLoop loop;
+  private final SessionTable sessions;
   private final Progress progress;
-  private ByteString recordId = ByteString.EMPTY;
-  private long recordPosition;
+  private final Map<ByteString, Long> positionsByRecord = new HashMap<>();
+  private final Map<ByteString, Long> voidingPositionsByRecord = new HashMap<>();
 
-  FleetHandover(ReplicaState state, EventLoop loop, Progress progress) {
+  FleetHandover(ReplicaState state, EventLoop loop, SessionTable sessions, Progress progress) {
     this.state = state;
     this.loop = loop;
+    this.sessions = sessions;
     this.progress = progress;
   }
 
-  /** Returns the replaced hosts that have not confirmed the change. The log must be durable. */
-  List<Endpoint> listUninformedHosts() {
-    FleetChange change = state.getMembership().findFleetChange();
-    if (change == null || !state.getMachine().hasKey(change.author())) {
-      return List.of();
-    }
-    if (!change.recordId().equals(recordId)) {
-      recordId = change.recordId();
-      for (LogItem item : state.getLog().readControlItems()) {
-        if (item.getHash().startsWith(recordId)) {
-          recordPosition = item.getPosition().getPosition();
+  /** Returns the hosts that have not confirmed their part of the log. The log must be durable. */
+  List<Candidate> listUninformedHosts() {
+    List<Candidate> hosts = new ArrayList<>(listReplacedHosts());
+    Map<MachineId, Long> deliveryPositions = new HashMap<>();
+    for (FleetChange change : state.getMembership().listVoidFleetChanges()) {
+      long position = voidingPositionsByRecord.computeIfAbsent(change.recordId(), this::findVoidingPosition);
+      for (Endpoint host : change.replacedHosts()) {
+        if (state.isTrusted(host.id()) || hasConfirmed(host, position)) {
+          continue;
+        }
+        Session session = findSession(host);
+        if (session != null && session.getConfirmations().getPeerStoredPosition() >= position) {
+          progress.recordDelivery(host.id(), position);
+          session.getChannel().close();
+          continue;
+        }
+        deliveryPositions.merge(host.id(), position, Math::max);
+        if (session == null) {
+          hosts.add(new Candidate(host, DialPriority.LOW));
+        } else {
+          loop.runAgainBy(loop.getNowMillis() + RECHECK_MILLIS);
         }
       }
     }
+    sessions.setDeliveryPositions(deliveryPositions);
+    return hosts;
+  }
+
+  /** The author informs each host. Any other device needs one, which informs the rest of its fleet. */
+  private List<Candidate> listReplacedHosts() {
+    FleetChange change = state.getMembership().findFleetChange();
+    if (change == null) {
+      return List.of();
+    }
+    long position = positionsByRecord.computeIfAbsent(change.recordId(), id -> findItem(id).getPosition().getPosition());
     List<Endpoint> hosts = new ArrayList<>(change.replacedHosts());
-    hosts.removeIf(host -> progress.getCursor(host.id()).getConfirmedPosition() >= recordPosition);
-    if (!hosts.isEmpty()) {
+    boolean anyConfirmed = hosts.removeIf(host -> hasConfirmed(host, position));
+    boolean author = state.getMachine().hasKey(change.author());
+    if (anyConfirmed && !author) {
+      return List.of();
+    }
+    if (hosts.stream().anyMatch(host -> findSession(host) != null)) {
       loop.runAgainBy(loop.getNowMillis() + RECHECK_MILLIS);
     }
-    return hosts;
+    return Candidate.listOf(hosts, author ? DialPriority.NORMAL : DialPriority.LOW);
+  }
+
+  /**
+   * Returns the shortest prefix of the log that makes a fleet change void. Its hosts are untrusted, and get nothing that follows the removal of its author.
+   */
+  private long findVoidingPosition(ByteString recordId) {
+    Membership prefix = new Membership(state.getMembership().getFounding());
+    ReplicaState.addControlItem(prefix, findItem(recordId));
+    for (LogItem item : state.getLog().readControlItems()) {
+      ReplicaState.addControlItem(prefix, item);
+      if (prefix.listVoidFleetChanges().stream().anyMatch(change -> change.recordId().equals(recordId))) {
+        return item.getPosition().getPosition();
+      }
+    }
+    return 0;
+  }
+
+  private LogItem findItem(ByteString recordId) {
+    return state.getLog().readControlItems().stream()
+        .filter(item -> item.getHash().startsWith(recordId))
+        .findFirst()
+        .orElse(LogItem.getDefaultInstance());
+  }
+
+  private boolean hasConfirmed(Endpoint host, long position) {
+    return progress.getCursor(host.id()).getConfirmedPosition() >= position;
+  }
+
+  private @Nullable Session findSession(Endpoint host) {
+    return sessions.stream().filter(session -> session.getPeer().equals(host.id())).findFirst().orElse(null);
   }
 }

@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.topology;
 
+import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
@@ -27,7 +28,9 @@ public final class HostCatchUp {
   /** For a host that answers polls, and so is busy rather than unreachable. */
   private static final long RESPONDING_TIMEOUT_MILLIS = 15_000;
 
-  private enum Stage {
+  private static final long FORMER_HOST_EXPIRY_MILLIS = 5_000;
+
+private enum Stage {
     CATCHING_UP,
 
     /** No replica was reachable. Members are served, but nobody is admitted. */
@@ -45,7 +48,7 @@ public final class HostCatchUp {
   private final GroupId groupId;
   private final Map<MachineId, Source> sources = new HashMap<>();
   private HostEpoch epoch;
-  private Stage stage;
+  private Stage stage; private long expiryMillis = Long.MIN_VALUE;
 
   public HostCatchUp(
       ReplicaState state,
@@ -93,9 +96,9 @@ public final class HostCatchUp {
 
   /** Advances the stage as far as the summaries, sessions and timeouts allow. */
   public void updateStage() {
-    if (stage == Stage.CAUGHT_UP || !state.canSync()) {
-      return;
-    }
+    if (!state.canSync()) { return; }
+if (hasExpired()) { stage = Stage.CATCHING_UP; sources.clear(); loop.markTopologyChanged(); }
+if (stage == Stage.CAUGHT_UP) { return; }
     List<Endpoint> otherHosts = policy.listOtherHosts(state.getMembership(), state.getSelf());
     List<MachineId> owners = policy.getHostList().selectHostIds(groupId);
     boolean anySynced =
@@ -117,7 +120,7 @@ public final class HostCatchUp {
     if (anyPending) {
       return;
     }
-    stage = anySynced ? Stage.CAUGHT_UP : Stage.ISOLATED;
+    if (stage == Stage.CATCHING_UP) { expiryMillis = loop.getNowMillis() + FORMER_HOST_EXPIRY_MILLIS; } stage = anySynced ? Stage.CAUGHT_UP : Stage.ISOLATED;
     // A group that the summaries alone cover takes no memory once it is unloaded.
     if (anySynced && !sources.isEmpty()) {
       epoch.markCaughtUp(groupId);
@@ -125,7 +128,11 @@ public final class HostCatchUp {
     }
   }
 
-  /** The progress of the sync with one other host. */
+  /** A former host vouches for commits, but learns of removals only in the sessions that it opens. */
+private boolean hasExpired() { Membership membership = state.getMembership();
+return stage != Stage.CATCHING_UP && !membership.isHost(state.getSelf()) && membership.hasBeenHost(state.getSelf()) && loop.getNowMillis() >= expiryMillis && sessions.stream().noneMatch(session -> session.isTrusted() && !session.isPeerHost()); }
+
+/** The progress of the sync with one other host. */
   private final class Source {
     private final MachineId host;
     private boolean synced;

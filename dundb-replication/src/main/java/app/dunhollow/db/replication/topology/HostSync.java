@@ -75,16 +75,13 @@ public final class HostSync {
         channels.getOpen().stream().anyMatch(channel -> !sessions.isHost(channel.getPeer()));
     List<MachineId> hosts = new ArrayList<>();
     List<MachineId> confirmedHosts = new ArrayList<>();
-    List<MachineId> refusingHosts = new ArrayList<>();
+    
     boolean pending = repair.isPending();
     for (Endpoint host : membership.getHostsInFleet(policy.getHostList())) {
       hosts.add(host.id());
-      if (hasReachedTarget(
-          host.id(), session -> session.getConfirmations().getPeerStoredPosition())) {
+      if (hasReachedTarget(host.id())) {
         confirmedHosts.add(host.id());
-      } else if (hasReachedTarget(
-          host.id(), session -> session.getRefusedItems().getReportedPosition())) {
-        refusingHosts.add(host.id());
+      
       } else if (!host.id().equals(state.getSelf()) && isTarget(host.id())) {
         pending |=
             !sessions.getDefaultRoute().getUnreachableHostsList().contains(host.id().bytes());
@@ -98,7 +95,7 @@ public final class HostSync {
     if (pending && !loop.isDue(deadlineMillis)) {
       return false;
     }
-    result.complete(new HostSyncResult(hosts, confirmedHosts, refusingHosts, usedByOthers));
+    result.complete(new HostSyncResult(hosts, confirmedHosts, usedByOthers));
     return true;
   }
 
@@ -106,14 +103,14 @@ public final class HostSync {
     result.complete(HostSyncResult.FAILED);
   }
 
-  private boolean hasReachedTarget(MachineId host, ToLongFunction<Session> getPosition) {
+  private boolean hasReachedTarget(MachineId host) {
     boolean confirmed = false;
     for (Session session : sessions) {
       if (session.getPeer().equals(host)) {
         if (session.isOfferingSnapshot()) {
           return false;
         }
-        confirmed |= getPosition.applyAsLong(session) >= getTargetPosition();
+        confirmed |= session.getConfirmations().getPeerStoredPosition() >= getTargetPosition();
       }
     }
     return confirmed;

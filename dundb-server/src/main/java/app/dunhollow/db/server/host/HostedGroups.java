@@ -29,7 +29,6 @@ import org.slf4j.LoggerFactory;
  * unloaded. Thread-safe; no method blocks, so it also runs in the simulator.
  */
 public final class HostedGroups implements PeerNetwork.StreamAcceptor {
-  private static final Logger LOG = LoggerFactory.getLogger(HostedGroups.class);
 
   /** An idle replica stays loaded this long, so that a burst of short streams loads it once. */
   static final long IDLE_TIMEOUT_MILLIS = 10_000;
@@ -184,14 +183,6 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
       return CompletableFuture.completedFuture(false);
     }
     Replica replica = group.getReplica();
-    if (!result.refusingHosts().isEmpty()
-        && result.refusingHosts().size() + result.confirmedHosts().size()
-            == result.hosts().size()) {
-      // A repetition would be refused too. A new entry or a restart offers them again.
-      LOG.warn(
-          "Keeping a group whose owners refuse commits of a former writer: groupId={}", groupId);
-      return CompletableFuture.completedFuture(true);
-    }
     // The owners refuse a host that its own log never names. Its copy counted towards no majority.
     boolean handedOver =
         result.confirmedHosts().equals(result.hosts())

@@ -60,8 +60,7 @@ final class RepairQueue {
   /** The tasks whose copy was empty or was not stored. */
   private final Set<Task> sessionOnlyTasks = new HashSet<>();
 
-  /** The digests of the groups that stayed after their handover. Only a change repeats it. */
-  private final Map<GroupId, ByteString> keptDigests = new HashMap<>();
+  
 
   private int sessionCount;
   private double sessionLimit = MIN_SESSION_LIMIT;
@@ -129,11 +128,7 @@ final class RepairQueue {
   private boolean isRequired(Task task, ByteString sourceDigest) {
     MachineId source = task.source();
     if (source == null) {
-      if (context.policy().isOwner(context.self(), task.groupId())) {
-        return false;
-      }
-      ByteString digest = context.storage().findDigest(task.groupId());
-      return digest != null && !digest.equals(keptDigests.get(task.groupId()));
+      return !context.policy().isOwner(context.self(), task.groupId()) && context.storage().findDigest(task.groupId()) != null;
     }
     // A source that becomes reachable again sends all of its summaries again.
     return !sourceDigest.equals(context.storage().findDigest(task.groupId()))
@@ -308,9 +303,7 @@ final class RepairQueue {
             ? Math.max(MIN_SESSION_LIMIT, sessionLimit - 1)
             : Math.min(MAX_SESSION_COUNT, sessionLimit + 1 / sessionLimit);
     if (done) {
-      if (task.source() == null) {
-        keptDigests.compute(task.groupId(), (id, previous) -> context.storage().findDigest(id));
-      }
+      
       removeTask(task);
       listOwners(task).forEach(owner -> removeUnlessRequired(new Task(task.groupId(), owner)));
     } else {

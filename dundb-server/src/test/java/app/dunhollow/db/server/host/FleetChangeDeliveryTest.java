@@ -1,5 +1,6 @@
 package app.dunhollow.db.server.host;
 
+import app.dunhollow.db.replication.JoinState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.crypto.Identity;
@@ -10,7 +11,6 @@ import app.dunhollow.db.replication.membership.Role;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Members converge although their control records name different fleets. */
 class FleetChangeDeliveryTest {
@@ -18,7 +18,8 @@ class FleetChangeDeliveryTest {
 
   private final VirtualFleet fleet = new VirtualFleet(3);
   private final List<VirtualFleet.VirtualHost> oldHosts = List.copyOf(fleet.hosts);
-  private final FleetCredential newCredential = startSecondFleet();
+  private final List<VirtualFleet.VirtualHost> newHosts = IntStream.range(0, 3).mapToObj(index -> fleet.createHost("host-" + index)).toList();
+private final FleetCredential newCredential = startSecondFleet();
   private final VirtualDevice founder = VirtualDevice.found(fleet, fleet.credential, "first");
   private final VirtualDevice writer = founder.startJoiner().awaitWritable();
 
@@ -32,7 +33,6 @@ class FleetChangeDeliveryTest {
   }
 
   @Test
-  @ExpectedToFail("Only the author of a fleet change delivers it to the old hosts")
   void oldHostsLearnOfAChangeThatWasMadeDuringTheirOutage() {
     writer.stop();
     oldHosts.forEach(VirtualFleet.VirtualHost::kill);
@@ -44,7 +44,6 @@ class FleetChangeDeliveryTest {
   }
 
   @Test
-  @ExpectedToFail("No machine delivers the removal to the hosts of the fleet change that it voids")
   void newHostsLearnThatAConcurrentRemovalHasVoidedTheChange() {
     founder.createInvitation(
         new InvitationOptions(Role.ADMIN, InvitationOptions.DEFAULT.lifetimeMillis(), 0, false));
@@ -63,7 +62,47 @@ class FleetChangeDeliveryTest {
   }
 
   @Test
-  void refilledOldHostsRedirectAMember() {
+void memberOfTheNewFleetLearnsOfARemovalThatTheOldHostsStoredFirst() {
+ founder.createInvitation(new InvitationOptions(Role.ADMIN, InvitationOptions.DEFAULT.lifetimeMillis(), 0, false));
+ VirtualDevice admin = founder.startJoiner().awaitWritable();
+ fleet.scheduler.advanceTime(CONVERGENCE_MILLIS);
+ fleet.network.isolateMachine(admin.transport);
+ fleet.network.isolateMachine(writer.transport);
+ founder.removeDevice(admin);
+ founder.awaitReplicated();
+ oldHosts.forEach(VirtualFleet.VirtualHost::kill);
+ fleet.network.healAllLinks();
+ admin.changeFleet(newCredential);
+ admin.createInvitation(InvitationOptions.DEFAULT);
+ admin.awaitReplicated();
+ VirtualDevice joiner = admin.startJoiner().awaitWritable();
+ admin.stop();
+
+ oldHosts.forEach(VirtualFleet.VirtualHost::start);
+
+ fleet.waitUntil(() -> joiner.replica.getStatus().state() == JoinState.REMOVED);
+}
+
+@Test
+void oldHostsRefuseAMemberThatWasRemovedAfterTheMove() {
+ VirtualDevice earlierMember = founder.startJoiner().awaitWritable();
+earlierMember.stop(); writer.stop();
+founder.writeText("second"); moveGroupAndStopFounder().stop(); fleet.scheduler.advanceTime(VirtualFleet.TIMEOUT_MILLIS);
+// Its return makes the old hosts catch up once, before the removal.
+earlierMember.start(); fleet.scheduler.advanceTime(CONVERGENCE_MILLIS); earlierMember.stop(); fleet.scheduler.advanceTime(VirtualFleet.TIMEOUT_MILLIS); founder.start();
+ founder.removeDevice(writer);
+ founder.awaitReplicated();
+ fleet.scheduler.advanceTime(VirtualFleet.TIMEOUT_MILLIS);
+
+ for (VirtualFleet.VirtualHost host : oldHosts) { newHosts.forEach(other -> fleet.network.setDelayMillis(host.transport, other.transport, 400)); }
+writer.start(); writer.writeText("after the removal");
+ fleet.scheduler.advanceTime(VirtualFleet.TIMEOUT_MILLIS);
+
+ assertThat(founder.texts).doesNotContain("after the removal"); assertThat(writer.texts).doesNotContain("second");
+ assertThat(writer.replica.getStatus().state()).isEqualTo(JoinState.REMOVED);
+}
+
+@Test void refilledOldHostsRedirectAMember() {
     writer.stop();
     VirtualDevice joiner = moveGroupAndStopFounder();
     for (VirtualFleet.VirtualHost host : oldHosts) {
@@ -109,16 +148,14 @@ class FleetChangeDeliveryTest {
 
   private FleetCredential startSecondFleet() {
     Identity operator = Identity.generate(fleet.random);
-    List<VirtualFleet.VirtualHost> hosts =
-        IntStream.range(0, 3).mapToObj(index -> fleet.createHost("host-" + index)).toList();
+    
     HostList list =
-        HostList.create(operator, 1, hosts.stream().map(host -> host.entry).toList(), List.of());
+        HostList.create(operator, 1, newHosts.stream().map(host -> host.entry).toList(), List.of());
     // A host starts with the present value of fleet.hostList.
     HostList firstList = fleet.hostList;
-    fleet.hostList = list;
-    hosts.forEach(VirtualFleet.VirtualHost::start);
+    fleet.hostList = list; newHosts.forEach(VirtualFleet.VirtualHost::start);
     fleet.hostList = firstList;
-    fleet.hosts.removeAll(hosts);
+    fleet.hosts.removeAll(newHosts);
     return FleetCredential.create(
         operator, list, FleetCredential.DEFAULT_QUOTA_BYTES, fleet.random);
   }

@@ -127,7 +127,7 @@ class StaleHostTest {
   }
 
   @Test
-  void replacedHostKeepsARefusedCommitWithoutRepeatingIt() {
+  void replacedHostHandsOverTheConcurrentCommitOfARemovedMember() {
     VirtualDevice member = addMemberOfStaleHost();
     fleet.network.cutLinks(member.transport, founder.transport);
     fleet.network.cutLinks(staleHost.transport, founder.transport);
@@ -150,7 +150,7 @@ class StaleHostTest {
 
     assertThat(staleHost.service.getPendingRepairCount()).isZero();
     assertThat(staleHost.readGauge("dundb.loaded.groups")).isZero();
-    assertThat(staleHost.storage.getGroupCount()).isEqualTo(1);
+    assertThat(staleHost.storage.getGroupCount()).isZero(); founder.start(); fleet.waitUntil(() -> founder.texts.contains("concurrent"));
   }
 
   private VirtualDevice addMemberOfStaleHost() {
