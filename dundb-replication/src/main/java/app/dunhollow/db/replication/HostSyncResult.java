@@ -12,11 +12,8 @@ import java.util.List;
  *     that this host may hold later entries which {@code confirmedHosts} lack
  */
 public record HostSyncResult(
-    List<MachineId> hosts,
-    List<MachineId> confirmedHosts,
-    
-    boolean usedByOthers) {
+    List<MachineId> hosts, List<MachineId> confirmedHosts, boolean usedByOthers) {
+
   /** The group is not stored here, or failed to load. */
-  public static final HostSyncResult FAILED =
-      new HostSyncResult(List.of(), List.of(), true);
+  public static final HostSyncResult FAILED = new HostSyncResult(List.of(), List.of(), true);
 }

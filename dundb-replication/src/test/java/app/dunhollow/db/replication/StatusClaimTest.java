@@ -61,9 +61,11 @@ class StatusClaimTest {
     author.writeRow("row");
     group.founder.removeDevice(author);
     group.waitUntilQuiet();
-    group.partition(minority, group.replaceHosts(1, 1)); group.healAfterQuietPeriod();
-// A host's repair queue repeats this handover until it succeeds.
-var unused = minority.get(1).replica.syncWithHosts(host -> true, List.of()); group.waitUntilQuiet();
+    group.partition(minority, group.replaceHosts(1, 1));
+    group.healAfterQuietPeriod();
+    // A host's repair queue repeats this handover until it succeeds.
+    var unused = minority.get(1).replica.syncWithHosts(host -> true, List.of());
+    group.waitUntilQuiet();
 
     assertThat(group.founder.disk.getRows()).contains("row");
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.cli.ExitCode;
 import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.server.command.ProxyOption;
 import app.dunhollow.db.server.fleet.FleetDirectory;
 import app.dunhollow.db.server.fleet.FleetEditor;
@@ -56,6 +57,12 @@ abstract class FleetSubcommand implements Callable<Integer> {
         "Host list version "
             + status.hostList().getVersion()
             + (status.isSettled() ? ", settled" : ", not settled"));
+    HostList conflictingList = status.findConflictingList();
+    if (conflictingList != null) {
+      output.printf(
+          "A host has a different list of version %d, so this directory is out of date. Replace its fleet.json by the one in that host's data directory.%n",
+          conflictingList.getVersion());
+    }
     return getExitCode(status);
   }
 

@@ -117,8 +117,8 @@ public final class Membership {
 
   /**
    * Returns whether a commit or snapshot of {@code author} may be stored. If the author is no
-   * longer a writer, {@code forwarder} must be a writer or a present or former host, which vouches that it accepted
-   * the entry before it learned of that.
+   * longer a writer, {@code forwarder} must be a writer or a present or former host, which vouches
+   * that it accepted the entry before it learned of that.
    */
   public boolean acceptsCommit(MachineId author, boolean needsAdmin, MachineId forwarder) {
     return couldCommit(author, needsAdmin)
@@ -267,12 +267,14 @@ public final class Membership {
   }
 
   /** Returns the fleet changes that a revocation has made void. */
-public List<FleetChange> listVoidFleetChanges() {
- return graph.fleets.values().stream().filter(fleet -> !getResolution().isValid(fleet.source))
- .map(fleet -> new FleetChange(fleet.source.author, fleet.source.id, fleet.getHosts())).collect(toList());
-}
+  public List<FleetChange> listVoidFleetChanges() {
+    return graph.fleets.values().stream()
+        .filter(fleet -> !getResolution().isValid(fleet.source))
+        .map(fleet -> new FleetChange(fleet.source.author, fleet.source.id, fleet.getHosts()))
+        .collect(toList());
+  }
 
-/** Returns the present devices in the order of their ids. */
+  /** Returns the present devices in the order of their ids. */
   public Collection<Endpoint> getDevices() {
     List<Endpoint> devices = new ArrayList<>();
     for (MachineId device : graph.grantsByDevice.keySet()) {

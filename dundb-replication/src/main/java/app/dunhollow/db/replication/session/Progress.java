@@ -93,13 +93,13 @@ public final class Progress {
   }
 
   /** Records that an untrusted {@code peer} has stored this log up to {@code position}. */
-public void recordDelivery(MachineId peer, long position) {
- cursors.put(peer, getCursor(peer).toBuilder().setConfirmedPosition(position).build());
- unsavedRecords.put(createCursorKey(peer), getCursor(peer));
-}
+  public void recordDelivery(MachineId peer, long position) {
+    cursors.put(peer, getCursor(peer).toBuilder().setConfirmedPosition(position).build());
+    unsavedRecords.put(createCursorKey(peer), getCursor(peer));
+  }
 
-/**
- * On a device: records what a trusted {@code peer} confirmed about this machine's log.
+  /**
+   * On a device: records what a trusted {@code peer} confirmed about this machine's log.
    *
    * @param caughtUp whether this machine holds the peer's log. Until then that log may admit
    *     members that lack a key in this machine's unreplicated control records.

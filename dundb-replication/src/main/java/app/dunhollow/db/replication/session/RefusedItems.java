@@ -29,8 +29,6 @@ public final class RefusedItems {
   /** The first refused item of each author. */
   private Map<MachineId, LogItem> firstItems = Map.of();
 
-  
-
   /** Whether the peer refused an item that this device may have confirmed as a writer. */
   private boolean hasConfirmedItem;
 
@@ -51,7 +49,7 @@ public final class RefusedItems {
     if (!state.getMembership().isTrustedForwarder(peer)) {
       return;
     }
-    
+
     if (!report.getQuotaMessage().isEmpty()) {
       lastError.set(new ReplicaError(HostQuota.EXCEEDED_CODE, report.getQuotaMessage()));
     } else if (state.listOwnChains(false).stream()
@@ -76,7 +74,6 @@ public final class RefusedItems {
             "This device became a reader before it forwarded a former writer's writes; it sends them when it is a writer again")
         : null;
   }
-
 
   /** Runs after each commit, and so after the end of any other session. */
   public void update(PeerInstance peerInstance) {

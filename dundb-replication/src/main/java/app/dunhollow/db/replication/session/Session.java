@@ -277,7 +277,9 @@ public final class Session implements ChannelHandler {
     peerIsHost = trusted && sessions.isHost(peer);
     confirmations.handleRoleChange();
     // A peer that proved its membership may push until its admission has arrived in order.
-    if (!trusted && state.canSync() && (wasTrusted || (isCaughtUp() && sessions.getDeliveryPosition(peer) == 0))) {
+    if (!trusted
+        && state.canSync()
+        && (wasTrusted || (isCaughtUp() && sessions.getDeliveryPosition(peer) == 0))) {
       channel.close();
     }
   }
@@ -337,7 +339,12 @@ public final class Session implements ChannelHandler {
       sender.sendPositions();
       filter.reviewRefusals(isCaughtUp(), receiver.getPeerPosition());
       refusedItems.update(getPeerInstance());
-    } else if (sendPolicy.hasPeerSummary()) { long endPosition = Math.max(provedPosition, sessions.getDeliveryPosition(peer)); if (endPosition > 0) { sendPolicy.sendPrefix(this, endPosition); } }
+    } else if (sendPolicy.hasPeerSummary()) {
+      long endPosition = Math.max(provedPosition, sessions.getDeliveryPosition(peer));
+      if (endPosition > 0) {
+        sendPolicy.sendPrefix(this, endPosition);
+      }
+    }
   }
 
   public void sendObjects() {

@@ -1,6 +1,5 @@
 package app.dunhollow.db.replication.session;
 
-import java.util.Map;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.channel.Channel;
@@ -9,6 +8,7 @@ import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.AbstractCollection;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.Spliterator;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -20,7 +20,8 @@ public final class SessionTable extends AbstractCollection<Session> {
   private final ReplicaState state;
   private final @Nullable HostPolicy hostPolicy;
   private final List<Session> sessions = new CopyOnWriteArrayList<>();
-  private Route defaultRoute; private Map<MachineId, Long> deliveryPositions = Map.of();
+  private Route defaultRoute;
+  private Map<MachineId, Long> deliveryPositions = Map.of();
   private long reconnectMillis;
   private boolean usedByDevice;
 
@@ -94,11 +95,15 @@ public final class SessionTable extends AbstractCollection<Session> {
   }
 
   /** Sets the prefix of the log that each of some untrusted peers is to receive. */
-public void setDeliveryPositions(Map<MachineId, Long> positions) { deliveryPositions = positions; }
+  public void setDeliveryPositions(Map<MachineId, Long> positions) {
+    deliveryPositions = positions;
+  }
 
-long getDeliveryPosition(MachineId peer) { return deliveryPositions.getOrDefault(peer, 0L); }
+  long getDeliveryPosition(MachineId peer) {
+    return deliveryPositions.getOrDefault(peer, 0L);
+  }
 
-/** Returns when this machine last went from no session to one. */
+  /** Returns when this machine last went from no session to one. */
   public long getReconnectMillis() {
     return reconnectMillis;
   }

@@ -1,26 +1,28 @@
 package app.dunhollow.db.replication.topology;
 
-import app.dunhollow.db.replication.session.SessionTable;
-import app.dunhollow.db.replication.session.Session;
-import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.DialPriority;
-import app.dunhollow.db.replication.channel.Candidate;
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
-import java.util.Map;
 import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.channel.Candidate;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.membership.FleetChange;
+import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.session.Progress;
+import app.dunhollow.db.replication.session.Session;
+import app.dunhollow.db.replication.session.SessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the hosts of other fleets that the group is not theirs: those that a fleet change replaced, and those of a change that is void. Members that are connected to them would otherwise never find the others.
+ * Tells the hosts of other fleets that the group is not theirs: those that a fleet change replaced,
+ * and those of a change that is void. Members that are connected to them would otherwise never find
+ * the others.
  */
 final class FleetHandover {
   /** A confirmation does not cause a topology update, so a timer does. */
@@ -45,7 +47,8 @@ final class FleetHandover {
     List<Candidate> hosts = new ArrayList<>(listReplacedHosts());
     Map<MachineId, Long> deliveryPositions = new HashMap<>();
     for (FleetChange change : state.getMembership().listVoidFleetChanges()) {
-      long position = voidingPositionsByRecord.computeIfAbsent(change.recordId(), this::findVoidingPosition);
+      long position =
+          voidingPositionsByRecord.computeIfAbsent(change.recordId(), this::findVoidingPosition);
       for (Endpoint host : change.replacedHosts()) {
         if (state.isTrusted(host.id()) || hasConfirmed(host, position)) {
           continue;
@@ -68,13 +71,17 @@ final class FleetHandover {
     return hosts;
   }
 
-  /** The author informs each host. Any other device needs one, which informs the rest of its fleet. */
+  /**
+   * The author informs each host. Any other device needs one, which informs the rest of its fleet.
+   */
   private List<Candidate> listReplacedHosts() {
     FleetChange change = state.getMembership().findFleetChange();
     if (change == null) {
       return List.of();
     }
-    long position = positionsByRecord.computeIfAbsent(change.recordId(), id -> findItem(id).getPosition().getPosition());
+    long position =
+        positionsByRecord.computeIfAbsent(
+            change.recordId(), id -> findItem(id).getPosition().getPosition());
     List<Endpoint> hosts = new ArrayList<>(change.replacedHosts());
     boolean anyConfirmed = hosts.removeIf(host -> hasConfirmed(host, position));
     boolean author = state.getMachine().hasKey(change.author());
@@ -88,14 +95,16 @@ final class FleetHandover {
   }
 
   /**
-   * Returns the shortest prefix of the log that makes a fleet change void. Its hosts are untrusted, and get nothing that follows the removal of its author.
+   * Returns the shortest prefix of the log that makes a fleet change void. Its hosts are untrusted,
+   * and get nothing that follows the removal of its author.
    */
   private long findVoidingPosition(ByteString recordId) {
     Membership prefix = new Membership(state.getMembership().getFounding());
     ReplicaState.addControlItem(prefix, findItem(recordId));
     for (LogItem item : state.getLog().readControlItems()) {
       ReplicaState.addControlItem(prefix, item);
-      if (prefix.listVoidFleetChanges().stream().anyMatch(change -> change.recordId().equals(recordId))) {
+      if (prefix.listVoidFleetChanges().stream()
+          .anyMatch(change -> change.recordId().equals(recordId))) {
         return item.getPosition().getPosition();
       }
     }
@@ -114,6 +123,9 @@ final class FleetHandover {
   }
 
   private @Nullable Session findSession(Endpoint host) {
-    return sessions.stream().filter(session -> session.getPeer().equals(host.id())).findFirst().orElse(null);
+    return sessions.stream()
+        .filter(session -> session.getPeer().equals(host.id()))
+        .findFirst()
+        .orElse(null);
   }
 }

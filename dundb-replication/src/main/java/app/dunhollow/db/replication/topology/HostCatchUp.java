@@ -1,6 +1,5 @@
 package app.dunhollow.db.replication.topology;
 
-import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
@@ -9,6 +8,7 @@ import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.ChannelTable;
 import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.session.DialTable;
 import app.dunhollow.db.replication.session.OutgoingHandshake;
 import app.dunhollow.db.replication.session.Session;
@@ -30,7 +30,7 @@ public final class HostCatchUp {
 
   private static final long FORMER_HOST_EXPIRY_MILLIS = 5_000;
 
-private enum Stage {
+  private enum Stage {
     CATCHING_UP,
 
     /** No replica was reachable. Members are served, but nobody is admitted. */
@@ -48,7 +48,8 @@ private enum Stage {
   private final GroupId groupId;
   private final Map<MachineId, Source> sources = new HashMap<>();
   private HostEpoch epoch;
-  private Stage stage; private long expiryMillis = Long.MIN_VALUE;
+  private Stage stage;
+  private long expiryMillis = Long.MIN_VALUE;
 
   public HostCatchUp(
       ReplicaState state,
@@ -96,9 +97,17 @@ private enum Stage {
 
   /** Advances the stage as far as the summaries, sessions and timeouts allow. */
   public void updateStage() {
-    if (!state.canSync()) { return; }
-if (hasExpired()) { stage = Stage.CATCHING_UP; sources.clear(); loop.markTopologyChanged(); }
-if (stage == Stage.CAUGHT_UP) { return; }
+    if (!state.canSync()) {
+      return;
+    }
+    if (hasExpired()) {
+      stage = Stage.CATCHING_UP;
+      sources.clear();
+      loop.markTopologyChanged();
+    }
+    if (stage == Stage.CAUGHT_UP) {
+      return;
+    }
     List<Endpoint> otherHosts = policy.listOtherHosts(state.getMembership(), state.getSelf());
     List<MachineId> owners = policy.getHostList().selectHostIds(groupId);
     boolean anySynced =
@@ -120,7 +129,10 @@ if (stage == Stage.CAUGHT_UP) { return; }
     if (anyPending) {
       return;
     }
-    if (stage == Stage.CATCHING_UP) { expiryMillis = loop.getNowMillis() + FORMER_HOST_EXPIRY_MILLIS; } stage = anySynced ? Stage.CAUGHT_UP : Stage.ISOLATED;
+    if (stage == Stage.CATCHING_UP) {
+      expiryMillis = loop.getNowMillis() + FORMER_HOST_EXPIRY_MILLIS;
+    }
+    stage = anySynced ? Stage.CAUGHT_UP : Stage.ISOLATED;
     // A group that the summaries alone cover takes no memory once it is unloaded.
     if (anySynced && !sources.isEmpty()) {
       epoch.markCaughtUp(groupId);
@@ -128,11 +140,19 @@ if (stage == Stage.CAUGHT_UP) { return; }
     }
   }
 
-  /** A former host vouches for commits, but learns of removals only in the sessions that it opens. */
-private boolean hasExpired() { Membership membership = state.getMembership();
-return stage != Stage.CATCHING_UP && !membership.isHost(state.getSelf()) && membership.hasBeenHost(state.getSelf()) && loop.getNowMillis() >= expiryMillis && sessions.stream().noneMatch(session -> session.isTrusted() && !session.isPeerHost()); }
+  /**
+   * A former host vouches for commits, but learns of removals only in the sessions that it opens.
+   */
+  private boolean hasExpired() {
+    Membership membership = state.getMembership();
+    return stage != Stage.CATCHING_UP
+        && !membership.isHost(state.getSelf())
+        && membership.hasBeenHost(state.getSelf())
+        && loop.getNowMillis() >= expiryMillis
+        && sessions.stream().noneMatch(session -> session.isTrusted() && !session.isPeerHost());
+  }
 
-/** The progress of the sync with one other host. */
+  /** The progress of the sync with one other host. */
   private final class Source {
     private final MachineId host;
     private boolean synced;

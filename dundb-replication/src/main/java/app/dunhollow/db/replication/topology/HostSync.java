@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 
 /**
  * One request to store a host's log and current snapshot on the group's other hosts in its fleet.
@@ -75,13 +74,13 @@ public final class HostSync {
         channels.getOpen().stream().anyMatch(channel -> !sessions.isHost(channel.getPeer()));
     List<MachineId> hosts = new ArrayList<>();
     List<MachineId> confirmedHosts = new ArrayList<>();
-    
+
     boolean pending = repair.isPending();
     for (Endpoint host : membership.getHostsInFleet(policy.getHostList())) {
       hosts.add(host.id());
       if (hasReachedTarget(host.id())) {
         confirmedHosts.add(host.id());
-      
+
       } else if (!host.id().equals(state.getSelf()) && isTarget(host.id())) {
         pending |=
             !sessions.getDefaultRoute().getUnreachableHostsList().contains(host.id().bytes());

@@ -46,7 +46,10 @@ public record FleetDirectory(Path path) {
     HostList current = FleetFiles.readHostList(getHostListFile());
     Set<FleetHost> hosts = new LinkedHashSet<>(current.getHosts());
     for (long version = current.getVersion() - 1; version >= FIRST_LIST_VERSION; version--) {
-      hosts.addAll(FleetFiles.readHostList(getArchivedListFile(version)).getHosts());
+      // A restored directory with a host's newer list lacks the versions between them.
+      if (Files.exists(getArchivedListFile(version))) {
+        hosts.addAll(FleetFiles.readHostList(getArchivedListFile(version)).getHosts());
+      }
     }
     return List.copyOf(hosts);
   }

@@ -11,6 +11,7 @@ import app.dunhollow.db.server.proto.FleetResponse;
 import app.dunhollow.db.transport.NettyTransport;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,19 @@ public record FleetStatus(HostList hostList, List<Entry> entries) {
                 new FleetStatus(list, entries.stream().map(CompletableFuture::join).toList()));
   }
 
+  /**
+   * Returns the newest list of this operator that a host has instead of {@link #hostList}, or null.
+   */
+  public @Nullable HostList findConflictingList() {
+    return entries.stream()
+        .map(Entry::response)
+        .filter(response -> response != null && !response.getHostList().isEmpty())
+        .map(response -> HostList.parse(response.getHostList()))
+        .filter(list -> list.getOperator().equals(hostList.getOperator()))
+        .max(Comparator.comparingLong(HostList::getVersion))
+        .orElse(null);
+  }
+
   /** Returns whether every listed host is up to date, and no running host has work left. */
   public boolean isSettled() {
     return entries.stream()
@@ -67,6 +81,7 @@ public record FleetStatus(HostList hostList, List<Entry> entries) {
                 entry.response() == null
                     ? !entry.listed()
                     : entry.response().getListVersion() == hostList.getVersion()
+                        && entry.response().getHostList().isEmpty()
                         && entry.response().getStatus().getPendingRepairCount() == 0
                         && (entry.listed()
                             || entry.response().getStatus().getStoredGroupCount() == 0));

@@ -129,7 +129,11 @@ final class FleetCallServer implements PeerNetwork.StreamAcceptor {
         FleetResponse.newBuilder()
             .setListVersion(list.getVersion())
             .setWallMillis(context.clock().getWallMillis());
-    if (request.getListVersion() < list.getVersion()) {
+    boolean conflicting =
+        request.getListVersion() == list.getVersion()
+            && !request.getHostList().isEmpty()
+            && !request.getHostList().equals(list.toByteString());
+    if (request.getListVersion() < list.getVersion() || conflicting) {
       response.setHostList(list.toByteString());
     }
     if (caller.equals(list.getOperator()) || list.containsHost(caller)) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.SerialExecutor;
+import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.HostEpoch;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.fleet.FleetHost;
@@ -151,7 +152,14 @@ final class FleetPeers {
     }
     if (list.getOperator().equals(current.getOperator())
         && list.getVersion() > current.getVersion()) {
-      saveHostList.accept(list);
+      try {
+        saveHostList.accept(list);
+      } catch (StorageException e) {
+        // The caller still gets a response, with the previous version.
+        LOG.warn(
+            "Cannot adopt a host list: version={}, cause={}", list.getVersion(), e.getMessage());
+        return;
+      }
       policy.setHostList(list);
       LOG.info(
           "Adopted a host list: version={}, hostCount={}, listed={}",

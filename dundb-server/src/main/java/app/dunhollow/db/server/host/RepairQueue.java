@@ -60,8 +60,6 @@ final class RepairQueue {
   /** The tasks whose copy was empty or was not stored. */
   private final Set<Task> sessionOnlyTasks = new HashSet<>();
 
-  
-
   private int sessionCount;
   private double sessionLimit = MIN_SESSION_LIMIT;
   private final BatchWindow batchWindow = new BatchWindow();
@@ -128,7 +126,8 @@ final class RepairQueue {
   private boolean isRequired(Task task, ByteString sourceDigest) {
     MachineId source = task.source();
     if (source == null) {
-      return !context.policy().isOwner(context.self(), task.groupId()) && context.storage().findDigest(task.groupId()) != null;
+      return !context.policy().isOwner(context.self(), task.groupId())
+          && context.storage().findDigest(task.groupId()) != null;
     }
     // A source that becomes reachable again sends all of its summaries again.
     return !sourceDigest.equals(context.storage().findDigest(task.groupId()))
@@ -303,7 +302,7 @@ final class RepairQueue {
             ? Math.max(MIN_SESSION_LIMIT, sessionLimit - 1)
             : Math.min(MAX_SESSION_COUNT, sessionLimit + 1 / sessionLimit);
     if (done) {
-      
+
       removeTask(task);
       listOwners(task).forEach(owner -> removeUnlessRequired(new Task(task.groupId(), owner)));
     } else {

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fleet is settled only if every running host has adopted the operator's list. */
 class HostListAdoptionTest {
@@ -35,15 +34,15 @@ class HostListAdoptionTest {
   }
 
   @Test
-  @ExpectedToFail("Only versions are compared, and a restored fleet directory reuses one")
   void hostWithAnotherListOfTheSameVersionIsNotSettled() throws IOException {
     try (Host host = startHost(key, 2, "host")) {
-      assertThat(publishSecondList(host, key, host).isSettled()).isFalse();
+      FleetStatus status = publishSecondList(host, key, host);
+      assertThat(status.isSettled()).isFalse();
+      assertThat(status.findConflictingList().getVersion()).isEqualTo(2);
     }
   }
 
   @Test
-  @ExpectedToFail("A host that cannot store the list sends no response, and so counts as retired")
   void replacedHostThatCannotStoreTheListIsNotSettled() throws IOException {
     Identity successorKey = Identity.generate(random);
     try (Host host = startHost(key, 1, "host");
@@ -79,5 +78,16 @@ class HostListAdoptionTest {
     HostList list = createList(listVersion, hostKey, EPHEMERAL_ADDRESS);
     return new Host(
         new HostOptions(hostKey, list, directory.resolve(directoryName), EPHEMERAL_ADDRESS, null));
+  }
+
+  @Test
+  void restoredDirectoryWithTheListOfAHostIsSettled() throws IOException {
+    try (Host host = startHost(key, 1, "host")) {
+      FleetDirectory fleet = new FleetDirectory(directory);
+      FleetFiles.writeKey(fleet.getOperatorKeyFile(), operator);
+      FleetFiles.writeHostList(
+          fleet.getHostListFile(), createList(3, key, host.getListenAddress()));
+      assertThat(FleetStatus.publishAndQuery(fleet, null).isSettled()).isTrue();
+    }
   }
 }

@@ -1,15 +1,12 @@
 package app.dunhollow.db.server.host;
 
-import app.dunhollow.db.replication.JoinState;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.fleet.FleetCredential;
-import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.membership.Role;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Members converge although their control records name different fleets. */
@@ -18,8 +15,7 @@ class FleetChangeDeliveryTest {
 
   private final VirtualFleet fleet = new VirtualFleet(3);
   private final List<VirtualFleet.VirtualHost> oldHosts = List.copyOf(fleet.hosts);
-  private final List<VirtualFleet.VirtualHost> newHosts = IntStream.range(0, 3).mapToObj(index -> fleet.createHost("host-" + index)).toList();
-private final FleetCredential newCredential = startSecondFleet();
+  private final FleetCredential newCredential = fleet.startOtherFleet();
   private final VirtualDevice founder = VirtualDevice.found(fleet, fleet.credential, "first");
   private final VirtualDevice writer = founder.startJoiner().awaitWritable();
 
@@ -62,47 +58,61 @@ private final FleetCredential newCredential = startSecondFleet();
   }
 
   @Test
-void memberOfTheNewFleetLearnsOfARemovalThatTheOldHostsStoredFirst() {
- founder.createInvitation(new InvitationOptions(Role.ADMIN, InvitationOptions.DEFAULT.lifetimeMillis(), 0, false));
- VirtualDevice admin = founder.startJoiner().awaitWritable();
- fleet.scheduler.advanceTime(CONVERGENCE_MILLIS);
- fleet.network.isolateMachine(admin.transport);
- fleet.network.isolateMachine(writer.transport);
- founder.removeDevice(admin);
- founder.awaitReplicated();
- oldHosts.forEach(VirtualFleet.VirtualHost::kill);
- fleet.network.healAllLinks();
- admin.changeFleet(newCredential);
- admin.createInvitation(InvitationOptions.DEFAULT);
- admin.awaitReplicated();
- VirtualDevice joiner = admin.startJoiner().awaitWritable();
- admin.stop();
+  void memberOfTheNewFleetLearnsOfARemovalThatTheOldHostsStoredFirst() {
+    founder.createInvitation(
+        new InvitationOptions(Role.ADMIN, InvitationOptions.DEFAULT.lifetimeMillis(), 0, false));
+    VirtualDevice admin = founder.startJoiner().awaitWritable();
+    fleet.scheduler.advanceTime(CONVERGENCE_MILLIS);
+    fleet.network.isolateMachine(admin.transport);
+    fleet.network.isolateMachine(writer.transport);
+    founder.removeDevice(admin);
+    founder.awaitReplicated();
+    oldHosts.forEach(VirtualFleet.VirtualHost::kill);
+    fleet.network.healAllLinks();
+    admin.changeFleet(newCredential);
+    admin.createInvitation(InvitationOptions.DEFAULT);
+    admin.awaitReplicated();
+    VirtualDevice joiner = admin.startJoiner().awaitWritable();
+    admin.stop();
 
- oldHosts.forEach(VirtualFleet.VirtualHost::start);
+    oldHosts.forEach(VirtualFleet.VirtualHost::start);
 
- fleet.waitUntil(() -> joiner.replica.getStatus().state() == JoinState.REMOVED);
-}
+    fleet.waitUntil(() -> joiner.replica.getStatus().state() == JoinState.REMOVED);
+  }
 
-@Test
-void oldHostsRefuseAMemberThatWasRemovedAfterTheMove() {
- VirtualDevice earlierMember = founder.startJoiner().awaitWritable();
-earlierMember.stop(); writer.stop();
-founder.writeText("second"); moveGroupAndStopFounder().stop(); fleet.scheduler.advanceTime(VirtualFleet.TIMEOUT_MILLIS);
-// Its return makes the old hosts catch up once, before the removal.
-earlierMember.start(); fleet.scheduler.advanceTime(CONVERGENCE_MILLIS); earlierMember.stop(); fleet.scheduler.advanceTime(VirtualFleet.TIMEOUT_MILLIS); founder.start();
- founder.removeDevice(writer);
- founder.awaitReplicated();
- fleet.scheduler.advanceTime(VirtualFleet.TIMEOUT_MILLIS);
+  @Test
+  void oldHostsRefuseAMemberThatWasRemovedAfterTheMove() {
+    VirtualDevice earlierMember = founder.startJoiner().awaitWritable();
+    earlierMember.stop();
+    writer.stop();
+    founder.writeText("second");
+    moveGroupAndStopFounder().stop();
+    fleet.scheduler.advanceTime(VirtualFleet.TIMEOUT_MILLIS);
+    // Its return makes the old hosts catch up once, before the removal.
+    earlierMember.start();
+    fleet.scheduler.advanceTime(CONVERGENCE_MILLIS);
+    earlierMember.stop();
+    fleet.scheduler.advanceTime(VirtualFleet.TIMEOUT_MILLIS);
+    founder.start();
+    founder.removeDevice(writer);
+    founder.awaitReplicated();
+    fleet.scheduler.advanceTime(VirtualFleet.TIMEOUT_MILLIS);
 
- for (VirtualFleet.VirtualHost host : oldHosts) { newHosts.forEach(other -> fleet.network.setDelayMillis(host.transport, other.transport, 400)); }
-writer.start(); writer.writeText("after the removal");
- fleet.scheduler.advanceTime(VirtualFleet.TIMEOUT_MILLIS);
+    for (VirtualFleet.VirtualHost host : oldHosts) {
+      fleet.otherHosts.forEach(
+          other -> fleet.network.setDelayMillis(host.transport, other.transport, 400));
+    }
+    writer.start();
+    writer.writeText("after the removal");
+    fleet.scheduler.advanceTime(VirtualFleet.TIMEOUT_MILLIS);
 
- assertThat(founder.texts).doesNotContain("after the removal"); assertThat(writer.texts).doesNotContain("second");
- assertThat(writer.replica.getStatus().state()).isEqualTo(JoinState.REMOVED);
-}
+    assertThat(founder.texts).doesNotContain("after the removal");
+    assertThat(writer.texts).doesNotContain("second");
+    assertThat(writer.replica.getStatus().state()).isEqualTo(JoinState.REMOVED);
+  }
 
-@Test void refilledOldHostsRedirectAMember() {
+  @Test
+  void refilledOldHostsRedirectAMember() {
     writer.stop();
     VirtualDevice joiner = moveGroupAndStopFounder();
     for (VirtualFleet.VirtualHost host : oldHosts) {
@@ -144,19 +154,5 @@ writer.start(); writer.writeText("after the removal");
 
     assertThat(first.texts).contains("right");
     assertThat(second.texts).contains("left");
-  }
-
-  private FleetCredential startSecondFleet() {
-    Identity operator = Identity.generate(fleet.random);
-    
-    HostList list =
-        HostList.create(operator, 1, newHosts.stream().map(host -> host.entry).toList(), List.of());
-    // A host starts with the present value of fleet.hostList.
-    HostList firstList = fleet.hostList;
-    fleet.hostList = list; newHosts.forEach(VirtualFleet.VirtualHost::start);
-    fleet.hostList = firstList;
-    fleet.hosts.removeAll(newHosts);
-    return FleetCredential.create(
-        operator, list, FleetCredential.DEFAULT_QUOTA_BYTES, fleet.random);
   }
 }

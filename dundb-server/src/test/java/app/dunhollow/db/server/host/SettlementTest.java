@@ -2,10 +2,15 @@ package app.dunhollow.db.server.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.server.host.VirtualFleet.VirtualHost;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * {@code dundb fleet status} exits with 0 only if the owners store their groups, and it does so in
@@ -65,5 +70,81 @@ class SettlementTest {
     successor.start();
     fleet.waitUntil(() -> successor.storage.unflushedGroupIds.size() == 3);
     return successor;
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void settledOwnersHoldEveryReplicatedWriteAndSnapshot(long seed) {
+    Random random = new Random(seed);
+    VirtualDevice moved = VirtualDevice.found(fleet, fleet.startOtherFleet(), "first");
+    moved.awaitReplicated();
+    moved.changeFleet(fleet.credential);
+    List<VirtualDevice> founders =
+        List.of(
+            VirtualDevice.found(fleet, fleet.credential, "first"),
+            VirtualDevice.foundAndHostLater(fleet, 1),
+            moved);
+    founders.forEach(VirtualDevice::awaitReplicated);
+    founders.forEach(VirtualDevice::stop);
+
+    for (int round = 0; round < 4; round++) {
+      VirtualHost stopped = listHosts().get(random.nextInt(3));
+      stopped.kill();
+      for (VirtualDevice founder : founders) {
+        founder.start();
+        // This size makes the hosts request a snapshot.
+        founder.writeText(round + "y".repeat(20_000));
+        founder.createInvitation(InvitationOptions.DEFAULT);
+      }
+      founders.forEach(VirtualDevice::awaitReplicated);
+      fleet.scheduler.advanceTime(random.nextInt(4_000));
+      founders.forEach(VirtualDevice::stop);
+      switch ((int) (round + seed) % 4) {
+        case 0 -> stopped.start();
+        case 1 -> {
+          stopped.storage = new MemoryHostStorage();
+          stopped.start();
+        }
+        case 2 -> {
+          fleet.replaceHost(stopped).start();
+          stopped.start();
+        }
+        default -> fleet.replaceHost(stopped).start();
+      }
+
+      assertThat(fleet.pollStatus()).isTrue();
+      // Each check below restarts the hosts, so the copies are compared first.
+      listHosts().forEach(VirtualHost::kill);
+      for (VirtualDevice founder : founders) {
+        assertThat(
+                listHosts().stream()
+                    .map(owner -> owner.storage.findDigest(founder.groupId))
+                    .distinct())
+            .singleElement()
+            .isNotNull();
+      }
+      assertOwnerAloneServes(founders, random.nextInt(3));
+    }
+  }
+
+  private void assertOwnerAloneServes(List<VirtualDevice> founders, int ownerIndex) {
+    listHosts().forEach(VirtualHost::start);
+    assertThat(fleet.pollStatus()).isTrue();
+    List<VirtualHost> others = new ArrayList<>(listHosts());
+    others.remove(ownerIndex);
+    others.forEach(VirtualHost::kill);
+    for (VirtualDevice founder : founders) {
+      VirtualDevice joiner = founder.startJoiner().awaitWritable();
+      assertThat(joiner.texts.containsAll(founder.texts)).isTrue();
+      joiner.stop();
+    }
+    others.forEach(VirtualHost::start);
+    assertThat(fleet.pollStatus()).isTrue();
+  }
+
+  private List<VirtualHost> listHosts() {
+    return fleet.hosts.stream()
+        .filter(each -> fleet.hostList.containsHost(each.key.getId()))
+        .toList();
   }
 }

@@ -150,7 +150,9 @@ class StaleHostTest {
 
     assertThat(staleHost.service.getPendingRepairCount()).isZero();
     assertThat(staleHost.readGauge("dundb.loaded.groups")).isZero();
-    assertThat(staleHost.storage.getGroupCount()).isZero(); founder.start(); fleet.waitUntil(() -> founder.texts.contains("concurrent"));
+    assertThat(staleHost.storage.getGroupCount()).isZero();
+    founder.start();
+    fleet.waitUntil(() -> founder.texts.contains("concurrent"));
   }
 
   private VirtualDevice addMemberOfStaleHost() {

@@ -46,6 +46,7 @@ final class VirtualFleet {
   final VirtualNetwork network = new VirtualNetwork(scheduler, random);
   final Identity operator = Identity.generate(random);
   final List<VirtualHost> hosts = new ArrayList<>();
+  final List<VirtualHost> otherHosts = new ArrayList<>();
 
   /** The credential with the first host list. */
   final FleetCredential credential;
@@ -88,6 +89,21 @@ final class VirtualFleet {
     waitUntil(response::isDone);
     transport.killProcess();
     return response.join();
+  }
+
+  /** Starts the {@link #otherHosts} of another operator, and returns their credential. */
+  FleetCredential startOtherFleet() {
+    Identity otherOperator = Identity.generate(random);
+    IntStream.range(0, 3).forEach(index -> otherHosts.add(new VirtualHost("host-" + index)));
+    HostList list =
+        HostList.create(
+            otherOperator, 1, otherHosts.stream().map(host -> host.entry).toList(), List.of());
+    // A host starts with the present value of hostList.
+    HostList ownList = hostList;
+    hostList = list;
+    otherHosts.forEach(VirtualHost::start);
+    hostList = ownList;
+    return FleetCredential.create(otherOperator, list, FleetCredential.DEFAULT_QUOTA_BYTES, random);
   }
 
   /** Does what {@code dundb fleet status} does. */
