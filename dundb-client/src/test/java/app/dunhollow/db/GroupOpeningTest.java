@@ -95,17 +95,32 @@ class GroupOpeningTest {
   }
 
   @Test
-  void invalidWalIsKept() throws Exception {
-    String groupId = copyRunningDevice();
+  void walWithAChangedBitIsRecoveredAndKept() throws Exception {
+    copyRunningDevice();
     Path wal = findCopiedFile(".db-wal");
     byte[] content = Files.readAllBytes(wal);
     content[100] ^= 1;
     Files.write(wal, content);
 
+    assertThat(queryColumn(devices.restartDevice("copy"), SELECT_TITLES)).containsExactly("Cook");
+
+    assertThat(findCopiedFile(".wal")).hasBinaryContent(content);
+  }
+
+  @Test
+  void invalidWalIsKept() throws Exception {
+    String groupId = copyRunningDevice();
+    Path wal = findCopiedFile(".db-wal");
+    byte[] content = Files.readAllBytes(wal);
+    for (int index = 0; index < content.length; index += 100) {
+      content[index] ^= 1;
+    }
+    Files.write(wal, content);
+
     assertThat(devices.openDevice("copy").getUnreadableGroupIds()).containsExactly(groupId);
     assertThat(devices.openDevice("copy").getUnreadableGroupIds()).containsExactly(groupId);
 
-    assertThat(wal).hasBinaryContent(content);
+    assertThat(findCopiedFile(".wal")).hasBinaryContent(content);
   }
 
   @Test

@@ -18,6 +18,7 @@ import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.store.CorruptRecordException;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -83,7 +84,7 @@ final class GroupRegistry {
       }
     }
     reopenTimer.cancel();
-    if (openFailures.values().stream().anyMatch(GroupRegistry::isFullDisk)) {
+    if (openFailures.values().stream().anyMatch(GroupRegistry::isTemporary)) {
       Scheduler scheduler = machine.environment().scheduler();
       reopenTimer =
           scheduler.schedule(
@@ -164,7 +165,7 @@ final class GroupRegistry {
   }
 
   @Nullable DefaultGroup findGroup(GroupId groupId) {
-    if (isFullDisk(openFailures.get(groupId))) {
+    if (isTemporary(openFailures.get(groupId))) {
       reopenGroups();
     }
     DunDbException failure = openFailures.get(groupId);
@@ -219,13 +220,21 @@ final class GroupRegistry {
     }
   }
 
-  /** Retries the groups that a full disk kept closed: SQLite needs space for its WAL index. */
+  /** Retries the groups that failed reads kept closed, or a full disk: SQLite needs a WAL index. */
   private synchronized void reopenGroups() {
     if (!closed) {
       List<GroupId> groupIds = new ArrayList<>(openFailures.keySet());
-      groupIds.removeIf(groupId -> !isFullDisk(openFailures.get(groupId)));
+      groupIds.removeIf(groupId -> !isTemporary(openFailures.get(groupId)));
       resumeGroups(groupIds);
     }
+  }
+
+  private static boolean isTemporary(@Nullable RuntimeException failure) {
+    Throwable cause = failure;
+    while (cause instanceof StorageException storageFailure && !storageFailure.isDamage()) {
+      cause = cause.getCause();
+    }
+    return cause instanceof IOException || isFullDisk(failure);
   }
 
   private static boolean isFullDisk(@Nullable RuntimeException failure) {

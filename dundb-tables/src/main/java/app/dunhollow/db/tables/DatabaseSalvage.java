@@ -26,6 +26,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +41,6 @@ public final class DatabaseSalvage implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(DatabaseSalvage.class);
 
-  private final Path sourceFile;
   private final Environment environment;
   private final SqlConnection source;
   private final GroupDatabase target;
@@ -50,7 +50,6 @@ public final class DatabaseSalvage implements AutoCloseable {
   /** {@code target} must be empty. */
   public DatabaseSalvage(Path sourceFile, GroupDatabase target, Environment environment) {
     source = new SqlConnection(sourceFile, true, environment);
-    this.sourceFile = sourceFile;
     this.environment = environment;
     this.target = target;
   }
@@ -78,13 +77,13 @@ public final class DatabaseSalvage implements AutoCloseable {
   }
 
   /**
-   * Adds the records that the target lacks from the source as it was at its last checkpoint. A WAL
-   * that does not match the database hides them.
+   * Adds the records that the target lacks from {@code file} as it was at its last checkpoint. A
+   * WAL that does not match the database hides them.
    */
-  public void addCheckpointedRecords(BiPredicate<ByteString, ByteString> isValid) {
+  public void addCheckpointedRecords(Path file, BiPredicate<ByteString, ByteString> isValid) {
     runUntilDamage(
         () -> {
-          try (SqlConnection checkpointed = SqlConnection.openWithoutWal(sourceFile, environment)) {
+          try (SqlConnection checkpointed = SqlConnection.openWithoutWal(file, environment)) {
             if (checkpointed.queryValue("SELECT 1 FROM sqlite_master") != null) {
               insertRecords(checkpointed, isValid);
             }
@@ -92,20 +91,29 @@ public final class DatabaseSalvage implements AutoCloseable {
         });
   }
 
-  /** Merges the schema and the rows that match their checksums, for commits that the log lacks. */
-  public void mergeIntactRows() {
-    runUntilDamage(
+  /**
+   * Merges the schema and the rows that match their checksums, for commits that the log lacks.
+   * Returns false if it met a damaged page.
+   */
+  public boolean mergeIntactRows() {
+    AtomicBoolean hasSkipped = new AtomicBoolean();
+    Consumer<Runnable> runStep = step -> hasSkipped.compareAndSet(false, !runUntilDamage(step));
+    runStep.accept(
         () -> {
           TableStore store = new TableStore(target.getTableStore().getGroupId(), source);
-          runUntilDamage(() -> mergeSchema(store));
+          runStep.accept(() -> mergeSchema(store));
           VerifiedScan.listTableIds(store)
-              .forEach(tableId -> runUntilDamage(() -> mergeTable(store, tableId)));
+              .forEach(tableId -> runStep.accept(() -> mergeTable(store, tableId)));
         });
     target.getTableStore().updateDroppedTables();
+    return !hasSkipped.get();
   }
 
-  /** Replaces the conflicts that a replay has found again, some of which the app has dismissed. */
-  public void copyConflicts() {
+  /**
+   * Replaces the conflicts that a replay has found again, some of which the app has dismissed.
+   * Returns false, and keeps those of the replay, if it met a damaged page.
+   */
+  public boolean copyConflicts() {
     target.getMerger().applyDrops();
     SqlConnection connection = target.getTableStore().getConnection();
     TableStore.Savepoint savepoint = target.getTableStore().createSavepoint();
@@ -120,11 +128,13 @@ public final class DatabaseSalvage implements AutoCloseable {
             }
           }
         };
-    if (runUntilDamage(copy)) {
+    boolean isComplete = runUntilDamage(copy);
+    if (isComplete) {
       savepoint.release();
     } else {
       savepoint.rollback();
     }
+    return isComplete;
   }
 
   /** Copies the local tables, which no log can restore. Returns false if a row may be missing. */
@@ -145,11 +155,6 @@ public final class DatabaseSalvage implements AutoCloseable {
       }
     }
     return complete;
-  }
-
-  /** Copies every page of the source, damaged or not, to {@code file}. */
-  public void saveSource(Path file) {
-    source.saveCopy(file);
   }
 
   @Override

@@ -409,6 +409,7 @@ public final class GroupEngine {
     database.scan(ByteString.EMPTY, GroupStore.END_KEY, (key, value) -> hasRecord.getAndSet(true));
     if (hasRecord.get()) {
       replica.open();
+      repair.getVerifier().startVerification();
     }
     return hasRecord.get();
   }
@@ -419,6 +420,7 @@ public final class GroupEngine {
 
   private void releaseResources() {
     walEraser.close();
+    repair.getVerifier().close();
     lock.markClosed();
     try (database) {
       replica.close();

@@ -1,5 +1,7 @@
 package app.dunhollow.db.internal.engine;
 
+import static app.dunhollow.db.tables.storage.WalRecovery.DAMAGED_COPY_SUFFIX;
+
 import app.dunhollow.db.core.files.PrivateFiles;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
@@ -11,10 +13,15 @@ import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.tables.DatabaseSalvage;
 import app.dunhollow.db.tables.GroupDatabase;
 import app.dunhollow.db.tables.storage.SqlConnection;
+import app.dunhollow.db.tables.storage.WalRecovery;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import org.slf4j.Logger;
@@ -25,9 +32,18 @@ import org.slf4j.LoggerFactory;
  * derived from that log. The replacement is one SQLite transaction, so a reader or a restart sees
  * either all of the old content or all of the new. See journal/table-repair.md.
  */
-record GroupFileRebuilder(Machine machine, GroupId groupId, Path file) {
+record GroupFileRebuilder(Machine machine, GroupId groupId, Path file, GroupFileCopier copier) {
   private static final Logger LOG = LoggerFactory.getLogger(GroupFileRebuilder.class);
-  private static final String DAMAGED_COPY_SUFFIX = "-damaged-";
+
+  /** Pages that stay unreadable for this long count as bad sectors, whose content is lost. */
+  private static final long READ_FAILURE_TIMEOUT_MILLIS = 120_000;
+
+  /** More unreadable pages indicate an outage of the disk, which destroys no content. */
+  private static final int MAX_BAD_PAGES = 64;
+
+  GroupFileRebuilder(Machine machine, GroupId groupId, Path file) {
+    this(machine, groupId, file, new GroupFileCopier(file, machine.environment()));
+  }
 
   /** Makes a restart rebuild the file. The marker is outside the file, which may refuse writes. */
   void markRebuildDue() {
@@ -41,29 +57,51 @@ record GroupFileRebuilder(Machine machine, GroupId groupId, Path file) {
   }
 
   boolean isRebuildDue() {
-    return Files.exists(getMarker());
+    return Files.exists(getMarker()) || Files.exists(WalRecovery.getLossMarker(file));
   }
 
   boolean hasWal() {
     return Files.exists(getSibling("-wal"));
   }
 
-  /** No other connection may write to the file meanwhile. After a failure the file is unchanged. */
+  /** See {@link WalRecovery#repairWal}. */
+  void repairWal() {
+    try {
+      WalRecovery.repairWal(file);
+    } catch (IOException e) {
+      throw createFailure(e);
+    }
+  }
+
+  /**
+   * No other connection may write to the file meanwhile. After a failure the file has all content
+   * that the rebuild needs.
+   */
   void rebuildFile() {
+    Path copy = getSibling("-rebuild-source");
     Path newFile = getSibling("-rebuild");
     try {
       deleteDatabase(newFile);
       try {
-        buildFile(newFile);
+        List<Long> unreadableOffsets = copyFile(copy);
+        if (!buildFile(copy, newFile, unreadableOffsets)) {
+          keepDamagedCopy(copy);
+        }
+        deleteDatabase(copy);
+        copier.overwritePages(unreadableOffsets);
         try (SqlConnection connection = new SqlConnection(file, false, machine.environment())) {
           connection.replaceContent(newFile);
         }
       } finally {
+        deleteDatabase(copy);
         deleteDatabase(newFile);
       }
-      Files.deleteIfExists(getMarker());
+      for (Path marker :
+          List.of(getReadFailureMarker(), WalRecovery.getLossMarker(file), getMarker())) {
+        Files.deleteIfExists(marker);
+      }
     } catch (IOException e) {
-      throw StorageException.forFailure("Cannot rebuild " + file + ": " + e, e);
+      throw createFailure(e);
     }
   }
 
@@ -80,33 +118,98 @@ record GroupFileRebuilder(Machine machine, GroupId groupId, Path file) {
     }
   }
 
-  private void buildFile(Path newFile) {
+  /** Returns the offsets of the pages that {@code copy} lacks. */
+  private List<Long> copyFile(Path copy) throws IOException {
+    deleteDatabase(copy);
+    if (copier.tryCopyDatabase(copy)) {
+      return List.of();
+    }
+    deleteDatabase(copy);
+    return copier.copyReadablePages(copy);
+  }
+
+  /** Returns false if a write may be lost. Throws if later reads might prevent that. */
+  private boolean buildFile(Path copy, Path newFile, List<Long> unreadableOffsets)
+      throws IOException {
+    boolean acceptsLoss = unreadableOffsets.isEmpty() || areBadSectors(unreadableOffsets);
+    try {
+      boolean isComplete = salvageFile(copy, newFile, acceptsLoss);
+      if (isComplete || acceptsLoss) {
+        return isComplete;
+      }
+    } catch (StorageException e) {
+      if (acceptsLoss || !e.isDamage()) {
+        throw e;
+      }
+    }
+    throw new IOException("Reads fail for " + unreadableOffsets.size() + " pages");
+  }
+
+  private boolean salvageFile(Path copy, Path newFile, boolean acceptsLoss) {
     Environment environment = machine.environment();
     try (GroupDatabase target =
             new GroupDatabase(
                 newFile, groupId, machine.identity().getId(), environment, changes -> {});
-        DatabaseSalvage salvage = new DatabaseSalvage(file, target, environment)) {
+        DatabaseSalvage salvage = new DatabaseSalvage(copy, target, environment)) {
       TableRebuild rebuild = new TableRebuild(machine, groupId, target, target);
       boolean logIntact =
-          salvage.copyRecords(RecordStore::hasValidChecksum) && rebuild.isLogIntact();
+          salvage.copyRecords(RecordStore::hasValidChecksum)
+              && !Files.exists(WalRecovery.getLossMarker(file))
+              && rebuild.isLogIntact();
+      if (!logIntact && !acceptsLoss) {
+        return false;
+      }
       if (!logIntact) {
-        salvage.addCheckpointedRecords(RecordStore::hasValidChecksum);
+        salvage.addCheckpointedRecords(file, RecordStore::hasValidChecksum);
       }
-      if (!rebuild.rebuildTables(logIntact)) {
-        salvage.mergeIntactRows();
+      if (!rebuild.rebuildTables(logIntact) && !salvage.mergeIntactRows() && !acceptsLoss) {
+        return false;
       }
-      salvage.copyConflicts();
+      if (!salvage.copyConflicts() && !acceptsLoss) {
+        return false;
+      }
       boolean localTablesIntact = salvage.copyLocalTables();
       target.commit(new TreeMap<>(Bytes.ORDER));
       target.eraseReplacedRecords();
-      if (!logIntact || !localTablesIntact) {
-        Path copy = getSibling(DAMAGED_COPY_SUFFIX + environment.clock().getWallMillis());
-        LOG.error(
-            "A part of the log or of a local table may be lost; keeping the damaged file as {}",
-            copy);
-        salvage.saveSource(copy);
-      }
+      return logIntact && localTablesIntact;
     }
+  }
+
+  /** Records the failed reads in a file, so that their timeout also spans restarts. */
+  private boolean areBadSectors(List<Long> unreadableOffsets) throws IOException {
+    Path marker = getReadFailureMarker();
+    byte[] offsets = unreadableOffsets.toString().getBytes(StandardCharsets.US_ASCII);
+    long nowMillis = machine.environment().clock().getWallMillis();
+    if (Files.notExists(marker) || !Arrays.equals(Files.readAllBytes(marker), offsets)) {
+      PrivateFiles.writeAtomically(marker, offsets);
+      Files.setLastModifiedTime(marker, FileTime.fromMillis(nowMillis));
+    }
+    return unreadableOffsets.size() <= MAX_BAD_PAGES
+        && Math.abs(nowMillis - Files.getLastModifiedTime(marker).toMillis())
+            >= READ_FAILURE_TIMEOUT_MILLIS;
+  }
+
+  private void keepDamagedCopy(Path copy) throws IOException {
+    Path target = getSibling(DAMAGED_COPY_SUFFIX + machine.environment().clock().getWallMillis());
+    LOG.error(
+        "A part of the log or of a local table may be lost; keeping the damaged file as {}",
+        target);
+    Files.move(copy, target, StandardCopyOption.ATOMIC_MOVE);
+    Path wal = GroupFileCopier.getWal(copy);
+    if (Files.exists(wal) && Files.size(wal) > 0) {
+      Files.move(wal, GroupFileCopier.getWal(target), StandardCopyOption.ATOMIC_MOVE);
+    }
+  }
+
+  private StorageException createFailure(IOException cause) {
+    String message = "Cannot repair " + file + ": " + cause;
+    return file.toFile().getUsableSpace() == 0 && Files.exists(file)
+        ? StorageException.forFullDisk(message, cause)
+        : StorageException.forFailure(message, cause);
+  }
+
+  private Path getReadFailureMarker() {
+    return getSibling("-read-failures");
   }
 
   private Path getMarker() {

@@ -8,6 +8,7 @@ import app.dunhollow.db.replication.ReplicaStatus;
 import app.dunhollow.db.tables.GroupDatabase;
 import app.dunhollow.db.tables.merge.TableChanges;
 import app.dunhollow.db.tables.storage.DamageListener;
+import app.dunhollow.db.tables.storage.FileVerifier;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
@@ -27,6 +28,7 @@ final class TableRepair implements DamageListener {
 
   private final Machine machine;
   private final GroupFileRebuilder rebuilder;
+  private final FileVerifier verifier;
   private volatile @Nullable GroupEngine engine;
   private volatile boolean damaged;
 
@@ -40,10 +42,12 @@ final class TableRepair implements DamageListener {
   TableRepair(Machine machine, GroupId groupId, Path file) {
     this.machine = machine;
     rebuilder = new GroupFileRebuilder(machine, groupId, file);
+    verifier = new FileVerifier(file, groupId, machine.environment(), this);
   }
 
   /** Opens or creates the file, and first rebuilds it if that is due. */
   GroupDatabase openDatabase(Consumer<TableChanges> listener) {
+    rebuilder.repairWal();
     if (Files.exists(rebuilder.file()) && (rebuilder.isRebuildDue() || isRestoredWithWal())) {
       rebuildFile();
     }
@@ -67,6 +71,10 @@ final class TableRepair implements DamageListener {
   /** From now on, a rebuild runs on the executor of {@code groupEngine}. */
   void attachEngine(GroupEngine groupEngine) {
     engine = groupEngine;
+  }
+
+  FileVerifier getVerifier() {
+    return verifier;
   }
 
   void handleStatus(ReplicaStatus status) {

@@ -35,7 +35,6 @@ class TableRepairTest extends VirtualGroupFixture {
     writer.start();
 
     String query = "SELECT trim(body) FROM drafts ORDER BY rowid";
-    assertThatThrownBy(() -> writer.queryColumn(query)).isInstanceOf(StorageException.class);
     assertThat(writer.queryColumn(query)).containsExactly("first", "last");
     assertThat(directory).isDirectoryContaining("glob:**-damaged-*");
     assertAllDevicesHave("rent=amount-10");
@@ -43,7 +42,7 @@ class TableRepairTest extends VirtualGroupFixture {
 
   @Test
   void flippedBitDoesNotEnterASnapshot() throws Exception {
-    flipBit(founder, "amount-1");
+    flipAmountBit(founder);
 
     founder.execute("INSERT INTO files VALUES ('large', randomblob(40000))");
     joinGroup();
@@ -82,7 +81,7 @@ class TableRepairTest extends VirtualGroupFixture {
         "DELETE FROM items WHERE amount > 'amount-5'"
       })
   void changeOfADamagedRowIsRefused(String sql) throws Exception {
-    flipBit(writer, "amount-1");
+    flipAmountBit(writer);
 
     assertThatThrownBy(() -> writer.execute(sql)).isInstanceOf(StorageException.class);
     assertThat(writer.queryColumn(SELECT_ITEMS)).containsExactly("rent=amount-10");

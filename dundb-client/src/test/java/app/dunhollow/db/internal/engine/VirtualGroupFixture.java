@@ -21,8 +21,6 @@ import app.dunhollow.db.transport.virtual.VirtualTransport;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.reflect.Proxy;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -102,14 +100,12 @@ abstract class VirtualGroupFixture {
     }
   }
 
-  /** Restarts {@code device} with the last character of {@code text} changed from 1 to 9. */
-  static void flipBit(TestDevice device, String text) throws IOException {
-    device.stop();
-    byte[] content = Files.readAllBytes(device.file);
-    content[new String(content, StandardCharsets.ISO_8859_1).indexOf(text) + text.length() - 1] ^=
-        8;
-    Files.write(device.file, content);
-    device.start();
+  /** Changes a bit of the amount in the file of the running {@code device}. */
+  static void flipAmountBit(TestDevice device) throws SQLException {
+    try (Connection connection = device.openFile();
+        Statement statement = connection.createStatement()) {
+      statement.executeUpdate("UPDATE items SET amount = 'amount-90'");
+    }
     assertThat(device.queryColumn(SELECT_ITEMS)).containsExactly("rent=amount-90");
   }
 
@@ -121,12 +117,15 @@ abstract class VirtualGroupFixture {
   }
 
   TestDevice joinGroup() {
+    return joinGroup(InvitationOptions.DEFAULT);
+  }
+
+  TestDevice joinGroup(InvitationOptions options) {
     TestDevice joiner = new TestDevice();
     joiner
         .openEngine(0)
         .joinGroup(
-            Invitation.parse(
-                founder.engine.getMembership().createInvitation(InvitationOptions.DEFAULT).text()));
+            Invitation.parse(founder.engine.getMembership().createInvitation(options).text()));
     scheduler.advanceTime(30_000);
     return joiner;
   }

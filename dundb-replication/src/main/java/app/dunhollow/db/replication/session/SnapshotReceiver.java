@@ -179,7 +179,10 @@ public final class SnapshotReceiver {
         offeredKey != null || state.isHost()
             ? offeredKey
             : state.getKeyRing().findKey(snapshot.getManifest().getKeyId());
-    if (!snapshot.getState().getComplete() && !state.appendSnapshot(snapshot, controls, key)) {
+    boolean isAppended =
+        snapshot.getState().getComplete()
+            && state.findUnknownCommits(snapshot.getManifest()).isEmpty();
+    if (!isAppended && !state.appendSnapshot(snapshot, controls, key)) {
       if (!snapshot.getState().getInLog()) {
         // As a partial download, it would be preferred to a valid one.
         state.getSnapshots().deleteSnapshot(snapshot);

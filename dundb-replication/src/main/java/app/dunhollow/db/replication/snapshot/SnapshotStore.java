@@ -147,8 +147,19 @@ public final class SnapshotStore {
     }
   }
 
-  /** Deletes the snapshots that lack a chunk, log items included. */
+  /**
+   * Deletes the snapshots that lack a chunk, log items included, and the records of those that lack
+   * their manifest, which the next snapshot in that slot would inherit.
+   */
   public void deleteDamaged() {
+    for (RecordType type : List.of(RecordType.SNAPSHOT, RecordType.CHUNK)) {
+      long startSlot = 0;
+      for (long slot : snapshots.keySet()) {
+        store.deleteRange(type.createKey(startSlot), type.createKey(slot));
+        startSlot = slot + 1;
+      }
+      store.deleteRange(type.createKey(startSlot), type.createKey(Long.MAX_VALUE));
+    }
     for (StoredSnapshot snapshot : List.copyOf(snapshots.values())) {
       if (!snapshot.isIntact()) {
         deleteSnapshot(snapshot);

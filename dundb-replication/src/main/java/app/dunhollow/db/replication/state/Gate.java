@@ -22,15 +22,20 @@ import java.util.List;
 public final class Gate {
   private static final int FORMAT_VERSION = 2;
   private static final ByteString KEY = RecordType.GATE.createKey();
+  private static final ByteString COPY_KEY = RecordType.GATE.createKey(1);
 
   private final RecordStore store;
   private final InvitationCipher cipher;
+  private final boolean keepsCopy;
   private GateRecord record;
 
-  Gate(RecordStore store, Machine machine) {
+  /** A device {@code keepsCopy} of the record, because no peer has it. */
+  Gate(RecordStore store, Machine machine, boolean keepsCopy) {
+    this.keepsCopy = keepsCopy;
     this.store = store;
     cipher = new InvitationCipher(machine);
-    record = store.getMessageOrEmpty(KEY, GateRecord.parser());
+    boolean usesCopy = keepsCopy && !store.isReadable(KEY) && store.isReadable(COPY_KEY);
+    record = store.getMessageOrEmpty(usesCopy ? COPY_KEY : KEY, GateRecord.parser());
     if (record.getFormatVersion() > FORMAT_VERSION) {
       throw StorageException.forFailure(
           "The group's log has format version "
@@ -45,6 +50,13 @@ public final class Gate {
           .map(cipher::encryptInvitation)
           .forEach(migrated::addEncryptedInvitations);
       saveRecord(migrated);
+    } else if (usesCopy || (keepsCopy && store.isReadable(KEY) && !store.isReadable(COPY_KEY))) {
+      boolean hadChanges = store.hasChanges();
+      saveRecord(record.toBuilder());
+      if (!hadChanges) {
+        // A start must need no free space.
+        store.markChangesDerived();
+      }
     }
   }
 
@@ -248,5 +260,8 @@ public final class Gate {
   private void saveRecord(GateRecord.Builder newRecord) {
     record = newRecord.setFormatVersion(FORMAT_VERSION).build();
     store.putMessage(KEY, record);
+    if (keepsCopy) {
+      store.putMessage(COPY_KEY, record);
+    }
   }
 }

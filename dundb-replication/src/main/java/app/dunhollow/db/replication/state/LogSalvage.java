@@ -40,7 +40,7 @@ final class LogSalvage {
   LogSalvage(Machine process, GroupId groupId, RecordStore store) {
     this.groupId = groupId;
     this.store = store;
-    gate = new Gate(store, process);
+    gate = new Gate(store, process, true);
     if (gate.getFounding().isEmpty()) {
       throw StorageException.forDamage("The store has lost its founding record", null);
     }

@@ -74,7 +74,7 @@ public final class ReplicaState {
     this.groupId = groupId;
     this.tables = tables;
     store = new RecordStore(groupStore);
-    gate = new Gate(store, process);
+    gate = new Gate(store, process, tables != null);
     machine = gate.selectKey(process);
     if (tables != null) {
       tables.setAuthor(machine.identity().getId(), machine::hasKey);

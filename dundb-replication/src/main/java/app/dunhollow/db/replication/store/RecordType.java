@@ -12,7 +12,7 @@ public enum RecordType {
   CONTROL('C'),
   /** The only {@code DeletionState}, if the group is deleted. */
   DELETION('D'),
-  /** The only {@code GateRecord}. */
+  /** The only {@code GateRecord}; on a device also its copy, with the number 1. */
   GATE('G'),
   /** On a device: index to an entry of an unfinished history transfer. */
   HISTORY('H'),

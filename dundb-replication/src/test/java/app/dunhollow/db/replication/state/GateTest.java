@@ -39,7 +39,7 @@ class GateTest {
     for (Phase phase :
         List.of(Phase.NONE, Phase.JOINING, Phase.SYNCED, Phase.REJECTED, Phase.REMOVED)) {
       RecordStore store = new RecordStore(new MemoryGroupStore());
-      Gate gate = new Gate(store, machine);
+      Gate gate = new Gate(store, machine, true);
       listTransitionsTo(phase).forEach(step -> applyTransition(gate, step));
       boolean legal = sources.contains(phase.name());
 
@@ -52,7 +52,7 @@ class GateTest {
       }
 
       store.commit();
-      assertThat(List.of(gate, new Gate(store, machine)))
+      assertThat(List.of(gate, new Gate(store, machine, true)))
           .map(Gate::getPhase)
           .containsOnly(legal ? expected : phase);
     }

@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,6 +68,7 @@ public final class SqlConnection implements AutoCloseable {
   private Set<String> retainedStatements = Set.of();
 
   private @Nullable UserExecution timedExecution;
+  private BooleanSupplier interruptCondition = () -> false;
   private boolean rolledBack;
   private boolean written;
   private int lengthLimit;
@@ -477,6 +479,11 @@ public final class SqlConnection implements AutoCloseable {
     }
   }
 
+  /** Makes a running statement fail as soon as {@code condition} holds. */
+  void setInterruptCondition(BooleanSupplier condition) {
+    interruptCondition = condition;
+  }
+
   /** Names the execution whose running time SQLite's progress callback counts. */
   void setTimedExecution(@Nullable UserExecution execution) {
     timedExecution = execution;
@@ -514,8 +521,9 @@ public final class SqlConnection implements AutoCloseable {
         new ProgressHandler() {
           @Override
           protected int progress() {
-            return timedExecution != null
-                    && timedExecution.recordProgress(environment.clock().getMonotonicMillis())
+            return interruptCondition.getAsBoolean()
+                    || (timedExecution != null
+                        && timedExecution.recordProgress(environment.clock().getMonotonicMillis()))
                 ? 1
                 : 0;
           }

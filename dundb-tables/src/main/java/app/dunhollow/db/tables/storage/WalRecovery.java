@@ -1,17 +1,25 @@
 package app.dunhollow.db.tables.storage;
 
+import app.dunhollow.db.core.files.PrivateFiles;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.error.StorageException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Protects the WAL of a database that has no checkpointed content. That WAL is the only copy of the
- * group. SQLite deletes it if the database file is empty, and overwrites it if it is invalid.
+ * Protects the commits in a WAL. SQLite deletes the WAL if the database file is empty, and
+ * overwrites it from its first invalid frame on.
  */
 public final class WalRecovery {
+  /** Follows the name of a file in the names of its damaged copies. */
+  public static final String DAMAGED_COPY_SUFFIX = "-damaged-";
+
+  private static final Logger LOG = LoggerFactory.getLogger(WalRecovery.class);
+
   /** The size of a database before its first checkpoint: one page. */
   private static final long INITIAL_FILE_BYTES = 4_096;
 
@@ -19,12 +27,13 @@ public final class WalRecovery {
 
   /**
    * Replaces a missing or empty {@code file}, so that SQLite reads its WAL. Throws {@link
-   * StorageException}, and leaves the WAL unchanged, if the two do not form a group's database.
+   * StorageException}, and keeps the WAL, if the two do not form a group's database.
    *
    * @param temporaryFile an unused path in the directory of {@code file}
    */
   public static void recoverFile(Path file, Path temporaryFile, Environment environment)
       throws IOException {
+    repairWal(file);
     long byteCount = Files.notExists(file) ? 0 : Files.size(file);
     if (byteCount > INITIAL_FILE_BYTES) {
       return;
@@ -39,5 +48,36 @@ public final class WalRecovery {
         throw StorageException.forDamage("The database file or its WAL is incomplete", null);
       }
     }
+  }
+
+  /**
+   * Makes the commits of a damaged WAL readable, keeps a copy of it, and creates {@link
+   * #getLossMarker}. No connection to {@code file} may be open.
+   */
+  public static void repairWal(Path file) throws IOException {
+    WalDamage damage = WalDamage.findDamage(file);
+    if (damage == null) {
+      return;
+    }
+    LOG.error("The WAL is damaged or missing, so the latest writes may be lost: {}", damage.wal());
+    if (Files.exists(damage.wal())) {
+      String suffix = DAMAGED_COPY_SUFFIX + Files.getLastModifiedTime(damage.wal()).toMillis();
+      Files.copy(
+          damage.wal(),
+          file.resolveSibling(file.getFileName() + suffix + ".wal"),
+          StandardCopyOption.REPLACE_EXISTING);
+    }
+    Path repaired = file.resolveSibling(file.getFileName() + "-wal-repaired");
+    Files.deleteIfExists(repaired);
+    PrivateFiles.createFile(repaired);
+    damage.writeRepairedWal(repaired);
+    PrivateFiles.writeAtomically(getLossMarker(file), new byte[0]);
+    Files.deleteIfExists(file.resolveSibling(file.getFileName() + "-shm"));
+    Files.move(repaired, damage.wal(), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** While this file exists, {@code file} may lack commits, and only a rebuild may read it. */
+  public static Path getLossMarker(Path file) {
+    return file.resolveSibling(file.getFileName() + "-wal-loss");
   }
 }
