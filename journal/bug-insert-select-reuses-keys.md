@@ -3,7 +3,8 @@
 - **Found by:** A model that tested migrations independently, on separate processes.
 - **Symptom:** Filling a new table twice from one source, without its key, lost half of the rows or failed.
 - **Cause:** Each statement was rewritten to copy the source's key, in case a DROP TABLE made it a rebuild.
-- **Fix:** A row keeps its key only if the target lacks it, and otherwise gets a new one. The column mappings of several
+- **Fix:** Each row gets a new key, and [a rebuild restores](bug-concurrent-copies-share-keys.md) the source's for
+  its first copy. The column mappings of several
   parts are merged.
 - **Test:** `RebuildRecognitionTest#secondCopyOfARowGetsANewKey` and `#copyInTwoPartsKeepsOmittedKeys`.
 - **Cost:** None.

@@ -7,6 +7,7 @@ import app.dunhollow.db.tables.capture.LocalTransaction;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which copy continues a table's history, and which of its columns continue the source's. */
@@ -29,6 +30,107 @@ class RebuildRecognitionTest extends TwoDeviceFixture {
         verb + " INTO lines (line) SELECT street FROM contacts",
         verb + " INTO lines (line) SELECT city FROM contacts");
     assertSyncedRows("SELECT line FROM lines ORDER BY 1", "[[Elm], [Oak], [Oslo], [Rome]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id INTEGER PRIMARY KEY,", ""})
+  void concurrentCopiesGetDistinctKeys(String keySql) {
+    createContacts();
+    for (TestDevice device : List.of(first, second)) {
+      device.execute(
+          "CREATE TABLE guests (" + keySql + "name TEXT)",
+          "INSERT INTO guests (name) SELECT name FROM contacts");
+    }
+    assertSyncedRows("SELECT name FROM guests ORDER BY 1", "[[Ann], [Ann], [Ben], [Ben]]");
+  }
+
+  @Test
+  void copyOfACopyKeepsOmittedKeys() {
+    createContacts();
+    executeScript(
+        first,
+        "CREATE TABLE middle (name TEXT); INSERT INTO middle SELECT name FROM contacts;"
+            + "CREATE TABLE copy (name TEXT); INSERT INTO copy SELECT * FROM middle;"
+            + "DROP TABLE contacts; DROP TABLE middle; ALTER TABLE copy RENAME TO contacts");
+    second.execute("UPDATE contacts SET name = 'Bo' WHERE id = 2");
+    assertSyncedRows("SELECT rowid, name FROM contacts ORDER BY 1", "[[1, Ann], [2, Bo]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "contacts, leads, contacts, leads",
+    "contacts, leads, leads, contacts",
+    "leads, contacts, leads, contacts"
+  })
+  void mergeOfTwoTablesContinuesTheOneWithItsName(
+      String firstSource, String secondSource, String firstDrop, String secondDrop) {
+    first.execute(
+        CONTACTS.replace("contacts", "leads"), "INSERT INTO leads (id, name) VALUES (1, 'Lea')");
+    createContacts();
+    first.execute(
+        CONTACTS.replace("contacts", "copy"),
+        "INSERT INTO copy (name) SELECT name FROM " + firstSource,
+        "INSERT INTO copy (name) SELECT name FROM " + secondSource,
+        "DROP TABLE " + firstDrop,
+        "DROP TABLE " + secondDrop,
+        "ALTER TABLE copy RENAME TO contacts");
+    second.execute(
+        "UPDATE contacts SET name = name || '!'",
+        "INSERT INTO contacts (id, name) VALUES (3, 'Cem')",
+        "UPDATE leads SET name = 'Leo'");
+    assertSyncedRows("SELECT name FROM contacts ORDER BY id", "[[Ann!], [Ben!], [Cem], [Lea]]");
+    assertThat(listConflicts(second)).containsExactly("DELETED [1]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UUID", "TEXT"})
+  void liquibaseKeepsTheTypeOfAKey(String declaredType) {
+    first.execute(
+        "CREATE TABLE items (id UUID PRIMARY KEY, name TEXT)",
+        "INSERT INTO items VALUES ('a', 'Milk'), (5, 'Tea')");
+    second.receiveFrom(first);
+    first.execute(
+        "ALTER TABLE items RENAME TO items_temporary",
+        "CREATE TABLE items (id TEXT PRIMARY KEY, name TEXT, done INTEGER)",
+        "INSERT INTO items (id, name) SELECT id, name FROM items_temporary",
+        "DROP TABLE items_temporary");
+    ensureSchema(
+        first, "CREATE TABLE items (id " + declaredType + " PRIMARY KEY, name TEXT, done INTEGER)");
+    second.execute("UPDATE items SET name = upper(name)", "INSERT INTO items VALUES ('b', 'Eggs')");
+    assertSyncedRows("SELECT id, name FROM items ORDER BY id", "[[5, TEA], [a, MILK], [b, Eggs]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"contacts", "calls"})
+  void rebuildOfALocalTableKeepsItsRelations(String table) {
+    String calls =
+        "CREATE TABLE calls (id INTEGER PRIMARY KEY, contact REFERENCES contacts ON DELETE CASCADE)";
+    createLocalContacts();
+    first.execute(
+        calls.replace("TABLE", "LOCAL TABLE"),
+        "INSERT INTO calls VALUES (1, 1)",
+        "CREATE LOCAL VIEW names AS SELECT name FROM contacts");
+    first.execute(
+        "ALTER TABLE " + table + " RENAME TO former",
+        table.equals("calls") ? calls : CONTACTS,
+        "INSERT INTO " + table + " SELECT * FROM former",
+        "DROP TABLE former");
+    first.execute("INSERT INTO calls VALUES (2, 1)");
+    assertThat(first.query("SELECT id, name FROM calls, names")).isEqualTo("[[1, Ann], [2, Ann]]");
+    first.execute("DELETE FROM contacts");
+    assertThat(first.query("SELECT id FROM calls")).isEqualTo("[]");
+    assertThat(first.commits).isEmpty();
+  }
+
+  @Test
+  void renameOfALocalParentKeepsItsChildren() {
+    createLocalContacts();
+    first.execute(
+        "CREATE LOCAL TABLE calls (contact REFERENCES contacts (id))",
+        "INSERT INTO calls VALUES (1)");
+    first.execute(
+        "ALTER TABLE contacts RENAME id TO number", "ALTER TABLE contacts RENAME TO people");
+    assertThat(first.query("SELECT * FROM calls")).isEqualTo("[[1]]");
   }
 
   @Test
@@ -75,6 +177,8 @@ class RebuildRecognitionTest extends TwoDeviceFixture {
             + COPY_ADDRESSES
             + REPLACE_CONTACTS,
         "CREATE TABLE copy (id INTEGER PRIMARY KEY, address TEXT); INSERT INTO copy SELECT id, street || city FROM contacts"
+            + REPLACE_CONTACTS,
+        "CREATE TABLE copy (name TEXT, town TEXT); INSERT INTO copy (name) SELECT name FROM contacts; UPDATE copy SET town = (SELECT city FROM contacts WHERE id = copy.rowid)"
             + REPLACE_CONTACTS
       })
   void rebuildThatWouldHideConcurrentValuesIsRefused(String script) {
@@ -252,6 +356,8 @@ class RebuildRecognitionTest extends TwoDeviceFixture {
   @ValueSource(
       strings = {
         COPY_NAMES + "CREATE INDEX by_name ON copy (name)" + REPLACE_CONTACTS,
+        "CREATE LOCAL VIEW names AS SELECT id, name FROM contacts; CREATE TABLE copy (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO copy SELECT * FROM names; DROP VIEW names"
+            + REPLACE_CONTACTS,
         "ALTER TABLE contacts RENAME TO former;"
             + CONTACTS
             + "; INSERT INTO contacts SELECT * FROM former; DROP TABLE former",

@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.schema.Definition;
 import app.dunhollow.db.tables.schema.SchemaStatement;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.sql.StatementNames;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -46,14 +49,17 @@ final class LocalCopies {
         Names.normalize(rename.newName()), listAllNames(Names.normalize(rename.table())));
   }
 
-  /** Returns the names of the local tables that {@code statement} reads, also through a copy. */
+  /**
+   * Returns the names of the local tables that {@code statement} reads, also through a copy or a
+   * view.
+   */
   Set<String> listLocalSources(ParsedStatement statement) {
     Catalog catalog = store.getCatalog();
     Set<String> sourceNames = new HashSet<>();
     if (copies.isEmpty() && catalog.getLocalSchema().definitions().isEmpty()) {
       return sourceNames;
     }
-    for (String name : StatementNames.listNames(statement.sql())) {
+    for (String name : listReachableNames(statement.sql())) {
       CatalogTable table = catalog.findTable(name);
       if (table != null && table.isLocal()) {
         sourceNames.addAll(listAllNames(name));
@@ -62,6 +68,19 @@ final class LocalCopies {
       }
     }
     return sourceNames;
+  }
+
+  /**
+   * Returns the local table that has taken a former name of the local table {@code name}, or null.
+   */
+  @Nullable String findReplacementName(String name) {
+    Catalog catalog = store.getCatalog();
+    return formerNames.getOrDefault(Names.normalize(name), Set.of()).stream()
+        .filter(former -> !former.equals(Names.normalize(name)))
+        .filter(former -> catalog.isLocal(former) && catalog.findTable(former) != null)
+        .sorted()
+        .findFirst()
+        .orElse(null);
   }
 
   void addCopy(ByteString tableId, Set<String> sourceNames, boolean canDiscard) {
@@ -97,6 +116,16 @@ final class LocalCopies {
       copies = new LinkedHashMap<>(initialCopies);
       formerNames = new HashMap<>(initialNames);
     };
+  }
+
+  private Set<String> listReachableNames(String sql) {
+    Set<String> names = StatementNames.listNames(sql);
+    for (Deque<String> pending = new ArrayDeque<>(names); !pending.isEmpty(); ) {
+      if (store.getCatalog().findDefinition(pending.pop()) instanceof Definition.View view) {
+        StatementNames.listNames(view.body()).stream().filter(names::add).forEach(pending::push);
+      }
+    }
+    return names;
   }
 
   private Set<String> listAllNames(String name) {

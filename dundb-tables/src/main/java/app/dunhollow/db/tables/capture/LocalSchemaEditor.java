@@ -149,6 +149,19 @@ final class LocalSchemaEditor {
     return changes;
   }
 
+  /** Makes the other objects reference {@code newName} in place of the table {@code name}. */
+  void moveReferences(String name, String newName) {
+    Renaming renaming = Renaming.forTable(name, newName);
+    List<Definition> definitions =
+        new ArrayList<>(store.getCatalog().getLocalSchema().definitions().values());
+    definitions.replaceAll(
+        definition ->
+            renaming.table().equals(definition.table())
+                ? definition
+                : renaming.renameReferences(definition));
+    store.setLocalSchema(SchemaOverride.fromDefinitions(definitions));
+  }
+
   private static boolean isLocal(SchemaStatement.Create create, Set<String> localNames) {
     String table = create.definition().table();
     return create.local() || (table != null && localNames.contains(table));
@@ -223,7 +236,13 @@ final class LocalSchemaEditor {
       SchemaOverride schema,
       String newName,
       Map<String, String> newColumnNames) {
-    checkDefinition(requireNonNull(schema.definitions().get(Names.normalize(newName))));
+    Definition.Table definition =
+        (Definition.Table) requireNonNull(schema.definitions().get(Names.normalize(newName)));
+    checkDefinition(definition);
+    if (CatalogTable.createLocalTable(definition).getId().equals(table.getId())) {
+      store.setLocalSchema(schema);
+      return;
+    }
     List<String> sourceIds = saveRows(table);
     store.setLocalSchema(schema);
     restoreRows(sourceIds, newName, newColumnNames);

@@ -145,6 +145,9 @@ public final class LocalTransaction {
       MemoryBudget.Reservation memory) {
     insertedKeyColumns = List.of();
     insertedKeys = List.of();
+    if (statement.kind() != ParsedStatement.Kind.SCHEMA_CHANGE) {
+      copies.getOmittedKeys().recordStatement(statement);
+    }
     if (statement.isQuery()) {
       return runner.runStatement(statement, parameters, memory, () -> () -> {});
     }
@@ -154,11 +157,12 @@ public final class LocalTransaction {
         SearchIndexes.checkRedundantWrite(index, statement);
         return StatementResult.EMPTY;
       }
+      schema.prepareForInsert(statement);
       TableCopy copy = copies.parseCopy(statement);
       StatementResult result =
           copy == null
               ? changeRows(statement, parameters, memory)
-              : copyRows(copy, parameters, memory);
+              : runCopy(copy, parameters, memory);
       copies.recordWrite(statement);
       return result;
     }
@@ -461,6 +465,23 @@ public final class LocalTransaction {
   private static void checkStatementCount(List<String> statements) {
     Limits.checkLimit(
         "Statement count of the schema", statements.size(), Limits.MAX_SCHEMA_OBJECTS);
+  }
+
+  private StatementResult runCopy(
+      TableCopy copy,
+      List<? extends @Nullable Object> parameters,
+      MemoryBudget.Reservation memory) {
+    long[] keyPairs;
+    StatementResult result;
+    try {
+      result = copyRows(copy, parameters, memory);
+    } finally {
+      keyPairs = connection.takeKeyPairs();
+    }
+    if (copy.statement().hasSourceKey()) {
+      copies.getOmittedKeys().addCopy(copy, keyPairs);
+    }
+    return result;
   }
 
   private StatementResult copyRows(

@@ -6,6 +6,7 @@ import app.dunhollow.db.tables.merge.RowUpdate;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.TableCopy;
+import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
@@ -27,6 +28,7 @@ final class PendingCopies {
   private final TableStore store;
   private final Catalog initialCatalog;
   private final LocalCopies localCopies;
+  private final OmittedKeys omittedKeys;
   private final Consumer<RowUpdate> payload;
   private List<TableCopy> copies = new ArrayList<>();
   private List<RowUpdate> rows = new ArrayList<>();
@@ -36,6 +38,7 @@ final class PendingCopies {
     this.payload = payload;
     initialCatalog = store.getCatalog();
     localCopies = new LocalCopies(store);
+    omittedKeys = new OmittedKeys(store);
   }
 
   /** Returns null unless {@code statement} is a copy whose target can be discarded. */
@@ -77,6 +80,21 @@ final class PendingCopies {
         localCopies.addCopy(tableId, sourceNames, canDiscard(tableId));
       }
     }
+  }
+
+  /** Returns the new table that {@code insert} fills from a former owner of its name, or null. */
+  @Nullable CatalogTable findLocalReplacement(ParsedStatement insert) {
+    CatalogTable table =
+        insert.source() == null ? null : store.getCatalog().findTable(insert.table());
+    return table != null
+            && canDiscard(table.getId())
+            && localCopies.listLocalSources(insert).contains(Names.normalize(table.getName()))
+        ? table
+        : null;
+  }
+
+  OmittedKeys getOmittedKeys() {
+    return omittedKeys;
   }
 
   LocalCopies getLocalCopies() {
@@ -165,8 +183,10 @@ final class PendingCopies {
     List<RowUpdate> initialRows = rows;
     int rowCount = rows.size();
     Runnable restoreLocalCopies = localCopies.markState();
+    Runnable restoreKeys = omittedKeys.markState();
     return () -> {
       restoreLocalCopies.run();
+      restoreKeys.run();
       copies = new ArrayList<>(initialCopies);
       initialRows.subList(rowCount, initialRows.size()).clear();
       rows = initialRows;

@@ -14,7 +14,6 @@ import app.dunhollow.db.tables.sql.StatementNames;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,8 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the copy that continues a dropped table, and verifies each choice at the commit. Of
- * several copies, it is the one that gets the table's name. A later statement decides that, so the
- * DROP is deferred until a statement could notice it.
+ * several copies, it is the one that gets the table's name, and a copy of several tables continues
+ * only the one whose name it gets. A later statement decides that, so the DROP is deferred until a
+ * statement could notice it.
  */
 final class PendingRebuilds {
 
@@ -39,6 +39,9 @@ final class PendingRebuilds {
    */
   private record Rebuild(
       ByteString tableId, List<String> sourceNames, boolean needsName, boolean reservesName) {}
+
+  /** The DROP of {@code source}, which is an ordinary one without a {@code copy}. */
+  record DeferredDrop(CatalogTable source, @Nullable TableCopy copy) {}
 
   private final TableStore store;
   private final PendingCopies copies;
@@ -59,7 +62,7 @@ final class PendingRebuilds {
   @Nullable TableCopy chooseOrDefer(CatalogTable source) {
     List<TableCopy> candidates = copies.listCopies(source.getId());
     for (TableCopy copy : candidates) {
-      if (candidates.size() == 1
+      if ((candidates.size() == 1 && hasSingleSource(copy))
           || getName(copy.targetId()).equals(getInitialName(source.getId()))) {
         return copy;
       }
@@ -69,10 +72,10 @@ final class PendingRebuilds {
   }
 
   /**
-   * Returns the copy for a deferred DROP that must precede {@code next}, or null. Without a {@code
-   * next} statement, all must.
+   * Returns a deferred DROP that must precede {@code next}, or null. Without a {@code next}
+   * statement, all must.
    */
-  @Nullable TableCopy takeDeferredCopy(@Nullable ParsedStatement next) {
+  @Nullable DeferredDrop takeDeferredDrop(@Nullable ParsedStatement next) {
     for (ByteString sourceId : deferredIds) {
       SchemaStatement statement =
           next != null && next.kind() == ParsedStatement.Kind.SCHEMA_CHANGE
@@ -81,11 +84,15 @@ final class PendingRebuilds {
       if (next == null
           || StatementNames.containsAny(next.sql(), listAffectedNames(sourceId, statement))) {
         deferredIds.remove(sourceId);
-        return Collections.max(
-            copies.listCopies(sourceId),
-            Comparator.comparing((TableCopy copy) -> getsSourceName(copy, statement))
-                .thenComparing(this::hasPreviousName)
-                .thenComparingInt(copy -> copy.sourceColumns().size()));
+        return new DeferredDrop(
+            getTable(sourceId),
+            copies.listCopies(sourceId).stream()
+                .filter(copy -> hasSingleSource(copy) || getsSourceName(copy, statement))
+                .max(
+                    Comparator.comparing((TableCopy copy) -> getsSourceName(copy, statement))
+                        .thenComparing(this::hasPreviousName)
+                        .thenComparingInt(copy -> copy.sourceColumns().size()))
+                .orElse(null));
       }
     }
     return null;
@@ -167,6 +174,10 @@ final class PendingRebuilds {
       copies.listSourceIds(sourceId).forEach(tableId -> names.add(getName(tableId)));
     }
     return names;
+  }
+
+  private boolean hasSingleSource(TableCopy copy) {
+    return copies.listSourceIds(copy.targetId()).size() == 1;
   }
 
   private boolean getsSourceName(TableCopy copy, @Nullable SchemaStatement statement) {

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the schema statements of a {@link LocalTransaction}, and holds their changes. */
 final class PendingSchema {
+  private static final String LIQUIBASE_SUFFIX = "_temporary";
+
   private final TableStore store;
   private final VersionSource versions;
   private final Merger merger;
@@ -106,6 +108,10 @@ final class PendingSchema {
         && keptSearchNames.contains(Names.normalize(index.name()))
         && store.getCatalog().findDefinition(index.name()) instanceof Definition.SearchIndex) {
       editSchema(editor -> editor.importDefinitions(List.of(index)));
+    } else if (statement instanceof SchemaStatement.Create create
+        && create.definition() instanceof Definition.Table table) {
+      executeStatement(
+          new SchemaStatement.Create(restoreKeyTypes(table), create.ifNotExists(), create.local()));
     } else {
       executeStatement(statement);
     }
@@ -117,10 +123,16 @@ final class PendingSchema {
     if (rebuilds.hasDeferredDrops()) {
       savepoints.runAtomically(
           () -> {
-            for (TableCopy copy = rebuilds.takeDeferredCopy(next);
-                copy != null;
-                copy = rebuilds.takeDeferredCopy(next)) {
-              rebuildDroppedTable(copy);
+            for (PendingRebuilds.DeferredDrop drop = rebuilds.takeDeferredDrop(next);
+                drop != null;
+                drop = rebuilds.takeDeferredDrop(next)) {
+              if (drop.copy() != null) {
+                rebuildDroppedTable(drop.copy());
+              } else {
+                runOrdinaryDrop(
+                    new SchemaStatement.Drop(
+                        Definition.Kind.TABLE, drop.source().getName(), false));
+              }
             }
           });
     }
@@ -132,6 +144,17 @@ final class PendingSchema {
     convertLocalReplacements();
     rebuildReplacedTables(targetId -> true);
     rebuilds.checkRebuilds();
+  }
+
+  /**
+   * Liquibase changes a table by a rebuild, in which UUID, DATETIME and TIMESTAMP become TEXT. In a
+   * key, that would end the table's history.
+   */
+  private Definition.Table restoreKeyTypes(Definition.Table table) {
+    CatalogTable source = store.getCatalog().findTable(table.name() + LIQUIBASE_SUFFIX);
+    return source != null && store.getCatalog().wasRenamedFrom(source, table.name())
+        ? table.withNumericKeyOf(source.getDefinition())
+        : table;
   }
 
   private void alterTable(SchemaStatement.Alteration alteration) {
@@ -163,8 +186,24 @@ final class PendingSchema {
       Optional.ofNullable(rebuilds.chooseOrDefer(source)).ifPresent(this::rebuildDroppedTable);
       return;
     }
+    runOrdinaryDrop(drop);
+  }
+
+  private void runOrdinaryDrop(SchemaStatement.Drop drop) {
+    String replacementName = copies.getLocalCopies().findReplacementName(drop.name());
+    if (replacementName != null) {
+      new LocalSchemaEditor(store).moveReferences(drop.name(), replacementName);
+    }
     references.prepareForDrop(store.getCatalog(), drop.name());
     executeStatement(drop);
+  }
+
+  /** Call before an INSERT, because only a local table can reference local parents. */
+  void prepareForInsert(ParsedStatement statement) {
+    CatalogTable table = copies.findLocalReplacement(statement);
+    if (table != null) {
+      savepoints.runAtomically(() -> convertToLocal(table));
+    }
   }
 
   private void executeStatement(SchemaStatement statement) {
@@ -252,7 +291,8 @@ final class PendingSchema {
     savePendingRows.run();
     TableRebuilder rebuilder = new TableRebuilder(store, versions, copy);
     CatalogTable target = requireNonNull(store.getCatalog().findTableById(copy.targetId()));
-    TableRebuilder.Output output = rebuilder.rebuildTable(merger, rebuilds.hasTemporaryName(copy));
+    TableRebuilder.Output output =
+        rebuilder.rebuildTable(merger, copies.getOmittedKeys(), rebuilds.hasTemporaryName(copy));
     schemaChanges = new ArrayList<>(schemaChanges);
     schemaChanges.removeIf(rebuilder::isDiscarded);
     schemaChanges.addAll(output.changes());

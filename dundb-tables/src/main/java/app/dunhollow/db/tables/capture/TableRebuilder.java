@@ -53,7 +53,7 @@ final class TableRebuilder {
   }
 
   /** {@code hasTemporaryName} says that the transaction has given the source its present name. */
-  Output rebuildTable(Merger merger, boolean hasTemporaryName) {
+  Output rebuildTable(Merger merger, OmittedKeys omittedKeys, boolean hasTemporaryName) {
     Catalog catalog = store.getCatalog();
     MigrationEditor.checkReplicatedName(catalog, source, source.getName());
     SchemaChangeFactory factory = new SchemaChangeFactory(store, versions);
@@ -66,7 +66,10 @@ final class TableRebuilder {
     store.setOverride(movesReferences ? override.withRenaming(renaming) : override);
     store.mergeSchema(changes);
     List<RowUpdate> rows =
-        new CopyDifferences(store, versions, source.getId(), target).listUpdates();
+        omittedKeys.callWithSourceKeys(
+            source,
+            target,
+            new CopyDifferences(store, versions, source.getId(), target)::listUpdates);
     store.discardTable(target.getId(), this::isDiscarded);
     if (movesReferences
         && store.getCatalog().getReplicated().listDefinitions().stream()

@@ -162,11 +162,13 @@ public final class Catalog {
     }
   }
 
-  /** Returns {@code declared} with the key order of {@code table}, if a rebuild has kept that. */
+  /**
+   * Returns {@code declared} with the key's order and types that a rebuild of {@code table} kept.
+   */
   public Definition.Table alignKey(CatalogTable table, Definition.Table declared) {
     List<String> keyIds = table.getDefinition().keyIds();
     return new HashSet<>(keyIds).equals(new HashSet<>(declared.keyIds())) && wasRebuilt(table)
-        ? declared.withKey(keyIds)
+        ? declared.withKey(keyIds).withNumericKeyOf(table.getDefinition())
         : declared;
   }
 

@@ -110,12 +110,19 @@ public final class CatalogTable {
   }
 
   /**
-   * Returns a table of this device alone. Its id changes with its definition, and has a length that
-   * no commit or snapshot can name. See journal/local-tables.md.
+   * Returns a table of this device alone. Its id changes with its definition, except the foreign
+   * keys, and has a length that no commit or snapshot can name. See journal/local-tables.md.
    */
-  static CatalogTable createLocalTable(Definition.Table definition) {
-    ByteString localId =
-        Hashes.computeHash("dundb/local-table/1", ByteString.copyFromUtf8(definition.toSql()));
+  public static CatalogTable createLocalTable(Definition.Table definition) {
+    String sql =
+        new Definition.Table(
+                definition.name(),
+                definition.columns(),
+                definition.keyIds(),
+                List.of(),
+                definition.constraints())
+            .toSql();
+    ByteString localId = Hashes.computeHash("dundb/local-table/1", ByteString.copyFromUtf8(sql));
     return new CatalogTable(localId, definition, 0).withOverride(definition);
   }
 

@@ -153,6 +153,20 @@ public record Column(
         generator);
   }
 
+  Column withTypeOf(Column other) {
+    return new Column(
+        name,
+        id,
+        other.type,
+        other.affinity,
+        collation,
+        defaultSql,
+        constantDefault,
+        notNull,
+        checks,
+        generator);
+  }
+
   public Column withNotNull(boolean newNotNull) {
     return new Column(
         name,

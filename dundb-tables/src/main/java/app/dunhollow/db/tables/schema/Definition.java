@@ -120,6 +120,23 @@ public sealed interface Definition {
       return new Table(name, columns, newKeyIds, foreignKeys, constraints);
     }
 
+    /**
+     * Gives each TEXT column of the key the type that it has in {@code other}, if that is NUMERIC.
+     */
+    public Table withNumericKeyOf(Table other) {
+      Table table = this;
+      for (Column otherColumn : other.listKeyColumns()) {
+        Column column = findColumn(otherColumn.id());
+        if (column != null
+            && keyIds.contains(column.id())
+            && column.affinity() == Affinity.TEXT
+            && otherColumn.affinity() == Affinity.NUMERIC) {
+          table = table.withColumn(column.withTypeOf(otherColumn));
+        }
+      }
+      return table;
+    }
+
     /** Appends {@code column}, or replaces the column with its id. */
     public Table withColumn(Column column) {
       List<Column> allColumns = new ArrayList<>(columns);

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * maps have the stored ids of the target as their keys.
  *
  * @param statement the statement to run, which has the same result on each device with the same
- *     rows, and also copies an assigned key that the app has omitted
+ *     rows, and also reads the source's assigned key if the app has omitted that
  * @param sourceColumns the stored ids of the columns that are copied unchanged
  * @param convertedColumns those of the columns of which only the type or the NULLs change
  * @param literals the terms that are a string or a number
@@ -66,11 +66,13 @@ public record TableCopy(
       movesKey |= source.getKeyColumns().contains(term.findConvertedColumn());
     }
     String head = sql.substring(0, clauses.sourceEnd());
-    if (query.isPlain()
-        && source.hasAssignedKey()
-        && target.hasAssignedKey()
-        && !columnIds.containsAll(target.getDefinition().keyIds())
-        && (!movesKey || source.getDefinition().hasHiddenKey())) {
+    boolean omitsKey =
+        query.isPlain()
+            && source.hasAssignedKey()
+            && target.hasAssignedKey()
+            && !columnIds.containsAll(target.getDefinition().keyIds())
+            && (!movesKey || source.getDefinition().hasHiddenKey());
+    if (omitsKey) {
       Column key = target.getKeyColumns().get(0);
       copy.sourceColumns.put(
           target.getStoredId(key), source.getStoredId(source.getKeyColumns().get(0)));
@@ -78,9 +80,7 @@ public record TableCopy(
       head =
           String.format(
               "%s (%s) %s",
-              sql.substring(0, clauses.targetEnd()),
-              Names.quoteAll(columnIds),
-              query.toKeyedSql(target));
+              sql.substring(0, clauses.targetEnd()), Names.quoteAll(columnIds), query.toKeyedSql());
     } else if (source.hasLocalRowid() && canCompile.test(query.toOrderedSql())) {
       head = sql.substring(0, clauses.sourceStart()) + query.toOrderedSql();
     }
@@ -95,7 +95,9 @@ public record TableCopy(
     ParsedStatement rewritten =
         StatementNames.replaceDoubleQuotes(
             statement.withSql(head + sql.substring(clauses.sourceEnd())), columnNames);
-    return createEmpty(rewritten, source.getId(), target.getId()).mergeWith(copy);
+    return createEmpty(
+            omitsKey ? rewritten.withSourceKey() : rewritten, source.getId(), target.getId())
+        .mergeWith(copy);
   }
 
   /**

@@ -10,8 +10,10 @@ import java.util.List;
  * first trigger runs. So each source row first passes a function that enforces the limits.
  *
  * @param subquery a query that, as a subquery, has exactly the values of the source
+ * @param hasSourceKey whether the first column is a key for which each row gets a new one, which
+ *     the connection records
  */
-public record InsertSource(String subquery) {
+public record InsertSource(String subquery, boolean hasSourceKey) {
   /** The name under which SQLite reports a source with a wrong column count. */
   public static final String TABLE_NAME = Names.INTERNAL_PREFIX + "source";
 
@@ -56,7 +58,7 @@ public record InsertSource(String subquery) {
         offset = tokens.peek().start();
       }
     }
-    return new InsertSource(subquery + source.substring(offset));
+    return new InsertSource(subquery + source.substring(offset), false);
   }
 
   /** Returns the expression for a column of the source, in the results of {@link #toCountedSql}. */

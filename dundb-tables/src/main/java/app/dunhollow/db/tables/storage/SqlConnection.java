@@ -302,6 +302,11 @@ public final class SqlConnection implements AutoCloseable {
     return environment.clock().getMonotonicMillis();
   }
 
+  /** Returns each key that a copy has got since the previous call, and then its source's key. */
+  public long[] takeKeyPairs() {
+    return nextKeyFunction.takeKeyPairs();
+  }
+
   public PatternFunction getPatternFunction() {
     return patternFunction;
   }

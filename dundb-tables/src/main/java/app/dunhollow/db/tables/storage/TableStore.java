@@ -286,7 +286,7 @@ public final class TableStore {
     }
   }
 
-  /** Stores {@code localSchema}. A local table whose definition changes is empty afterward. */
+  /** Stores {@code localSchema}. A local table whose id changes is empty afterward. */
   public void setLocalSchema(SchemaOverride localSchema) {
     if (!localSchema.equals(catalog.getLocalSchema())) {
       writeProperty(LOCAL_SCHEMA_PROPERTY, localSchema.toByteString());
