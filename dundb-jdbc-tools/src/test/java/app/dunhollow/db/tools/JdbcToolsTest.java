@@ -171,6 +171,25 @@ class JdbcToolsTest {
   }
 
   @Test
+  void liquibaseChangesATableWithASearchAndLocalObjects() throws Exception {
+    founder.execute("CREATE TABLE notes (id UUID PRIMARY KEY, title TEXT)");
+    founder.execute("INSERT INTO notes VALUES ('a', 'Cook')");
+    founder.execute("CREATE VIRTUAL TABLE search USING fts5(title, content='notes')");
+    founder.execute("CREATE LOCAL INDEX by_title ON notes (title)");
+    founder.execute("CREATE LOCAL VIEW titles AS SELECT title FROM notes INDEXED BY by_title");
+    updateWithLiquibase(
+        founder,
+        createChangelog(
+            "addColumn: {tableName: notes, columns: [column: {name: done, type: int}]}"));
+    assertThat(
+            founder
+                .query(
+                    "SELECT done FROM search('cook') JOIN titles USING (title) JOIN notes USING (title)")
+                .rows())
+        .hasSize(1);
+  }
+
+  @Test
   void hibernateValidatesTheSchemaAndSharesEntities() throws Exception {
     founder.execute(CREATE_TASKS);
     assertThatThrownBy(() -> createSessionFactory(founder))

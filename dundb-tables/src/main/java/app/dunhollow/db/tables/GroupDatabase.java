@@ -127,6 +127,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
       store = new TableStore(groupId, connection);
       keyValues = new KeyValueTable(connection);
       store.getChecksums().loadAndVerify(keyValues, store);
+      store.upgradeObjects();
       store.verifyHiddenKeys();
       SearchIndexes.dropOutdatedIndexes(connection, store.getCatalog());
     } catch (RuntimeException | Error e) {

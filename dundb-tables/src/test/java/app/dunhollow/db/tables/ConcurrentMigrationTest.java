@@ -2,6 +2,7 @@ package app.dunhollow.db.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.tables.storage.SqlConnection;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -18,7 +19,6 @@ class ConcurrentMigrationTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail("The late CREATE replaces the newer view")
   void lateRunOfAnEarlierMigrationUndoesNoDrop() {
     String view = "CREATE VIEW report AS SELECT 'old'";
     first.execute(view);
@@ -29,16 +29,22 @@ class ConcurrentMigrationTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail("The dropped table hides the view")
   void droppedTableYieldsItsNameToAView() {
     first.execute("DROP TABLE costs", "CREATE VIEW costs AS SELECT 5 AS amount");
     second.execute("INSERT INTO costs VALUES (1, 7)");
     assertSyncedRows("SELECT amount FROM costs", "[[5]]");
     assertThat(listConflicts(second)).containsExactly("TABLE_DROPPED []");
+    // An earlier release has left the dropped table under its name, and no view.
+    SqlConnection connection = second.database.getTableStore().getConnection();
+    String tableName = second.database.listConflicts().get(0).table();
+    connection.execute("DROP VIEW costs");
+    connection.execute("ALTER TABLE `" + tableName + "` RENAME TO costs");
+    connection.commit();
+    second = second.reopen();
+    assertSyncedRows("SELECT costs.amount, id FROM costs, `" + tableName + "`", "[[5, 1]]");
   }
 
   @Test
-  @ExpectedToFail("The offline insert stays unconverted, without a conflict")
   void writeThatMissesAConversionIsConvertedOrListed() {
     first.execute(
         COSTS.replace("costs", "cents"),

@@ -172,11 +172,8 @@ class RebuildRecognitionTest extends TwoDeviceFixture {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        COPY_NAMES + COPY_ADDRESSES + "; DROP TABLE contacts",
         "CREATE TABLE copy (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO copy SELECT * FROM (SELECT id, name FROM contacts);"
             + COPY_ADDRESSES
-            + REPLACE_CONTACTS,
-        "CREATE TABLE copy (id INTEGER PRIMARY KEY, address TEXT); INSERT INTO copy SELECT id, street || city FROM contacts"
             + REPLACE_CONTACTS,
         "CREATE TABLE copy (name TEXT, town TEXT); INSERT INTO copy (name) SELECT name FROM contacts; UPDATE copy SET town = (SELECT city FROM contacts WHERE id = copy.rowid)"
             + REPLACE_CONTACTS
@@ -245,6 +242,100 @@ class RebuildRecognitionTest extends TwoDeviceFixture {
     second.execute("INSERT INTO contacts (id, name) VALUES (3, 'Cem')");
     assertSyncedRows("SELECT * FROM other WHERE total ISNULL", "[]");
     assertThat(listConflicts(second)).containsExactly("TABLE_DROPPED []");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        COPY_NAMES + COPY_ADDRESSES + REPLACE_CONTACTS,
+        COPY_NAMES
+            + "CREATE TABLE cities (id INTEGER PRIMARY KEY, city TEXT); INSERT INTO cities SELECT id, city FROM contacts; DROP TABLE contacts",
+        "CREATE TABLE copy (id INTEGER PRIMARY KEY, address TEXT); INSERT INTO copy SELECT id, street || city FROM contacts"
+            + REPLACE_CONTACTS,
+        "CREATE TABLE copy (id INTEGER PRIMARY KEY, city TEXT); INSERT INTO copy SELECT id, upper(city) FROM contacts"
+            + REPLACE_CONTACTS,
+        "CREATE TABLE copy (id INTEGER PRIMARY KEY, code); INSERT INTO copy SELECT c.id, j.key FROM contacts c LEFT JOIN json_each('[]') j ON j.value = city"
+            + REPLACE_CONTACTS,
+        "ALTER TABLE contacts ADD address; UPDATE contacts SET address = street || city;"
+            + COPY_NAMES
+            + "DROP TABLE contacts",
+        "ALTER TABLE contacts ADD address; UPDATE contacts SET address = street || city; ALTER TABLE contacts DROP city"
+      })
+  void valueThatMissesAConversionIsListedOnce(String script) {
+    createContacts();
+    second.execute("INSERT INTO contacts (id, city) VALUES (3, 'Lund')");
+    first.receiveFrom(second);
+    executeScript(first, script);
+    second.execute(
+        "UPDATE contacts SET city = 'Bern' WHERE id = 2",
+        "INSERT INTO contacts (id, city) VALUES (4, 'Graz')");
+    second.receiveFrom(first);
+    second.receiveFrom(first);
+    first.receiveFrom(second);
+    assertThat(second.database.listConflicts())
+        .map(conflict -> conflict.kind() + " " + conflict.primaryKey() + conflict.lostValues())
+        .containsExactly("OVERWRITTEN [2]{city=Bern}", "OVERWRITTEN [4]{city=Graz}");
+    assertThat(listConflicts(first)).doesNotContain("OVERWRITTEN [4]");
+    assertThat(first.commits).noneMatch(LocalTransaction.Output::needsAdmin);
+  }
+
+  @Test
+  void sameConversionOnTwoDevicesListsNoConflict() {
+    createContacts();
+    second.execute("INSERT INTO contacts VALUES (3, 'Cem', 'Ash', 'Lund')");
+    for (TestDevice device : List.of(first, second)) {
+      executeScript(
+          device,
+          "CREATE TABLE copy (id INTEGER PRIMARY KEY, address TEXT); INSERT INTO copy SELECT id, street || city FROM contacts"
+              + REPLACE_CONTACTS);
+    }
+    assertSyncedRows(
+        "SELECT address FROM contacts ORDER BY id", "[[ElmOslo], [OakRome], [AshLund]]");
+    assertThat(listConflicts(second)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CREATE INDEX by_name ON copy (name)", "SELECT * FROM sqlite_schema"})
+  void backupDoesNotContinueTheSource(String interveningSql) {
+    first.execute(CONTACTS, "CREATE INDEX by_name ON contacts (name)");
+    second.receiveFrom(first);
+    executeScript(
+        first,
+        CONTACTS.replace("contacts", "backup")
+            + "; INSERT INTO backup SELECT * FROM contacts;"
+            + COPY_NAMES
+            + "DROP TABLE contacts;"
+            + interveningSql
+            + "; ALTER TABLE copy RENAME TO contacts");
+    second.execute("INSERT INTO contacts (id, name) VALUES (3, 'Cem')");
+    assertSyncedRows("SELECT * FROM contacts", "[[3, Cem]]");
+  }
+
+  @Test
+  void rebuildThatStartsWithARenameKeepsSearchesAndLocalObjects() {
+    createContacts();
+    first.execute(
+        "CREATE VIRTUAL TABLE search USING fts5(name, content='contacts')",
+        "CREATE LOCAL INDEX by_name ON contacts (name)",
+        "CREATE LOCAL VIEW names AS SELECT name FROM contacts INDEXED BY by_name");
+    first.execute(
+        "ALTER TABLE contacts RENAME TO former",
+        CONTACTS,
+        "INSERT INTO contacts SELECT * FROM former",
+        "DROP TABLE former",
+        "CREATE INDEX by_name ON contacts (name)");
+    assertSyncedRows("SELECT name FROM search('ann')", "[[Ann]]");
+    assertThat(first.query("SELECT * FROM names")).isEqualTo("[[Ann], [Ben]]");
+    assertThat(second.database.getCatalog().findDefinition("by_name")).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "; DROP TABLE search"})
+  void rebuildDropsASearchWithItsColumn(String lastSql) {
+    createContacts();
+    first.execute("CREATE VIRTUAL TABLE search USING fts5(city, content='contacts')");
+    executeScript(first, COPY_NAMES + REPLACE_CONTACTS + lastSql);
+    assertThat(first.database.getCatalog().findDefinition("search")).isNull();
   }
 
   @Test

@@ -4,13 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A definition that an earlier release accepted keeps its table when the log is replayed. */
 class ReleasedDefinitionTest extends TwoDeviceFixture {
 
   @Test
-  @ExpectedToFail("The limit on an expression's depth invalidates the whole commit")
   void longCheckHidesNoTable() {
     String condition = String.join(" OR ", Collections.nCopies(520, "zone = 'north'"));
     first.database.applyCommit(

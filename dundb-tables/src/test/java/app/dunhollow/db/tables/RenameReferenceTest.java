@@ -11,7 +11,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rename must not change what a view, a trigger or a constraint does. */
 class RenameReferenceTest extends TwoDeviceFixture {
@@ -164,7 +163,6 @@ class RenameReferenceTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail("The merge renames a reference to an alias without AS")
   void concurrentViewKeepsItsOrderByAnAlias() {
     second.receiveFrom(first);
     second.execute("CREATE VIEW result AS SELECT -a a FROM t ORDER BY a LIMIT 1");
@@ -173,7 +171,6 @@ class RenameReferenceTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail("The local view keeps the former name")
   void localViewFollowsTheRenameOfAReplicatedTable() {
     second.receiveFrom(first);
     second.execute("CREATE LOCAL VIEW result AS SELECT n FROM third");

@@ -113,7 +113,7 @@ class SqlGuardTest extends TwoDeviceFixture {
   }
 
   @Test
-  void skipsACommitWithDeepNestingInAColumn() {
+  void skipsADeepDefaultAndOmitsADeepCheck() {
     for (String expression :
         List.of(
             "(SELECT*FROM" + "(a,".repeat(16_000) + "a" + ")".repeat(16_001),
@@ -122,10 +122,11 @@ class SqlGuardTest extends TwoDeviceFixture {
             nestCalls(900, "id"),
             "(1,".repeat(16_000) + "1" + ")".repeat(16_000))) {
       receiveDefinition("CREATE TABLE notes (id TEXT PRIMARY KEY DEFAULT (" + expression + "))");
-      receiveDefinition("CREATE TABLE notes (id TEXT PRIMARY KEY CHECK (" + expression + "))");
+      receiveDefinition("CREATE TABLE checked (id TEXT PRIMARY KEY CHECK (" + expression + "))");
     }
-
-    assertThat(first.database.getCatalog().getVisibleTables()).isEmpty();
+    assertThat(first.database.getCatalog().toSql())
+        .containsExactly("CREATE TABLE `checked` (`id` TEXT, PRIMARY KEY (`id`))");
+    first.execute("INSERT INTO checked VALUES ('a')");
   }
 
   @Test

@@ -146,7 +146,7 @@ public final class LocalTransaction {
     insertedKeyColumns = List.of();
     insertedKeys = List.of();
     if (statement.kind() != ParsedStatement.Kind.SCHEMA_CHANGE) {
-      copies.getOmittedKeys().recordStatement(statement);
+      schema.recordStatement(statement);
     }
     if (statement.isQuery()) {
       return runner.runStatement(statement, parameters, memory, () -> () -> {});

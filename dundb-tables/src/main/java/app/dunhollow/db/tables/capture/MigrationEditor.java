@@ -189,7 +189,12 @@ final class MigrationEditor {
       String storedId,
       Runnable updateDefinitions) {
     List<Definition> validObjects = new ArrayList<>(catalog.getIndexesAndViews());
-    validObjects.removeIf(dependent -> !isValid(dependent));
+    // The first search after a RENAME TO builds its index again.
+    validObjects.removeIf(
+        dependent ->
+            !isValid(dependent)
+                || (action == SchemaChange.Action.RENAME_TABLE
+                    && dependent instanceof Definition.SearchIndex));
     changes.add(factory.createChange(table, definition, action, List.of(storedId)));
     store.mergeSchema(changes);
     updateDefinitions.run();

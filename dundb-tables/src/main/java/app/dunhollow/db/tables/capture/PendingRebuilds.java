@@ -33,12 +33,10 @@ final class PendingRebuilds {
   /**
    * A rebuild whose table does not yet have one of its {@code sourceNames} again.
    *
-   * @param needsName whether nothing else justifies the choice of the copy
    * @param reservesName whether another table of that name would lack concurrent values or
    *     references
    */
-  private record Rebuild(
-      ByteString tableId, List<String> sourceNames, boolean needsName, boolean reservesName) {}
+  private record Rebuild(ByteString tableId, List<String> sourceNames, boolean reservesName) {}
 
   /** The DROP of {@code source}, which is an ordinary one without a {@code copy}. */
   record DeferredDrop(CatalogTable source, @Nullable TableCopy copy) {}
@@ -84,14 +82,21 @@ final class PendingRebuilds {
       if (next == null
           || StatementNames.containsAny(next.sql(), listAffectedNames(sourceId, statement))) {
         deferredIds.remove(sourceId);
+        List<TableCopy> candidates = copies.listCopies(sourceId);
         return new DeferredDrop(
             getTable(sourceId),
-            copies.listCopies(sourceId).stream()
+            candidates.stream()
                 .filter(copy -> hasSingleSource(copy) || getsSourceName(copy, statement))
                 .max(
                     Comparator.comparing((TableCopy copy) -> getsSourceName(copy, statement))
                         .thenComparing(this::hasPreviousName)
-                        .thenComparingInt(copy -> copy.sourceColumns().size()))
+                        .thenComparing(copy -> definesObjectOf(statement, copy))
+                        // While the name can still be taken, a backup is the earlier copy.
+                        .thenComparingInt(
+                            copy ->
+                                next == null
+                                    ? copy.sourceColumns().size()
+                                    : candidates.indexOf(copy)))
                 .orElse(null));
       }
     }
@@ -120,7 +125,6 @@ final class PendingRebuilds {
         new Rebuild(
             tableId,
             List.of(getInitialName(tableId), getName(tableId)),
-            isAmbiguous && !hasPreviousName(copy),
             isAmbiguous
                 || dropsColumns
                 || store.getCatalog().wasRenamedFrom(getTable(tableId), getName(copy.targetId()))));
@@ -138,9 +142,7 @@ final class PendingRebuilds {
   void checkRebuilds() {
     verifyNames();
     for (Rebuild rebuild : unverified) {
-      if (rebuild.needsName()
-          || (rebuild.reservesName()
-              && rebuild.sourceNames().stream().anyMatch(this::isTableName))) {
+      if (rebuild.reservesName() && rebuild.sourceNames().stream().anyMatch(this::isTableName)) {
         throw new UnsupportedSchemaException(
             String.format(
                 "The rebuild of %1$s would move concurrent writes and references to %2$s. Give the name %1$s to a table that a plain INSERT ... SELECT has filled with the same key, or use RENAME TO and DROP COLUMN",
@@ -174,6 +176,11 @@ final class PendingRebuilds {
       copies.listSourceIds(sourceId).forEach(tableId -> names.add(getName(tableId)));
     }
     return names;
+  }
+
+  private boolean definesObjectOf(@Nullable SchemaStatement statement, TableCopy copy) {
+    return statement instanceof SchemaStatement.Create create
+        && getName(copy.targetId()).equals(create.definition().table());
   }
 
   private boolean hasSingleSource(TableCopy copy) {

@@ -6,6 +6,8 @@ import app.dunhollow.db.error.UnsupportedSchemaException;
 import app.dunhollow.db.tables.merge.Merger;
 import app.dunhollow.db.tables.merge.RowUpdate;
 import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.schema.Column;
+import app.dunhollow.db.tables.schema.ColumnConversion;
 import app.dunhollow.db.tables.schema.Definition;
 import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.schema.SchemaStatement;
@@ -36,9 +38,10 @@ final class PendingSchema {
   private final Runnable savePendingRows;
   private final MergedViolations violations;
   private final PendingRebuilds rebuilds;
+  private final PendingConversions conversions;
 
-  /** The search indexes that a rebuild has kept. The migration may still create them again. */
-  private final Set<String> keptSearchNames = new HashSet<>();
+  /** The search indexes and local objects of rebuilt tables, which a migration may define again. */
+  private final Set<String> redefinableNames = new HashSet<>();
 
   private final List<ByteString> precedingPayloads = new ArrayList<>();
   private List<SchemaChange> schemaChanges = new ArrayList<>();
@@ -60,6 +63,7 @@ final class PendingSchema {
     this.savePendingRows = savePendingRows;
     violations = new MergedViolations(store);
     rebuilds = new PendingRebuilds(store, copies);
+    conversions = new PendingConversions(store);
   }
 
   List<SchemaChange> getChanges() {
@@ -102,12 +106,16 @@ final class PendingSchema {
       savepoints.runAtomically(() -> alterTable(alteration));
     } else if (statement instanceof SchemaStatement.Drop drop) {
       savepoints.runAtomically(() -> dropObject(drop));
-    } else if (statement instanceof SchemaStatement.Create create
-        && !create.local()
-        && create.definition() instanceof Definition.SearchIndex index
-        && keptSearchNames.contains(Names.normalize(index.name()))
-        && store.getCatalog().findDefinition(index.name()) instanceof Definition.SearchIndex) {
-      editSchema(editor -> editor.importDefinitions(List.of(index)));
+    } else if (statement instanceof SchemaStatement.Create create && isRedefinition(create)) {
+      List<Definition> definitions = List.of(create.definition());
+      editSchema(
+          editor -> {
+            if (store.getCatalog().isLocal(create.definition().name())) {
+              new LocalSchemaEditor(store).ensureDefinitions(definitions);
+            } else {
+              editor.importDefinitions(definitions);
+            }
+          });
     } else if (statement instanceof SchemaStatement.Create create
         && create.definition() instanceof Definition.Table table) {
       executeStatement(
@@ -116,6 +124,24 @@ final class PendingSchema {
       executeStatement(statement);
     }
     rebuilds.verifyNames();
+  }
+
+  private boolean isRedefinition(SchemaStatement.Create create) {
+    String name = create.definition().name();
+    Definition existing = store.getCatalog().findDefinition(name);
+    return redefinableNames.contains(Names.normalize(name))
+        && existing != null
+        && existing.table() != null
+        && existing.getClass() == create.definition().getClass()
+        && (!create.local() || store.getCatalog().isLocal(name));
+  }
+
+  /** Call before each query and row change. */
+  void recordStatement(ParsedStatement statement) {
+    copies.getOmittedKeys().recordStatement(statement);
+    if (!schemaChanges.isEmpty()) {
+      conversions.recordStatement(statement);
+    }
   }
 
   /** Runs the deferred drops that {@code next} depends on, or all if that is null. */
@@ -162,14 +188,40 @@ final class PendingSchema {
     CatalogTable table = store.getCatalog().getTable(alteration.table());
     rebuilds.recordName(table);
     publishLocalColumns(table.getId());
+    List<Column> droppedColumns = new ArrayList<>(table.getValueColumns());
+    droppedColumns.removeIf(
+        column ->
+            !(alteration instanceof SchemaStatement.DropColumn drop
+                && column.id().equals(Names.normalize(drop.column()))));
+    savePendingRows.run();
+    List<ColumnConversion> converted = listConversions(table, droppedColumns);
     executeStatement(alteration);
+    publishConversions(converted);
     if (table.isLocal() && alteration instanceof SchemaStatement.RenameTable rename) {
       copies.getLocalCopies().recordRename(rename);
     }
     convertLocalReplacements();
   }
 
+  private List<ColumnConversion> listConversions(CatalogTable table, List<Column> columns) {
+    return table.isLocal() || copies.isNewTable(table.getId())
+        ? List.of()
+        : conversions.listConversions(table, columns);
+  }
+
+  private void publishConversions(List<ColumnConversion> converted) {
+    SchemaChangeFactory factory = new SchemaChangeFactory(store, versions);
+    List<SchemaChange> changes = new ArrayList<>();
+    converted.forEach(conversion -> changes.add(factory.createConversionChange(conversion)));
+    store.mergeSchema(changes);
+    schemaChanges.addAll(changes);
+  }
+
   private void dropObject(SchemaStatement.Drop drop) {
+    if (redefinableNames.contains(Names.normalize(drop.name()))
+        && store.getCatalog().findDefinition(drop.name()) == null) {
+      return;
+    }
     convertLocalReplacements();
     violations.prepareForDrop(drop.name());
     CatalogTable table =
@@ -271,7 +323,10 @@ final class PendingSchema {
         copy = copies.findReplacement(acceptsTargetId)) {
       CatalogTable backup = requireNonNull(store.getCatalog().findTableById(copy.sourceId()));
       List<Definition> definitions = store.getCatalog().listDependents(backup);
-      definitions.removeIf(Definition.SearchIndex.class::isInstance);
+      definitions.removeIf(
+          dependent ->
+              dependent instanceof Definition.SearchIndex
+                  || store.getCatalog().isLocal(dependent.name()));
       definitions.add(0, backup.getDefinition());
       ImportedRows rows = ImportedRows.readTable(store.getConnection(), backup);
       rebuildTable(copy);
@@ -291,16 +346,20 @@ final class PendingSchema {
     savePendingRows.run();
     TableRebuilder rebuilder = new TableRebuilder(store, versions, copy);
     CatalogTable target = requireNonNull(store.getCatalog().findTableById(copy.targetId()));
+    CatalogTable source = requireNonNull(store.getCatalog().findTableById(copy.sourceId()));
+    List<ColumnConversion> converted = listConversions(source, rebuilder.listReplacedColumns());
+    for (Definition dependent : store.getCatalog().listDependents(source)) {
+      if (dependent instanceof Definition.SearchIndex
+          || store.getCatalog().isLocal(dependent.name())) {
+        redefinableNames.add(Names.normalize(dependent.name()));
+      }
+    }
     TableRebuilder.Output output =
         rebuilder.rebuildTable(merger, copies.getOmittedKeys(), rebuilds.hasTemporaryName(copy));
     schemaChanges = new ArrayList<>(schemaChanges);
     schemaChanges.removeIf(rebuilder::isDiscarded);
     schemaChanges.addAll(output.changes());
-    for (SchemaChange change : output.changes()) {
-      if (change.definition() instanceof Definition.SearchIndex index) {
-        keptSearchNames.add(Names.normalize(index.name()));
-      }
-    }
+    publishConversions(converted);
     copies.forgetCopiesOf(copy.sourceId());
     copies.replaceTable(target, requireNonNull(store.getCatalog().findTableById(copy.sourceId())));
     rebuilds.verifyNames();

@@ -2,6 +2,7 @@ package app.dunhollow.db.tables.capture;
 
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.schema.ColumnConversion;
 import app.dunhollow.db.tables.schema.Definition;
 import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.schema.SchemaStatement;
@@ -27,7 +28,7 @@ final class SchemaChangeFactory {
     int generation =
         definition instanceof Definition.Table
             ? store.getCatalog().getReplicated().getNextGeneration(definition.name())
-            : 0;
+            : store.getCatalog().getNextDependentGeneration(definition.name());
     return createChange(definition, generation, action, ByteString.EMPTY, List.of());
   }
 
@@ -56,6 +57,12 @@ final class SchemaChangeFactory {
         store.getCatalog().getRevision(),
         discardedCopy.getId(),
         List.of(Names.normalize(formerName)));
+  }
+
+  /** Returns the change of {@code conversion}, with the revision of the preceding migration. */
+  SchemaChange createConversionChange(ColumnConversion conversion) {
+    lastVersion = versions.createVersion(lastVersion);
+    return conversion.toChange(lastVersion, store.getCatalog().getRevision());
   }
 
   private SchemaChange createChange(

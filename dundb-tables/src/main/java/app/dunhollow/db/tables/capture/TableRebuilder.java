@@ -2,7 +2,6 @@ package app.dunhollow.db.tables.capture;
 
 import static java.util.Objects.requireNonNull;
 
-import app.dunhollow.db.error.UnsupportedSchemaException;
 import app.dunhollow.db.tables.merge.Merger;
 import app.dunhollow.db.tables.merge.RowUpdate;
 import app.dunhollow.db.tables.schema.Affinity;
@@ -17,6 +16,7 @@ import app.dunhollow.db.tables.schema.TableCopy;
 import app.dunhollow.db.tables.storage.TableStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +52,23 @@ final class TableRebuilder {
     return listDroppedColumns().stream().anyMatch(source.getValueColumns()::contains);
   }
 
+  /** Returns the source's columns that the rebuild drops, or replaces by a function of them. */
+  List<Column> listReplacedColumns() {
+    List<Column> columns = listDroppedColumns();
+    for (Column column : target.getValueColumns()) {
+      Column former = findSourceColumn(column);
+      if (former != null
+          && copy.inputIds().contains(source.getStoredId(former))
+          && !copy.sourceColumns().containsKey(target.getStoredId(column))
+          && !source
+              .getStoredId(former)
+              .equals(copy.convertedColumns().get(target.getStoredId(column)))) {
+        columns.add(former);
+      }
+    }
+    return columns;
+  }
+
   /** {@code hasTemporaryName} says that the transaction has given the source its present name. */
   Output rebuildTable(Merger merger, OmittedKeys omittedKeys, boolean hasTemporaryName) {
     Catalog catalog = store.getCatalog();
@@ -78,8 +95,12 @@ final class TableRebuilder {
     }
     Catalog replicated = catalog.getReplicated();
     for (Definition dependent : replicated.listDependents(source)) {
-      // SQLite keeps an FTS5 table when its content table is dropped.
-      if (dependent instanceof Definition.SearchIndex) {
+      // SQLite keeps an FTS5 table when its content table is dropped. It needs all its columns.
+      if (dependent instanceof Definition.SearchIndex index
+          && target.getDefinition().columns().stream()
+              .map(Column::id)
+              .collect(Collectors.toSet())
+              .containsAll(index.columnIds())) {
         changes.add(
             factory.createChange(renaming.renameReferences(dependent), SchemaChange.Action.DEFINE));
       }
@@ -99,16 +120,7 @@ final class TableRebuilder {
     for (Column column : target.getValueColumns()) {
       definition = definition.withColumn(inheritProperties(column));
     }
-    for (Column column : listDroppedColumns()) {
-      if (source.getValueColumns().contains(column)
-          && copy.inputIds().contains(source.getStoredId(column))) {
-        throw new UnsupportedSchemaException(
-            String.format(
-                "The rebuild of %s computes a column from %s and drops that, which would lose its concurrent writes; copy it too, and convert it in a generated column or a view",
-                source.getName(), column.name()));
-      }
-      storedIds.add(source.getStoredId(column));
-    }
+    listDroppedColumns().forEach(column -> storedIds.add(source.getStoredId(column)));
     return factory.createChange(
         source,
         (Definition.Table) store.getCatalog().toReplicatedNames(definition),

@@ -99,16 +99,21 @@ public final class SqlGuard {
    * compiles its expressions although it does not evaluate them.
    */
   public static void checkNesting(String columnName, String sql) {
-    SqlText text = new SqlText(sql, true);
-    ExpressionHeight height = new ExpressionHeight(text);
-    IntStream.range(0, text.getTokenCount()).forEach(height::addToken);
-    if (height.finishHeight() > Limits.MAX_EXPRESSION_DEPTH) {
+    if (isTooDeep(sql)) {
       throw new InvalidSqlException(
           "Depth of an expression of column "
               + columnName
               + " exceeds the limit "
               + Limits.MAX_EXPRESSION_DEPTH);
     }
+  }
+
+  /** See {@link #checkNesting}. */
+  public static boolean isTooDeep(String sql) {
+    SqlText text = new SqlText(sql, true);
+    ExpressionHeight height = new ExpressionHeight(text);
+    IntStream.range(0, text.getTokenCount()).forEach(height::addToken);
+    return height.finishHeight() > Limits.MAX_EXPRESSION_DEPTH;
   }
 
   /**

@@ -12,6 +12,7 @@ import app.dunhollow.db.tables.storage.TableRows;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,6 +39,7 @@ public final class Merger {
 
   private final LostWrites lostWrites;
   private final DropApplier drops;
+  private final UnconvertedValues unconverted;
   private ChangedRows changedRows = new ChangedRows();
   private boolean hasLargeWrite;
   private boolean hasMergedGroupName;
@@ -48,6 +50,7 @@ public final class Merger {
     this.lostWrites = new LostWrites(store.getConnection());
     this.conflicts = new ConflictLog(store.getConnection(), clock);
     this.drops = new DropApplier(store, isOwnAuthor, conflicts);
+    this.unconverted = new UnconvertedValues(store, isOwnAuthor, conflicts);
   }
 
   /** Applies a whole commit, or records it as invalid and changes nothing else. */
@@ -74,8 +77,14 @@ public final class Merger {
     if (payload.groupName() != null) {
       mergeGroupName(payload.groupName());
     }
-    store.mergeSchema(changes);
+    mergeSchema(changes);
     mergeUpdates(payload.rows());
+  }
+
+  /** Merges the {@code changes} of a commit or a snapshot, before its rows. */
+  public void mergeSchema(Collection<SchemaChange> changes) {
+    unconverted.recordConflicts(changes);
+    store.mergeSchema(changes);
   }
 
   /** Merges {@code rows}, to which no constraint applies. */

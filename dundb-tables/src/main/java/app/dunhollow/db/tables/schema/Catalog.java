@@ -204,6 +204,20 @@ public final class Catalog {
   }
 
   private void resolveDependentObjects() {
+    for (CatalogTable table : new ArrayList<>(visibleTables.values())) {
+      String name = Names.normalize(table.getName());
+      if (table.isDropped()
+          && !table.isDeclared()
+          && indexesAndViews.get(name) instanceof Definition.View) {
+        String unusedName = table.getName();
+        while (findDefinition(unusedName) != null) {
+          unusedName = table.addSuffix(unusedName);
+        }
+        objects.putTable(table.withName(unusedName));
+        visibleTables.remove(name);
+        visibleTables.put(Names.normalize(unusedName), objects.getTable(table.getId()));
+      }
+    }
     indexesAndViews.keySet().removeAll(visibleTables.keySet());
     indexesAndViews
         .values()
@@ -455,6 +469,19 @@ public final class Catalog {
       generation++;
     }
     return generation;
+  }
+
+  /** Returns how often the index, view or trigger {@code name} has changed in this revision. */
+  public int getNextDependentGeneration(String name) {
+    int generation = 0;
+    for (SchemaChange change : history.changes) {
+      if (change.revision() == getRevision()
+          && !(change.definition() instanceof Definition.Table)
+          && Names.normalize(change.definition().name()).equals(Names.normalize(name))) {
+        generation = Math.max(generation, change.generation() + 1);
+      }
+    }
+    return Math.min(generation, Integer.MAX_VALUE - 1);
   }
 
   /** Returns CREATE statements, with all constraints, for the visible schema. */

@@ -167,6 +167,20 @@ public record Column(
         generator);
   }
 
+  Column withoutChecks() {
+    return new Column(
+        name,
+        id,
+        type,
+        affinity,
+        collation,
+        defaultSql,
+        constantDefault,
+        notNull,
+        List.of(),
+        generator);
+  }
+
   public Column withNotNull(boolean newNotNull) {
     return new Column(
         name,

@@ -137,12 +137,23 @@ final class ReferenceRewriter {
         commonTables.add(getName(index));
       } else if (isTableName(index)) {
         addTable(index, getToken(index - 1).matches("IN") ? new Scope(null) : position.scope());
-      } else if (getToken(index - 1).matches("AS") && position.clause() == Clause.RESULTS) {
+      } else if (position.clause() == Clause.RESULTS && isResultAlias(index)) {
         position.scope().resultAliases.add(getName(index));
       } else {
         position = readKeyword(index, position);
       }
     }
+  }
+
+  private boolean isResultAlias(int index) {
+    Token token = getToken(index);
+    return getToken(index - 1).matches("AS")
+        || (token.isIdentifier()
+            && getToken(index + 1).matchesAny(",", "FROM")
+            && !getToken(index - 1).matches(".")
+            && !token.matchesAny("END", "ISNULL", "NOTNULL")
+            && !token.matchesAny(OPERAND_KEYWORDS)
+            && !isOperand(index));
   }
 
   private Position readKeyword(int index, Position position) {

@@ -5,6 +5,7 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.guard.SqlGuard;
 import app.dunhollow.db.tables.row.BinaryReader;
 import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.row.MalformedDataException;
@@ -19,7 +20,8 @@ import java.util.List;
  * One replicated fact about the schema. The catalog is a pure function of the set of them.
  *
  * @param definition for a table, its primary key and any of its columns, which merge by union
- * @param generation how many times a table of this name had been dropped or renamed
+ * @param generation how many times a table of this name had been dropped or renamed; for another
+ *     object, how many changes of its name precede this one in its revision
  * @param revision how many migrations precede this change in its author's schema, itself included
  * @param tableId the existing table that changes; empty if {@code definition} gives its genesis
  * @param storedIds with a {@code tableId}: the stored id of each column of {@code definition}
@@ -107,7 +109,7 @@ public record SchemaChange(
 
   private static Definition parseDefinition(String sql) {
     try {
-      Definition definition = SchemaStatement.parseDefinition(sql);
+      Definition definition = omitDeepChecks(SchemaStatement.parseDefinition(sql));
       String normalizedSql = definition.toSql();
       // The normalized text is what is stored and sent in snapshots, so it must be valid too.
       return normalizedSql.equals(sql)
@@ -116,6 +118,20 @@ public record SchemaChange(
     } catch (DunDbException e) {
       throw new MalformedDataException("invalid definition (" + e.getCode() + ")");
     }
+  }
+
+  /** Release 0.1.0 accepted CHECKs that are too deep to compile safely. Their tables stay valid. */
+  private static Definition omitDeepChecks(Definition definition) {
+    if (!(definition instanceof Definition.Table table)) {
+      return definition;
+    }
+    Definition.Table safe = table;
+    for (Column column : table.columns()) {
+      if (!column.checks().isEmpty() && SqlGuard.isTooDeep(column.toSql())) {
+        safe = safe.withColumn(column.withoutChecks());
+      }
+    }
+    return safe;
   }
 
   /**

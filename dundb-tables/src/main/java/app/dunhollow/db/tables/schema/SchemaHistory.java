@@ -41,6 +41,10 @@ final class SchemaHistory {
   final List<ByteString> dropIds = new ArrayList<>();
   final Map<ByteString, DropMarks> dropMarks = new HashMap<>();
   private final Set<SchemaChange> migrations = new HashSet<>();
+
+  /** The effective change of each index, view and trigger, by lower-case name. */
+  private final Map<String, SchemaChange> dependentChanges = new HashMap<>();
+
   private final Set<ByteString> voidDropIds;
   private final GroupId groupId;
 
@@ -64,6 +68,7 @@ final class SchemaHistory {
       dropIds.addAll(previous.dropIds);
       dropMarks.putAll(previous.dropMarks);
       migrations.addAll(previous.migrations);
+      dependentChanges.putAll(previous.dependentChanges);
     } else {
       objects = new SchemaObjects();
     }
@@ -114,6 +119,9 @@ final class SchemaHistory {
 
   /** Replaces the values of the maps instead of modifying them, because a prefix shares them. */
   private void applyChange(SchemaChange change) {
+    if (ColumnConversion.parse(change) != null) {
+      return;
+    }
     if (change.action().isMigration()
         && change.revision() < SchemaChange.MAX_REVISION
         && !migrations.add(change.withoutVersion())) {
@@ -162,9 +170,23 @@ final class SchemaHistory {
         columnIds.add(DropMarks.toColumnId(dropId));
         dropMarks.put(id, new DropMarks(columnIds));
       }
-    } else if (dropped) {
+    } else if (dropped == change.dropped()) {
+      applyDependentChange(name, change);
+    }
+  }
+
+  /** A device that runs an earlier step of the same migrations late must not undo a later one. */
+  private void applyDependentChange(String name, SchemaChange change) {
+    SchemaChange present = dependentChanges.get(name);
+    if (present != null
+        && present.revision() == change.revision()
+        && present.generation() > change.generation()) {
+      return;
+    }
+    dependentChanges.put(name, change);
+    if (change.dropped()) {
       objects.getDependents().remove(name);
-    } else if (!change.dropped()) {
+    } else {
       objects.getDependents().put(name, change.definition());
     }
   }

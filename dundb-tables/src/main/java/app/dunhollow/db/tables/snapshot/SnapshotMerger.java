@@ -139,7 +139,7 @@ public final class SnapshotMerger implements SnapshotInstaller {
     HeaderBody header = verified.getHeader();
     causality.addLosses(header.getLossIdsList(), header.getLossTimestampsList());
     boolean wasEmpty = store.getCatalog().getChanges().isEmpty();
-    store.mergeSchema(verified.getSchemaChanges());
+    merger.mergeSchema(verified.getSchemaChanges());
     if (wasEmpty) {
       // Otherwise each dropped table would appear with its rows, and be hidden again at the commit.
       merger.applyDrops();

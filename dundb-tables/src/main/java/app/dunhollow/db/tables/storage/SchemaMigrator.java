@@ -81,6 +81,20 @@ final class SchemaMigrator {
     missingSql.forEach(this::createIfValid);
   }
 
+  /**
+   * Gives a file of an earlier release the views and the names of dropped tables of {@code
+   * catalog}.
+   */
+  void upgradeObjects(Catalog catalog) {
+    for (CatalogTable table : catalog.getVisibleTables()) {
+      if (table.isDropped()
+          && !connection.hasObject(table.getDefinition().withName(table.getName()))) {
+        renameTable(table.withName(table.getDefinition().name()), table);
+      }
+    }
+    migrate(catalog, catalog);
+  }
+
   /** Appends columns without writing a row; returns false if the table differs in another way. */
   private boolean tryAddColumns(CatalogTable oldTable, CatalogTable table) {
     List<Column> oldColumns = oldTable.getDefinition().columns();

@@ -11,6 +11,7 @@ import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.schema.Definition;
+import app.dunhollow.db.tables.schema.LocalReferences;
 import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.schema.SchemaOverride;
 import app.dunhollow.db.tables.schema.TableConstraint;
@@ -36,6 +37,7 @@ public final class TableStore {
 
   public static final String LOCAL_SCHEMA_PROPERTY = "local schema";
   public static final String DEPENDENCIES_PREFIX = "dependencies:";
+  private static final String LOCAL_REVISION_PROPERTY = "local schema revision";
   private static final String VOID_DROPS_PROPERTY = "void drops";
 
   private final GroupId groupId;
@@ -98,6 +100,14 @@ public final class TableStore {
                 id,
                 catalog.findTableById(id),
                 activeDrops.getOrDefault(id, DropMarks.NONE)));
+  }
+
+  /** Call once after opening the file for writing. See {@link SchemaMigrator#upgradeObjects}. */
+  public void upgradeObjects() {
+    if (catalog.getRevision() > 0 || !catalog.getDroppedTables().isEmpty()) {
+      new SchemaMigrator(connection, ids, checksums).upgradeObjects(catalog);
+      connection.commit();
+    }
   }
 
   /** Throws if a VACUUM has renumbered the hidden keys of a table from 1. */
@@ -514,12 +524,28 @@ public final class TableStore {
     catalog =
         applyOverride(
             oldCatalog.withChanges(groupId, changes, voidDropIds, this::hasRows), override);
+    followRenames(oldCatalog);
     rowsByTable.clear();
     if (!triggeredTables.isEmpty()) {
       dropTriggers();
     }
     emptyTableIds.retainAll(catalog.getDropMarks().keySet());
     new SchemaMigrator(connection, ids, checksums).migrate(oldCatalog, catalog);
+  }
+
+  private void followRenames(Catalog oldCatalog) {
+    // A replay repeats the renames that the local objects have already followed.
+    if (catalog.getLocalSchema().definitions().isEmpty()
+        || (readProperty(LOCAL_REVISION_PROPERTY) instanceof Long revision
+            && oldCatalog.getRevision() < revision)) {
+      return;
+    }
+    writeProperty(LOCAL_REVISION_PROPERTY, (long) catalog.getRevision());
+    SchemaOverride renamed = LocalReferences.followRenames(oldCatalog, catalog);
+    if (!renamed.equals(catalog.getLocalSchema())) {
+      writeProperty(LOCAL_SCHEMA_PROPERTY, renamed.toByteString());
+      catalog = applyOverride(catalog.getReplicated(), catalog.getOverride());
+    }
   }
 
   private Catalog applyOverride(Catalog replicated, SchemaOverride override) {

@@ -1,0 +1,86 @@
+package app.dunhollow.db.tables.merge;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.tables.row.Cell;
+import app.dunhollow.db.tables.row.RowState;
+import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.schema.ColumnConversion;
+import app.dunhollow.db.tables.schema.SchemaChange;
+import app.dunhollow.db.tables.storage.TableStore;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Lists as conflicts the values of this device that another's migration has not converted. */
+final class UnconvertedValues {
+  private final TableStore store;
+  private final Predicate<MachineId> isOwnAuthor;
+  private final ConflictLog conflicts;
+
+  UnconvertedValues(TableStore store, Predicate<MachineId> isOwnAuthor, ConflictLog conflicts) {
+    this.store = store;
+    this.isOwnAuthor = isOwnAuthor;
+    this.conflicts = conflicts;
+  }
+
+  /** Call before the merge of {@code changes}. Only the first run of each migration counts. */
+  void recordConflicts(Collection<SchemaChange> changes) {
+    if (changes.isEmpty()) {
+      return;
+    }
+    Set<List<Object>> knownRuns = new HashSet<>();
+    store.getCatalog().getChanges().forEach(change -> findNewConversion(change, knownRuns));
+    changes.stream()
+        .filter(change -> isOwnAuthor.test(change.version().author()))
+        .forEach(change -> findNewConversion(change, knownRuns));
+    Map<ByteString, List<ColumnConversion>> conversions = new LinkedHashMap<>();
+    for (SchemaChange change : changes) {
+      ColumnConversion conversion = findNewConversion(change, knownRuns);
+      if (conversion != null) {
+        conversions.computeIfAbsent(change.tableId(), id -> new ArrayList<>()).add(conversion);
+      }
+    }
+    conversions.forEach(this::scanTable);
+  }
+
+  private void scanTable(ByteString tableId, List<ColumnConversion> conversions) {
+    CatalogTable table = store.getCatalog().findTableById(tableId);
+    if (table != null) {
+      store.getRows(tableId).scanStates((key, state) -> checkRow(table, key, state, conversions));
+    }
+  }
+
+  private void checkRow(
+      CatalogTable table, ByteString key, RowState state, List<ColumnConversion> conversions) {
+    Map<String, @Nullable Object> values = new LinkedHashMap<>();
+    for (ColumnConversion conversion : conversions) {
+      for (Cell cell : conversion.listCells(state)) {
+        if (isOwnAuthor.test(cell.version().author())
+            && !conversion.hasReadVersion(cell.version())
+            && (cell.value() != null || state.cells().containsKey(conversion.storedId()))) {
+          values.put(conversion.columnName(), cell.value());
+        }
+      }
+    }
+    if (!values.isEmpty()) {
+      conflicts.recordConflict(
+          TableConflict.Kind.OVERWRITTEN, table.getDefinition().name(), key, values);
+    }
+  }
+
+  private static @Nullable ColumnConversion findNewConversion(
+      SchemaChange change, Set<List<Object>> knownRuns) {
+    ColumnConversion conversion = ColumnConversion.parse(change);
+    return conversion != null
+            && knownRuns.add(List.of(change.tableId(), change.revision(), conversion.storedId()))
+        ? conversion
+        : null;
+  }
+}
