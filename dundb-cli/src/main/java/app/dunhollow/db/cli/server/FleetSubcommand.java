@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.cli.ExitCode;
 import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.replication.fleet.FleetHost;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.server.command.ProxyOption;
 import app.dunhollow.db.server.fleet.FleetDirectory;
@@ -57,6 +58,11 @@ abstract class FleetSubcommand implements Callable<Integer> {
         "Host list version "
             + status.hostList().getVersion()
             + (status.isSettled() ? ", settled" : ", not settled"));
+    for (FleetHost host : status.missingHosts()) {
+      output.printf(
+          "The former sole host at %s is unreachable, and may still have its groups. Start it or, if it is gone for good, create the file %s.%n",
+          host.endpoint().addresses().get(0).uri(), fleet.getDrainedFile(host));
+    }
     HostList conflictingList = status.findConflictingList();
     if (conflictingList != null) {
       output.printf(

@@ -5,6 +5,7 @@ import app.dunhollow.db.core.files.PrivateFiles;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.fleet.FleetHost;
 import app.dunhollow.db.replication.fleet.HostList;
@@ -45,13 +46,42 @@ public record FleetDirectory(Path path) {
   public List<FleetHost> listKnownHosts() {
     HostList current = FleetFiles.readHostList(getHostListFile());
     Set<FleetHost> hosts = new LinkedHashSet<>(current.getHosts());
-    for (long version = current.getVersion() - 1; version >= FIRST_LIST_VERSION; version--) {
-      // A restored directory with a host's newer list lacks the versions between them.
+    listArchivedLists().forEach(list -> hosts.addAll(list.getHosts()));
+    return List.copyOf(hosts);
+  }
+
+  /** Returns whether {@code host} was the only host of a list, and has not been seen drained. */
+  boolean mayHoldOnlyCopies(FleetHost host) {
+    return !Files.exists(getDrainedFile(host))
+        && listArchivedLists().stream().anyMatch(list -> list.getHosts().equals(List.of(host)));
+  }
+
+  void recordDrained(FleetHost host) {
+    try {
+      PrivateFiles.writeAtomically(getDrainedFile(host), new byte[0]);
+    } catch (IOException e) {
+      throw StorageException.forFailure("Cannot write " + getDrainedFile(host) + ": " + e, e);
+    }
+  }
+
+  /** Exists once a former sole host has handed over its groups. */
+  public Path getDrainedFile(FleetHost host) {
+    return path.resolve("history").resolve("drained-" + host.endpoint().id());
+  }
+
+  /**
+   * Latest first. A restored directory with a host's newer list lacks the versions between them.
+   */
+  private List<HostList> listArchivedLists() {
+    List<HostList> lists = new ArrayList<>();
+    for (long version = FleetFiles.readHostList(getHostListFile()).getVersion() - 1;
+        version >= FIRST_LIST_VERSION;
+        version--) {
       if (Files.exists(getArchivedListFile(version))) {
-        hosts.addAll(FleetFiles.readHostList(getArchivedListFile(version)).getHosts());
+        lists.add(FleetFiles.readHostList(getArchivedListFile(version)));
       }
     }
-    return List.copyOf(hosts);
+    return lists;
   }
 
   Path getArchivedListFile(long version) {

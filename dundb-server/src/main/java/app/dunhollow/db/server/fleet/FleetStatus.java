@@ -16,8 +16,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** What the hosts of a fleet report to its operator. */
-public record FleetStatus(HostList hostList, List<Entry> entries) {
+/**
+ * What the hosts of a fleet report to its operator.
+ *
+ * @param missingHosts the unreachable former hosts whose groups may have no other copy
+ */
+public record FleetStatus(HostList hostList, List<Entry> entries, List<FleetHost> missingHosts) {
   /**
    * One present or former host.
    *
@@ -35,8 +39,25 @@ public record FleetStatus(HostList hostList, List<Entry> entries) {
       Environment environment = Environment.forProduction(scheduler);
 
       Machine machine = new Machine(operator, environment, transport.getNetwork());
-      return queryHosts(machine, list, directory.listKnownHosts()).join();
+      return queryHosts(machine, list, directory.listKnownHosts())
+          .join()
+          .reviewFormerHosts(directory);
     }
+  }
+
+  /** Records the former sole hosts that are drained, and adds those that are missing. */
+  private FleetStatus reviewFormerHosts(FleetDirectory directory) {
+    List<FleetHost> missing = new ArrayList<>();
+    for (Entry entry : entries) {
+      if (!entry.listed() && directory.mayHoldOnlyCopies(entry.host())) {
+        if (entry.response() == null) {
+          missing.add(entry.host());
+        } else if (isSettled(entry)) {
+          directory.recordDrained(entry.host());
+        }
+      }
+    }
+    return new FleetStatus(hostList, entries, missing);
   }
 
   /** Sends {@code list} to {@code hosts}, as {@code operator}. */
@@ -57,7 +78,8 @@ public record FleetStatus(HostList hostList, List<Entry> entries) {
     return CompletableFuture.allOf(entries.toArray(CompletableFuture<?>[]::new))
         .thenApply(
             unused ->
-                new FleetStatus(list, entries.stream().map(CompletableFuture::join).toList()));
+                new FleetStatus(
+                    list, entries.stream().map(CompletableFuture::join).toList(), List.of()));
   }
 
   /**
@@ -75,15 +97,16 @@ public record FleetStatus(HostList hostList, List<Entry> entries) {
 
   /** Returns whether every listed host is up to date, and no running host has work left. */
   public boolean isSettled() {
-    return entries.stream()
-        .allMatch(
-            entry ->
-                entry.response() == null
-                    ? !entry.listed()
-                    : entry.response().getListVersion() == hostList.getVersion()
-                        && entry.response().getHostList().isEmpty()
-                        && entry.response().getStatus().getPendingRepairCount() == 0
-                        && (entry.listed()
-                            || entry.response().getStatus().getStoredGroupCount() == 0));
+    return missingHosts.isEmpty() && entries.stream().allMatch(this::isSettled);
+  }
+
+  private boolean isSettled(Entry entry) {
+    FleetResponse response = entry.response();
+    return response == null
+        ? !entry.listed()
+        : response.getListVersion() == hostList.getVersion()
+            && response.getHostList().isEmpty()
+            && response.getStatus().getPendingRepairCount() == 0
+            && (entry.listed() || response.getStatus().getStoredGroupCount() == 0);
   }
 }

@@ -90,4 +90,20 @@ class HostListAdoptionTest {
       assertThat(FleetStatus.publishAndQuery(fleet, null).isSettled()).isTrue();
     }
   }
+
+  @Test
+  void unreachableSoleHostIsRetiredOnlyAfterItWasSeenDrained() throws IOException {
+    Identity successorKey = Identity.generate(random);
+    FleetDirectory fleet = new FleetDirectory(directory.resolve("fleet"));
+    try (Host successor = startHost(successorKey, 1, "successor")) {
+      Host stopped = startHost(key, 1, "host");
+      stopped.close();
+      assertThat(publishSecondList(stopped, successorKey, successor).isSettled()).isFalse();
+
+      try (Host host = startHost(key, 1, "host")) {
+        assertThat(publishSecondList(host, successorKey, successor).isSettled()).isTrue();
+      }
+      assertThat(FleetStatus.publishAndQuery(fleet, null).isSettled()).isTrue();
+    }
+  }
 }
