@@ -6,7 +6,6 @@ import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Endpoint;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Members find each other after their addresses have changed. */
 class AddressChangeTest {
@@ -66,7 +65,6 @@ class AddressChangeTest {
   }
 
   @Test
-  @ExpectedToFail("A member ignores the addresses in an invitation")
   void newInvitationReconnectsMembersThatMovedAtOnce() {
     member.powerOff();
     moveMachine(founder, "moved-founder:1");

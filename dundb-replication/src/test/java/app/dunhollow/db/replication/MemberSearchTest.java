@@ -11,7 +11,6 @@ class MemberSearchTest {
   private final TestMachine founder = group.founder;
 
   @Test
-  @ExpectedToFail("A member ignores the addresses in an invitation")
   void newInvitationLeadsAMemberToTheHostsThatReplacedItsOwn() {
     TestMachine member = group.addMember();
     member.powerOff();

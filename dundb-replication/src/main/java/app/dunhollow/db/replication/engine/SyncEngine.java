@@ -151,7 +151,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
     recovery = new LostItemRecovery(state, loop, snapshotScheduler);
     deletion = new DeletionStateMachine(state, loop, progress);
     limitedAdmissions = new LimitedAdmissions(state, loop, sessions);
-    redemption = new MemberRedemption(state);
+    redemption = new MemberRedemption(state, loop);
     catchUp =
         hostPolicy == null
             ? null

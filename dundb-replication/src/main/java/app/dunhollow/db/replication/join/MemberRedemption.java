@@ -3,10 +3,12 @@ package app.dunhollow.db.replication.join;
 import app.dunhollow.db.error.ErrorCode;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.keys.KeyRing;
 import app.dunhollow.db.replication.membership.MemberInvitations;
 import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.state.InvitationDonors;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +19,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MemberRedemption {
   private final ReplicaState state;
+  private final EventLoop loop;
 
   /** The latest invitation, if it was redeemed before its record had arrived. */
   private @Nullable Invitation earlyInvitation;
 
-  public MemberRedemption(ReplicaState state) {
+  public MemberRedemption(ReplicaState state, EventLoop loop) {
     this.state = state;
+    this.loop = loop;
   }
 
   public void redeemInvitation(Invitation invitation) {
@@ -34,6 +38,8 @@ public final class MemberRedemption {
     }
     if (!invitation.isRecordedIn(state.getMembership())) {
       earlyInvitation = invitation;
+      InvitationDonors.saveDonors(state, invitation);
+      loop.markTopologyChanged();
     }
   }
 

@@ -18,6 +18,8 @@ public enum RecordType {
   HISTORY('H'),
   /** Branch index and sequence to {@code IndexRecord}. */
   INDEX('I'),
+  /** On a device: the only {@code InvitationDonorsRecord}. */
+  INVITATION_DONORS('J'),
   /** Snapshot slot, chunk index and, from 1 on, the number of a continuation to ciphertext. */
   CHUNK('K'),
   /** Entry hash and part index to ciphertext. */

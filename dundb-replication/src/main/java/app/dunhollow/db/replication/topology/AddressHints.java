@@ -10,6 +10,7 @@ import app.dunhollow.db.replication.fleet.GroupHosting;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.session.Session;
 import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.state.InvitationDonors;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Adds the addresses at which a device may find its group when those in its log are outdated: its
- * own relays and the successors of its hosts.
+ * own relays, the successors of its hosts, and the donors of a newer invitation.
  */
 final class AddressHints {
   /** Longer than a connection at 900 ms, so that only unreachable hosts cause further dials. */
@@ -47,6 +48,7 @@ final class AddressHints {
   List<Candidate> extendCandidates(List<Candidate> candidates) {
     List<Candidate> all = new ArrayList<>(candidates);
     all.addAll(Candidate.listOf(listSuccessors(), DialPriority.LOW));
+    all.addAll(Candidate.listOf(InvitationDonors.listDonors(state), DialPriority.LOW));
     Map<MachineId, Candidate> candidatesById = new LinkedHashMap<>();
     for (Candidate candidate : all) {
       candidatesById.merge(

@@ -1,0 +1,53 @@
+package app.dunhollow.db.replication.state;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.proto.InvitationDonorsRecord;
+import app.dunhollow.db.replication.store.RecordType;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Stores the donors of an invitation that a member has redeemed. Until the log holds that
+ * invitation, their addresses may be newer than those in the log.
+ */
+public final class InvitationDonors {
+  private static final ByteString KEY = RecordType.INVITATION_DONORS.createKey();
+
+  private InvitationDonors() {}
+
+  public static void saveDonors(ReplicaState state, Invitation invitation) {
+    InvitationDonorsRecord.Builder record =
+        InvitationDonorsRecord.newBuilder().setInvitationId(invitation.getId());
+    for (Endpoint donor : invitation.getDonors()) {
+      InvitationDonorsRecord.Donor.Builder message =
+          InvitationDonorsRecord.Donor.newBuilder().setId(donor.id().bytes());
+      donor.addresses().forEach(address -> message.addAddresses(address.uri()));
+      if (!donor.id().equals(state.getSelf()) && !donor.addresses().isEmpty()) {
+        record.addDonors(message);
+      }
+    }
+    state.getStore().putMessage(KEY, record.build());
+  }
+
+  /** Returns no donor once the log holds their invitation. */
+  public static List<Endpoint> listDonors(ReplicaState state) {
+    List<Endpoint> donors = new ArrayList<>();
+    if (!state.getStore().isReadable(KEY)) {
+      return donors;
+    }
+    InvitationDonorsRecord record =
+        state.getStore().getMessageOrEmpty(KEY, InvitationDonorsRecord.parser());
+    if (!state.getMembership().hasInvitation(record.getInvitationId())) {
+      for (InvitationDonorsRecord.Donor donor : record.getDonorsList()) {
+        List<Address> addresses = new ArrayList<>();
+        donor.getAddressesList().forEach(uri -> addresses.add(new Address(uri)));
+        donors.add(new Endpoint(new MachineId(donor.getId()), addresses));
+      }
+    }
+    return donors;
+  }
+}
