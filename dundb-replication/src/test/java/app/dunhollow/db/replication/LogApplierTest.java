@@ -3,6 +3,7 @@ package app.dunhollow.db.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.replication.invitation.Invitation;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -71,10 +72,51 @@ class LogApplierTest {
     assertThat(member.disk.concurrentRows).containsExactly("shorter branch", "concurrent");
   }
 
+  @Test
+  void snapshotMergeGetsTheShorterBranchOfARestoredDevicesFormerKey() {
+    TestMachine member = group.addMember();
+    member.writeRow("before the backup");
+    TestDisk backup = member.disk.copy();
+    member.writeRows("after the backup", 3, 0);
+    group.waitUntilQuiet();
+    member.powerOff();
+    TestMachine restored = group.startRestored(member, backup);
+    restored.writeRow("shorter branch");
+    group.assertConvergence(30_000, List.of(group.founder, restored));
+    mergeSnapshotAfterConcurrentWrite(restored);
+    assertThat(restored.disk.concurrentRows)
+        .contains("shorter branch")
+        .doesNotContain("before the backup");
+  }
+
+  @Test
+  void commitThatArrivesAfterASnapshotOfItsSuccessorIsCovered() {
+    TestGroup peers = new TestGroup(0, 50);
+    TestMachine stale = peers.addMember();
+    peers.founder.writeRow("covered");
+    peers.waitUntilQuiet();
+    stale.powerOff();
+    peers.founder.writeRows("later", 30, 1_000);
+    Invitation invitation = peers.founder.createInvitation();
+    peers.waitUntilQuiet();
+    TestMachine joiner = peers.startJoin(invitation);
+    peers.assertWithin(5_000, joiner::isWritable);
+    peers.waitUntilQuiet();
+    peers.founder.powerOff();
+    stale.start();
+    stale.writeRow("new");
+    peers.assertConvergence(60_000, List.of(joiner, stale));
+    assertThat(joiner.disk.coveredRows).contains("covered").doesNotContain("new");
+  }
+
   private void mergeSnapshotAfterConcurrentWrite(TestMachine member) {
     group.waitUntilQuiet();
     TestMachine firstHost = group.hosts.get(0);
-    List<TestMachine> others = List.of(member, group.hosts.get(1), group.hosts.get(2));
+    List<TestMachine> others =
+        new ArrayList<>(List.of(member, group.hosts.get(1), group.hosts.get(2)));
+    if (member.restoredKey != null) {
+      others.add(member.restoredKey);
+    }
     group.partition(List.of(group.founder, firstHost), others);
     member.writeRow("concurrent");
     group.founder.writeRows("last write", 30, 1_000);

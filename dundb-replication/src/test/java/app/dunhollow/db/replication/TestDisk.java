@@ -60,6 +60,7 @@ public final class TestDisk implements GroupStore, ReplicatedState {
   public int builtSnapshotCount;
   public final List<String> receivedRows = new ArrayList<>();
   public final List<String> concurrentRows = new ArrayList<>();
+  public final List<String> coveredRows = new ArrayList<>();
 
   public TestDisk copy() {
     TestDisk copy = new TestDisk();
@@ -117,6 +118,12 @@ public final class TestDisk implements GroupStore, ReplicatedState {
     }
     onApply.run();
     addRow(payload.toStringUtf8());
+  }
+
+  @Override
+  public void applyCoveredCommit(MachineId author, ByteString payload, boolean byAdmin) {
+    coveredRows.add(payload.toStringUtf8());
+    applyCommit(author, payload, byAdmin);
   }
 
   @Override

@@ -16,6 +16,7 @@ import app.dunhollow.db.tables.capture.VersionSource;
 import app.dunhollow.db.tables.merge.ConflictLog;
 import app.dunhollow.db.tables.merge.DropRetention;
 import app.dunhollow.db.tables.merge.Merger;
+import app.dunhollow.db.tables.merge.OwnAuthors;
 import app.dunhollow.db.tables.merge.PayloadDecoder;
 import app.dunhollow.db.tables.merge.TableChanges;
 import app.dunhollow.db.tables.merge.TableConflict;
@@ -91,7 +92,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   private volatile Set<String> installedTableNames = Set.of();
   private @Nullable SnapshotMerger snapshotMerger;
   private volatile @Nullable String committedGroupName;
-  private Predicate<MachineId> isOwnAuthor;
+  private final OwnAuthors ownAuthors;
   private boolean uncommitted;
   private boolean hasClearedTables;
   private final AtomicLong rowCommitCount = new AtomicLong();
@@ -136,8 +137,8 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     }
     recorder = new ChangeRecorder(connection);
     versions = new VersionSource(self, environment);
-    isOwnAuthor = self::equals;
-    merger = new Merger(store, author -> isOwnAuthor.test(author), environment.clock());
+    ownAuthors = new OwnAuthors(connection, self);
+    merger = new Merger(store, ownAuthors, environment.clock());
     readers = new ReaderPool(file, environment, damageListener);
     committedCatalog = store.getCatalog();
     committedGroupName = store.readGroupName();
@@ -273,13 +274,19 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   @Override
   public void setAuthor(MachineId author, Predicate<MachineId> isOwnAuthor) {
     versions.setAuthor(author);
-    this.isOwnAuthor = isOwnAuthor;
+    ownAuthors.setKeys(author, isOwnAuthor);
   }
 
   @Override
   public void applyCommit(MachineId author, ByteString payload, boolean byAdmin) {
     uncommitted = true;
-    merger.applyCommit(author, payload, byAdmin);
+    merger.applyCommit(author, payload, byAdmin, false);
+  }
+
+  @Override
+  public void applyCoveredCommit(MachineId author, ByteString payload, boolean byAdmin) {
+    uncommitted = true;
+    merger.applyCommit(author, payload, byAdmin, true);
   }
 
   @Override

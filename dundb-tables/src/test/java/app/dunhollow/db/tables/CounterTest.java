@@ -67,8 +67,7 @@ class CounterTest extends TwoDeviceFixture {
 
     assertSyncedRows(POINTS, "[]");
     assertThat(listConflicts(second)).containsExactly("DELETED [1]");
-    assertThat(second.database.listConflicts().get(0).lostValues())
-        .isEqualTo(Map.of("points", 10L));
+    assertThat(second.database.listConflicts().get(0).lostValues()).isEqualTo(Map.of("points", 5L));
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -33,6 +34,7 @@ public final class TestDevice implements AutoCloseable {
   public final Path file;
   public final GroupDatabase database;
   public final List<LocalTransaction.Output> commits = new ArrayList<>();
+  private MachineId author;
 
   public TestDevice(Path directory, Environment environment) {
     this(
@@ -43,6 +45,7 @@ public final class TestDevice implements AutoCloseable {
 
   private TestDevice(Path directory, Environment environment, MachineId id) {
     this.id = id;
+    author = id;
     this.environment = environment;
     file = directory.resolve(id + ".db");
     database = new GroupDatabase(file, GROUP_ID, id, environment, changes -> {});
@@ -62,6 +65,16 @@ public final class TestDevice implements AutoCloseable {
       Files.copy(file.resolveSibling(name), directory.resolve(name));
     }
     return new TestDevice(directory, environment, id);
+  }
+
+  /** Makes {@code newId} the author of further commits, as after a restore. */
+  void switchKey(MachineId newId) {
+    author = newId;
+    database.setAuthor(newId, Set.of(id, newId)::contains);
+  }
+
+  MachineId getAuthor() {
+    return author;
   }
 
   public void runTransaction(Consumer<LocalTransaction> body) {

@@ -29,6 +29,14 @@ public interface ReplicatedState {
   /** Merges one commit. {@code byAdmin} tells whether it may contain admin-only changes. */
   void applyCommit(MachineId author, ByteString payload, boolean byAdmin);
 
+  /**
+   * Like {@link #applyCommit}, for a commit that a merged snapshot may contain. Its values are then
+   * not concurrent with those that replaced them.
+   */
+  default void applyCoveredCommit(MachineId author, ByteString payload, boolean byAdmin) {
+    applyCommit(author, payload, byAdmin);
+  }
+
   /** Returns whether {@code payload} has the format of a later release, and must not be applied. */
   default boolean hasUnknownCommitFormat(ByteString payload) {
     return false;

@@ -49,6 +49,7 @@ public final class LogApplier {
 
   private final GroupId groupId;
   private final MachineId self;
+  private final List<MachineId> ownKeys = new ArrayList<>();
   private final Predicate<MachineId> isOwnAuthor;
   private final SnapshotApplier snapshotApplier;
   private final EntryLog log;
@@ -98,6 +99,7 @@ public final class LogApplier {
     this.groupId = groupId;
     self = machine.identity().getId();
     isOwnAuthor = machine::hasKey;
+    machine.listIdentities().forEach(identity -> ownKeys.add(identity.getId()));
     snapshotApplier =
         new SnapshotApplier(snapshots, tables, machine.environment().scheduler(), this::decrypt);
     this.log = log;
@@ -295,7 +297,11 @@ public final class LogApplier {
       return;
     }
     markApplied(position);
-    tables.applyCommit(entry.getAuthor(), payload, byAdmin);
+    if (SnapshotCoverage.mayCoverEntry(log.getAncestry(), entry.getId(), position)) {
+      tables.applyCoveredCommit(entry.getAuthor(), payload, byAdmin);
+    } else {
+      tables.applyCommit(entry.getAuthor(), payload, byAdmin);
+    }
     if (byAdmin) {
       drops.readRecords(getMembership.get(), keyRing);
     }
@@ -482,7 +488,7 @@ public final class LogApplier {
   private void addConcurrentCommits(
       StoredSnapshot snapshot, SnapshotInstaller installer, KeyRing keyRing) {
     SnapshotCoverage coverage =
-        new SnapshotCoverage(log.getAncestry(), snapshot.getManifest().getFrontier(), self);
+        new SnapshotCoverage(log.getAncestry(), snapshot.getManifest().getFrontier(), ownKeys);
     for (long position = coverage.findPrefixEnd(log.getEnd()) + 1;
         position <= log.getEnd();
         position++) {

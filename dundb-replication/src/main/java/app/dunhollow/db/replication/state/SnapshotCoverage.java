@@ -23,26 +23,39 @@ final class SnapshotCoverage {
   private final Ancestry ancestry;
   private final Coverage coverage;
 
-  /** The last entry of each branch of this device's chain, with its ancestors. */
+  /**
+   * The last entry of each forked chain's branches, among this device's keys, with its ancestors.
+   */
   private final Map<EntryId, Coverage> ownBranches = new LinkedHashMap<>();
 
-  SnapshotCoverage(Ancestry ancestry, List<EntryId> frontier, MachineId self) {
+  SnapshotCoverage(Ancestry ancestry, List<EntryId> frontier, List<MachineId> ownKeys) {
     this.ancestry = ancestry;
     coverage = new Coverage(ancestry);
     for (EntryId tip : frontier) {
       coverage.addEntry(tip);
-      if (!tip.chain().author().equals(self)) {
+      if (!ownKeys.contains(tip.chain().author())) {
         ancestry.getTips(tip.chain()).stream()
             .filter(held -> held.sequence() < tip.sequence())
             .forEach(coverage::addEntry);
       }
     }
-    ancestry.getBranchEnds(new ChainId(self, false)).forEach(this::addOwnBranch);
+    for (MachineId key : ownKeys) {
+      List<EntryId> ends = ancestry.getBranchEnds(new ChainId(key, false));
+      if (ends.size() > 1) {
+        ends.forEach(this::addOwnBranch);
+      }
+    }
+  }
+
+  /** Returns whether a snapshot before log {@code position} may contain the entry {@code id}. */
+  static boolean mayCoverEntry(Ancestry ancestry, EntryId id, long position) {
+    return ancestry.listPossibleDescendants(id).stream()
+        .anyMatch(tip -> ancestry.findPosition(tip) < position);
   }
 
   /** Returns a position, at most {@code logEnd}, up to which every item is covered. */
   long findPrefixEnd(long logEnd) {
-    return ownBranches.size() > 1 ? 0 : coverage.extendPrefix(0, logEnd);
+    return ownBranches.isEmpty() ? coverage.extendPrefix(0, logEnd) : 0;
   }
 
   boolean containsItem(LogItem item) {
@@ -61,7 +74,8 @@ final class SnapshotCoverage {
         && ownBranches.entrySet().stream()
             .anyMatch(
                 branch ->
-                    branch.getKey().sequence() > item.getSequence()
+                    branch.getKey().chain().equals(ancestry.getLastId(item.getBranch()).chain())
+                        && branch.getKey().sequence() > item.getSequence()
                         && !branch.getValue().containsItem(item));
   }
 }

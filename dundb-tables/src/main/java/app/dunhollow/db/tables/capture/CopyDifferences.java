@@ -139,18 +139,10 @@ final class CopyDifferences {
     }
     return cells.isEmpty()
         ? null
-        : new RowUpdate(
-            table.getId(),
-            key,
-            new RowState(Base.NONE, cells),
-            PendingRow.listOverwritten(held, new ArrayList<>(cells.keySet())));
+        : RowUpdate.forChange(table.getId(), key, held, new RowState(Base.NONE, cells));
   }
 
   private RowUpdate replaceRow(ByteString key, RowState held, Base base) {
-    return new RowUpdate(
-        table.getId(),
-        key,
-        new RowState(base, Map.of()),
-        PendingRow.listOverwritten(held, held.listColumns()));
+    return RowUpdate.forChange(table.getId(), key, held, new RowState(base, Map.of()));
   }
 }

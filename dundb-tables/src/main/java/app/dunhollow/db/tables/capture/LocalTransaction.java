@@ -10,6 +10,7 @@ import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.merge.ChangedRows;
 import app.dunhollow.db.tables.merge.CommitPayload;
 import app.dunhollow.db.tables.merge.DropRetention;
+import app.dunhollow.db.tables.merge.EqualWrites;
 import app.dunhollow.db.tables.merge.Merger;
 import app.dunhollow.db.tables.merge.PayloadEncoder;
 import app.dunhollow.db.tables.merge.RowUpdate;
@@ -75,6 +76,7 @@ public final class LocalTransaction {
   private final ReferenceChecks references;
   private final StatementRunner runner;
   private final SavepointStack savepoints;
+  private final EqualWrites equalWrites;
   private List<ByteString> insertedKeys = List.of();
   private List<Column> insertedKeyColumns = List.of();
   private @Nullable String groupName;
@@ -88,6 +90,7 @@ public final class LocalTransaction {
     this.versions = versions;
     this.merger = merger;
     encoder = new PayloadEncoder(versions.getAuthor());
+    equalWrites = new EqualWrites(connection);
     copies = new PendingCopies(store, this::addRow);
 
     references = new ReferenceChecks(connection);
@@ -282,8 +285,7 @@ public final class LocalTransaction {
                         writer.writeRow(
                             row.withState(tombstone), new StoredRow(row.state(), null))));
     for (KeyedRow row : rows) {
-      Set<Integer> overwritten = PendingRow.listOverwritten(row.state(), row.state().listColumns());
-      addRow(new RowUpdate(tableId, row.key(), tombstone, overwritten));
+      addRow(RowUpdate.forChange(tableId, row.key(), row.state(), tombstone));
     }
   }
 
@@ -355,7 +357,7 @@ public final class LocalTransaction {
   private void addRow(RowUpdate row) {
     changedRows.addRow(row.tableId(), row.key());
     if (!CatalogTable.isLocalId(row.tableId())) {
-      encoder.addRow(row);
+      encoder.addRow(equalWrites.replaceWrites(row));
     }
   }
 

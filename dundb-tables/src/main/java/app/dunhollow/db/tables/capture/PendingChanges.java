@@ -13,6 +13,7 @@ import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -204,6 +205,7 @@ final class PendingChanges {
     Map<ByteString, Map<ByteString, PendingRow>> rowsByTable = new LinkedHashMap<>();
     // REPLACE deletes a visible row and inserts it again, which replicates as an update.
     Set<PendingRow> replacedRows = new LinkedHashSet<>();
+    Map<String, Set<String>> zeroedColumnsBySql = new HashMap<>();
     for (List<RowEvent> events : statements) {
       for (RowEvent event : events) {
         PendingRow row =
@@ -212,6 +214,12 @@ final class PendingChanges {
                 .computeIfAbsent(event.key(), key -> new PendingRow(event));
         if (event.operation() != ChangeRecorder.DELETED) {
           addWrite(event, row, !replacedRows.isEmpty() && replacedRows.remove(row));
+          if (event.operation() == ChangeRecorder.UPDATED && event.table().hasCounters()) {
+            row.recordResets(
+                event,
+                zeroedColumnsBySql.computeIfAbsent(
+                    event.statement().sql(), sql -> event.statement().listZeroedColumns()));
+          }
         } else if (event.statement().kind() == ParsedStatement.Kind.INSERT) {
           replacedRows.add(row);
         } else {

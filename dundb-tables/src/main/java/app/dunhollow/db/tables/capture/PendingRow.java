@@ -35,6 +35,10 @@ final class PendingRow {
 
   private final int[] initialValueHashes;
   private final Set<String> updatedColumns = new HashSet<>();
+
+  /** The stored ids of the counters that a statement has set to the literal 0. */
+  private Set<String> resetColumnIds = Set.of();
+
   private Base.Kind kind = Base.Kind.NONE;
 
   /** Null once the row is deleted. */
@@ -60,18 +64,6 @@ final class PendingRow {
         firstEvent.operation() == ChangeRecorder.INSERTED ? null : firstEvent.rowNumber();
   }
 
-  /** Returns fingerprints of the visible versions of {@code columns} in {@code state}. */
-  static Set<Integer> listOverwritten(RowState state, Collection<String> columns) {
-    Set<Integer> fingerprints = new HashSet<>();
-    for (String column : columns) {
-      Cell cell = state.findVisibleCell(column);
-      if (cell != null) {
-        fingerprints.add(cell.version().computeFingerprint());
-      }
-    }
-    return fingerprints;
-  }
-
   void recordInsert(RowEvent event) {
     kind =
         event.statement().insertsIfAbsent() && kind == Base.Kind.NONE
@@ -86,6 +78,18 @@ final class PendingRow {
     rowNumber = event.rowNumber();
     row = event.values();
     updatedColumns.addAll(columns);
+  }
+
+  void recordResets(RowEvent event, Set<String> zeroedColumnIds) {
+    for (int index = 0; index < table.getValueColumns().size(); index++) {
+      Column column = table.getValueColumns().get(index);
+      if (column.isCounter()
+          && zeroedColumnIds.contains(column.id())
+          && Long.valueOf(0).equals(event.values().get(index))) {
+        resetColumnIds = new HashSet<>(resetColumnIds);
+        resetColumnIds.add(table.getStoredId(column));
+      }
+    }
   }
 
   void recordDelete() {
@@ -151,10 +155,15 @@ final class PendingRow {
     // Has the increments that will count.
     RowState target = new RowState(kind == Base.Kind.NONE ? held.base() : base, held.cells());
     Map<String, Long> amounts = new HashMap<>();
+    Set<String> resetIds = new HashSet<>();
     for (int index = 0; kind != Base.Kind.DELETE && index < row.size(); index++) {
       String column = table.getStoredColumns().get(index).id();
       Object value = row.get(index);
       Long initialCount = findInitialCount(rows, held, index);
+      if (initialCount != null && kind == Base.Kind.NONE && resetColumnIds.contains(column)) {
+        resetIds.add(column);
+        initialCount = 0L;
+      }
       if (initialCount != null && value instanceof Long count && !count.equals(initialCount)) {
         amounts.put(column, count - initialCount);
         value = initialCount;
@@ -168,20 +177,35 @@ final class PendingRow {
         values.put(column, value);
       }
     }
-    if (!amounts.isEmpty()) {
-      cells.put(
-          Increments.COLUMN_ID,
-          Increments.createCell(target, version, versions.getSessionId(), amounts));
+    if (!amounts.isEmpty() || !resetIds.isEmpty()) {
+      addCounterCells(target, version, versions.getSessionId(), amounts, resetIds, cells);
     }
     RowState change = new RowState(base, cells);
     writer.writeMetadata(key, rowNumber, held.merge(change), initialChecksum);
     // Lets the values be collected while the payload grows.
     row = Collections.emptyList();
-    return new RowUpdate(
-        table.getId(),
-        key,
-        change,
-        listOverwritten(held, kind == Base.Kind.NONE ? cells.keySet() : held.listColumns()));
+    return RowUpdate.forChange(table.getId(), key, held, change);
+  }
+
+  /** Adds the increments, and for each reset the value that makes its counter show only those. */
+  private static void addCounterCells(
+      RowState target,
+      Version version,
+      long sessionId,
+      Map<String, Long> amounts,
+      Set<String> resetIds,
+      Map<String, Cell> cells) {
+    Cell increments = Increments.createCell(target, version, sessionId, amounts, resetIds);
+    if (increments != null) {
+      cells.put(Increments.COLUMN_ID, increments);
+    }
+    for (String column : resetIds) {
+      RowState merged = target.merge(new RowState(Base.NONE, cells));
+      cells.put(
+          column,
+          new Cell(
+              version, Increments.subtractSum(merged, column, amounts.getOrDefault(column, 0L))));
+    }
   }
 
   /** Returns the value to which the transaction has added, or null if it assigns the column. */

@@ -3,6 +3,7 @@ package app.dunhollow.db.tables.capture;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.Version;
 import java.util.Random;
 import java.util.function.UnaryOperator;
@@ -30,6 +31,9 @@ public final class VersionSource {
   }
 
   public void setAuthor(MachineId author) {
+    if (!author.equals(self)) {
+      endSession();
+    }
     self = author;
   }
 
@@ -46,7 +50,7 @@ public final class VersionSource {
    */
   long getSessionId() {
     if (sessionId == null) {
-      sessionId = random.nextLong();
+      sessionId = Increments.createSessionId(self, random.nextLong());
     }
     return sessionId;
   }

@@ -1,6 +1,10 @@
 package app.dunhollow.db.tables.merge;
 
+import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.Version;
+import com.google.protobuf.ByteString;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /** Tells an overwrite by an author who had seen the value from a conflict. */
@@ -9,9 +13,28 @@ interface Causality {
    * Returns whether the stored value at {@code version}, which the incoming state replaces, was
    * concurrent with what replaced it.
    *
+   * @param isOwn whether this device wrote the value
    * @param lossId supplies {@link LostWrites#computeId} of the value
    */
-  boolean isStoredValueConcurrent(Version version, LongSupplier lossId);
+  boolean isStoredValueConcurrent(Version version, boolean isOwn, LongSupplier lossId);
+
+  /** Like {@link #isStoredValueConcurrent}, for the increments that a new base discards. */
+  default boolean isStoredTotalConcurrent(
+      Increments.SessionTotal total, boolean isOwn, LongSupplier lossId) {
+    return isStoredValueConcurrent(total.toVersion(), isOwn, lossId);
+  }
+
+  /**
+   * Returns whether {@link #isStoredValueConcurrent} applies to the insert of a row without values.
+   */
+  default boolean namesReplacedRow() {
+    return true;
+  }
+
+  /** Returns the incoming state's {@link EqualWrites}, by key. */
+  default Map<ByteString, Map<String, Set<Version>>> getEqualWrites(ByteString tableId) {
+    return Map.of();
+  }
 
   /**
    * Returns whether the incoming value at {@code version} is concurrent with what hides it here.

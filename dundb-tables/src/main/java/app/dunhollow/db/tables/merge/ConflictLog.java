@@ -2,14 +2,16 @@ package app.dunhollow.db.tables.merge;
 
 import static java.util.Objects.requireNonNull;
 
-import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.tables.row.BinaryReader;
 import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.row.Cell;
+import app.dunhollow.db.tables.row.DropMarks;
 import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.RowKeys;
+import app.dunhollow.db.tables.row.RowState;
+import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
@@ -19,14 +21,12 @@ import app.dunhollow.db.tables.storage.SqlConnection;
 import app.dunhollow.db.tables.storage.TableRows;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the conflicts of this device, and derives those that are conditions of the tables. */
@@ -121,24 +121,54 @@ public final class ConflictLog {
   /**
    * Records the values of this device in {@code row} that a drop hides without having seen them.
    */
-  void recordDroppedValues(TableRows rows, KeyedRow row, Predicate<MachineId> isOwnAuthor) {
+  void recordDroppedValues(TableRows rows, KeyedRow row, OwnAuthors ownAuthors) {
     CatalogTable table = requireNonNull(rows.getTable());
-    Map<String, @Nullable Object> values = new LinkedHashMap<>();
+    RowState state = row.state();
+    DropMarks marks = rows.getDropMarks();
+    Map<String, Set<Version>> equal =
+        new EqualWrites(connection).readVersions(table.getId(), row.key());
+    Map<String, @Nullable Object> values = new HashMap<>();
     for (Column column : table.getStoredColumns()) {
-      for (Cell cell :
-          Arrays.asList(
-              row.state().findVisibleCell(column.id()),
-              Increments.findSum(row.state(), column.id()))) {
-        if (cell != null
-            && isOwnAuthor.test(cell.version().author())
-            && !rows.getDropMarks().coversVersion(row.state(), cell.version())) {
-          values.put(column.name(), cell.value());
-        }
+      Cell cell = state.findVisibleCell(column.id());
+      // A mark does not name equal writes, which may have been seen if their winner was.
+      if (cell != null
+          && !marks.coversVersion(state, cell.version())
+          && (ownAuthors.test(cell.version().author())
+              || equal.getOrDefault(column.id(), Set.of()).stream()
+                  .map(Version::author)
+                  .anyMatch(ownAuthors))) {
+        values.put(column.id(), cell.value());
+      }
+    }
+    List<Increments.SessionTotal> totals =
+        Increments.listTotals(state.cells().get(Increments.COLUMN_ID));
+    totals.removeIf(total -> !total.anchor().equals(state.base().anchor()));
+    for (Increments.SessionTotal total : ownAuthors.selectOwnTotals(totals)) {
+      if (!marks.coversTotal(state, total)) {
+        values.put(
+            total.columnId(),
+            total.sum() + (values.get(total.columnId()) instanceof Long lost ? lost : 0));
       }
     }
     if (!values.isEmpty()) {
-      recordConflict(TableConflict.Kind.DELETED, table.getDefinition().name(), row.key(), values);
+      recordConflict(
+          TableConflict.Kind.DELETED,
+          table.getDefinition().name(),
+          row.key(),
+          nameValues(table, values));
     }
+  }
+
+  /** Returns {@code valuesById} by column name, in the order of the columns of {@code table}. */
+  static Map<String, @Nullable Object> nameValues(
+      CatalogTable table, Map<String, @Nullable Object> valuesById) {
+    Map<String, @Nullable Object> values = new LinkedHashMap<>();
+    for (Column column : table.getStoredColumns()) {
+      if (valuesById.containsKey(column.id())) {
+        values.put(column.name(), valuesById.get(column.id()));
+      }
+    }
+    return values;
   }
 
   private void addCondition(

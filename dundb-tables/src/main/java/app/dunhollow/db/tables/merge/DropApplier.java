@@ -1,6 +1,5 @@
 package app.dunhollow.db.tables.merge;
 
-import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.tables.row.DropMarks;
 import app.dunhollow.db.tables.storage.StoredRow;
 import app.dunhollow.db.tables.storage.TableRows;
@@ -8,16 +7,15 @@ import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /** Hides the rows of the drops that have taken effect, and restores those of void drops. */
 final class DropApplier {
   private final TableStore store;
-  private final Predicate<MachineId> isOwnAuthor;
+  private final OwnAuthors isOwnAuthor;
   private final ConflictLog conflicts;
   private final DropRetention retention;
 
-  DropApplier(TableStore store, Predicate<MachineId> isOwnAuthor, ConflictLog conflicts) {
+  DropApplier(TableStore store, OwnAuthors isOwnAuthor, ConflictLog conflicts) {
     this.store = store;
     this.isOwnAuthor = isOwnAuthor;
     this.conflicts = conflicts;

@@ -30,8 +30,13 @@ public final class LostWrites {
   }
 
   static long computeId(ByteString tableId, ByteString key, String columnId, MachineId author) {
-    return (computeHash(tableId, author.bytes()) & GROUP_MASK)
+    return computeGroupId(tableId, author)
         | (computeHash(key, ByteString.copyFromUtf8(columnId)) & ~GROUP_MASK);
+  }
+
+  /** Returns the id that stands for all values of {@code author} in a table. */
+  static long computeGroupId(ByteString tableId, MachineId author) {
+    return computeHash(tableId, author.bytes()) & GROUP_MASK;
   }
 
   /**
@@ -42,7 +47,7 @@ public final class LostWrites {
         || timestamp <= timestamps.getOrDefault(id & GROUP_MASK, -1L);
   }
 
-  /** Returns the timestamp of the latest loss for each id. */
+  /** Returns the timestamp of the latest loss for each id, in a modifiable map. */
   public Map<Long, Long> readAll() {
     Map<Long, Long> timestamps = new LinkedHashMap<>();
     connection

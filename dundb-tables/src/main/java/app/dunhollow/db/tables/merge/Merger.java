@@ -18,7 +18,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +33,7 @@ public final class Merger {
   private static final int MIN_LARGE_BATCH_ROWS = 256;
 
   private final TableStore store;
-  private final Predicate<MachineId> isOwnAuthor;
+  private final OwnAuthors isOwnAuthor;
   private final ConflictLog conflicts;
 
   private final LostWrites lostWrites;
@@ -44,7 +43,7 @@ public final class Merger {
   private boolean hasLargeWrite;
   private boolean hasMergedGroupName;
 
-  public Merger(TableStore store, Predicate<MachineId> isOwnAuthor, Clock clock) {
+  public Merger(TableStore store, OwnAuthors isOwnAuthor, Clock clock) {
     this.store = store;
     this.isOwnAuthor = isOwnAuthor;
     this.lostWrites = new LostWrites(store.getConnection());
@@ -53,8 +52,12 @@ public final class Merger {
     this.unconverted = new UnconvertedValues(store, isOwnAuthor, conflicts);
   }
 
-  /** Applies a whole commit, or records it as invalid and changes nothing else. */
-  public void applyCommit(MachineId author, ByteString bytes, boolean byAdmin) {
+  /**
+   * Applies a whole commit, or records it as invalid and changes nothing else.
+   *
+   * @param isCovered whether a merged snapshot may contain the commit
+   */
+  public void applyCommit(MachineId author, ByteString bytes, boolean byAdmin, boolean isCovered) {
     CommitPayload payload;
     List<SchemaChange> changes;
     try {
@@ -78,7 +81,7 @@ public final class Merger {
       mergeGroupName(payload.groupName());
     }
     mergeSchema(changes);
-    mergeUpdates(payload.rows());
+    mergeUpdates(payload.rows(), isCovered);
   }
 
   /** Merges the {@code changes} of a commit or a snapshot, before its rows. */
@@ -89,21 +92,25 @@ public final class Merger {
 
   /** Merges {@code rows}, to which no constraint applies. */
   public void mergeUpdates(Iterable<RowUpdate> rows) {
+    mergeUpdates(rows, false);
+  }
+
+  private void mergeUpdates(Iterable<RowUpdate> rows, boolean isCovered) {
     Map<ByteString, RowUpdate> batch = new LinkedHashMap<>();
     ByteString tableId = ByteString.EMPTY;
     long batchBytes = 0;
     for (RowUpdate row : rows) {
       if (!row.tableId().equals(tableId) || batch.containsKey(row.key())) {
-        mergeBatch(tableId, batch);
+        mergeBatch(tableId, batch, isCovered);
         tableId = row.tableId();
       }
       batchBytes = (batch.isEmpty() ? 0 : batchBytes) + row.estimateSize();
       batch.put(row.key(), row);
       if (batch.size() == MAX_BATCH_ROWS || batchBytes > MAX_BATCH_BYTES) {
-        mergeBatch(tableId, batch);
+        mergeBatch(tableId, batch, isCovered);
       }
     }
-    mergeBatch(tableId, batch);
+    mergeBatch(tableId, batch, isCovered);
     store.updateDroppedTables();
   }
 
@@ -133,7 +140,8 @@ public final class Merger {
   }
 
   /** Merges and clears {@code rowsByKey}. */
-  private void mergeBatch(ByteString tableId, Map<ByteString, RowUpdate> rowsByKey) {
+  private void mergeBatch(
+      ByteString tableId, Map<ByteString, RowUpdate> rowsByKey, boolean isCovered) {
     if (rowsByKey.isEmpty()) {
       return;
     }
@@ -141,14 +149,23 @@ public final class Merger {
     rowsByKey.clear();
     List<KeyedRow> rows = new ArrayList<>(updates.size());
     updates.forEach(update -> rows.add(KeyedRow.fromEncodedKey(update.key(), update.change())));
-    mergeRows(tableId, rows, updates::get);
+    mergeRows(
+        tableId,
+        rows,
+        index -> isCovered ? new CoveredUpdate(updates.get(index)) : updates.get(index));
   }
 
   private void mergeRows(
       ByteString tableId, List<KeyedRow> rows, IntFunction<Causality> getCausality) {
     prepareForBatch(rows);
     RowBatchMerge merge =
-        new RowBatchMerge(store.getRows(tableId), tableId, isOwnAuthor, conflicts, changedRows);
+        new RowBatchMerge(
+            store.getRows(tableId),
+            tableId,
+            isOwnAuthor,
+            new EqualWrites(store.getConnection()),
+            conflicts,
+            changedRows);
     merge.mergeRows(rows, getCausality);
     lostWrites.recordAll(merge.getLossTimestamps());
     if (merge.hasFoundStoredRow()) {
@@ -169,7 +186,7 @@ public final class Merger {
   }
 
   public SnapshotCausality createSnapshotCausality() {
-    return new SnapshotCausality(isOwnAuthor, lostWrites);
+    return new SnapshotCausality(lostWrites);
   }
 
   /**
@@ -184,6 +201,7 @@ public final class Merger {
       return;
     }
     prepareForBatch(rows);
+    new EqualWrites(store.getConnection()).copyVersions(tableId, rows, causality);
     table.writeRows(
         writer -> {
           for (KeyedRow row : rows) {

@@ -1,13 +1,10 @@
 package app.dunhollow.db.tables.merge;
 
-import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.tables.row.Base;
-import app.dunhollow.db.tables.row.Cell;
-import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.RowState;
+import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
-import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.storage.RowWriter;
 import app.dunhollow.db.tables.storage.StoredRow;
 import app.dunhollow.db.tables.storage.TableRows;
@@ -15,9 +12,8 @@ import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntFunction;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Merges rows with distinct keys into one table, and finds the values that lose in conflicts. */
@@ -27,7 +23,8 @@ final class RowBatchMerge {
 
   private final TableRows table;
   private final ByteString tableId;
-  private final Predicate<MachineId> isOwnAuthor;
+  private final OwnAuthors isOwnAuthor;
+  private final EqualWrites equalWrites;
   private final ConflictLog conflicts;
   private final ChangedRows changedRows;
   private final Map<Long, Long> lossTimestamps = new LinkedHashMap<>();
@@ -37,13 +34,15 @@ final class RowBatchMerge {
   RowBatchMerge(
       TableRows table,
       ByteString tableId,
-      Predicate<MachineId> isOwnAuthor,
+      OwnAuthors isOwnAuthor,
+      EqualWrites equalWrites,
       ConflictLog conflicts,
       ChangedRows changedRows) {
     this.changedRows = changedRows;
     this.table = table;
     this.tableId = tableId;
     this.isOwnAuthor = isOwnAuthor;
+    this.equalWrites = equalWrites;
     this.conflicts = conflicts;
   }
 
@@ -62,6 +61,7 @@ final class RowBatchMerge {
         && rows.stream().allMatch(row -> row.state().isPlainInsert())
         && table.tryAppendRows(rows)) {
       rows.forEach(row -> changedRows.addRow(tableId, row.key()));
+      equalWrites.copyVersions(tableId, rows, getCausality.apply(0));
       return;
     }
     boolean[] found = new boolean[rows.size()];
@@ -77,6 +77,8 @@ final class RowBatchMerge {
           for (int index = 0; index < found.length; index++) {
             if (!found[index]) {
               insertRow(writer, rows.get(index));
+              equalWrites.copyVersions(
+                  tableId, rows.subList(index, index + 1), getCausality.apply(index));
             }
           }
         });
@@ -106,73 +108,20 @@ final class RowBatchMerge {
 
   private void recordLosses(
       CatalogTable definition, KeyedRow row, RowState before, RowState after, Causality causality) {
-    Map<String, @Nullable Object> ownValues = new LinkedHashMap<>();
-    for (Column column : definition.getStoredColumns()) {
-      Cell winner = after.findVisibleCell(column.id());
-      Cell stored = findLostCell(before, column, winner);
-      recordStoredLoss(row, column, stored, causality, ownValues);
-      recordStoredLoss(
-          row, column, Increments.findLostSum(before, after, column.id()), causality, ownValues);
-      recordIncomingLoss(row, column, findLostCell(row.state(), column, winner), causality);
-      recordIncomingLoss(
-          row, column, Increments.findLostSum(row.state(), after, column.id()), causality);
+    RowLosses losses =
+        new RowLosses(tableId, row, before, after, causality, isOwnAuthor, lossTimestamps);
+    Map<String, Set<Version>> storedEqual = equalWrites.readVersions(tableId, row.key());
+    Map<String, Set<Version>> equal = losses.findLosses(definition, storedEqual);
+    if (!equal.equals(storedEqual)) {
+      equalWrites.writeVersions(tableId, row.key(), equal);
     }
-    if (!ownValues.isEmpty() && before.isVisible()) {
+    Map<String, @Nullable Object> ownValues = losses.getOwnValues();
+    if (!ownValues.isEmpty() && before.base().kind() != Base.Kind.NONE) {
       conflicts.recordConflict(
           after.isVisible() ? TableConflict.Kind.OVERWRITTEN : TableConflict.Kind.DELETED,
           definition.getName(),
           row.key(),
-          ownValues);
+          ConflictLog.nameValues(definition, ownValues));
     }
-  }
-
-  /**
-   * Adds {@code stored} to {@code ownValues} or to the losses, unless the winner's author saw it.
-   */
-  private void recordStoredLoss(
-      KeyedRow row,
-      Column column,
-      @Nullable Cell stored,
-      Causality causality,
-      Map<String, @Nullable Object> ownValues) {
-    if (stored == null
-        || !causality.isStoredValueConcurrent(
-            stored.version(), () -> computeLossId(row, column, stored))) {
-      return;
-    }
-    if (isOwnAuthor.test(stored.version().author())) {
-      ownValues.put(column.name(), stored.value());
-    } else {
-      addLoss(row, column, stored);
-    }
-  }
-
-  private void recordIncomingLoss(
-      KeyedRow row, Column column, @Nullable Cell incoming, Causality causality) {
-    if (incoming != null && causality.isIncomingValueConcurrent(incoming.version())) {
-      addLoss(row, column, incoming);
-    }
-  }
-
-  /** Returns what {@code state} gives {@code column}, unless it is a seed or equals the winner. */
-  private static @Nullable Cell findLostCell(RowState state, Column column, @Nullable Cell winner) {
-    Base base = state.base();
-    Cell cell =
-        base.kind() == Base.Kind.NONE
-            ? state.cells().get(column.id())
-            : state.findVisibleCell(column.id());
-    return cell == null
-            || (winner != null && Objects.equals(winner.value(), cell.value()))
-            || (base.kind() == Base.Kind.SEED && cell.version().equals(base.version()))
-        ? null
-        : cell;
-  }
-
-  private void addLoss(KeyedRow row, Column column, Cell cell) {
-    lossTimestamps.merge(computeLossId(row, column, cell), cell.version().timestamp(), Math::max);
-  }
-
-  private long computeLossId(KeyedRow row, Column column, Cell cell) {
-    return LostWrites.computeId(tableId, row.key(), column.id(), cell.version().author());
   }
 }

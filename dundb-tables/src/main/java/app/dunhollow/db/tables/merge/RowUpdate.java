@@ -1,10 +1,15 @@
 package app.dunhollow.db.tables.merge;
 
+import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.Cell;
+import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Values;
 import app.dunhollow.db.tables.row.Version;
 import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 
@@ -16,6 +21,39 @@ import java.util.function.LongSupplier;
 public record RowUpdate(
     ByteString tableId, ByteString key, RowState change, Set<Integer> overwritten)
     implements Causality {
+  /**
+   * Returns the update that applies {@code change} to the state {@code held}, and names what it
+   * saw.
+   */
+  public static RowUpdate forChange(
+      ByteString tableId, ByteString key, RowState held, RowState change) {
+    Base base = change.base();
+    Set<Integer> overwritten = new HashSet<>();
+    for (String column :
+        base.kind() == Base.Kind.NONE ? change.cells().keySet() : held.listColumns()) {
+      Cell cell = held.findVisibleCell(column);
+      if (cell != null) {
+        overwritten.add(cell.version().computeFingerprint());
+      }
+    }
+    if (base.kind() != Base.Kind.INSERT && base.kind() != Base.Kind.DELETE) {
+      return new RowUpdate(tableId, key, change, overwritten);
+    }
+    boolean lacksValues = held.base().values().isEmpty();
+    if (lacksValues && held.isVisible()) {
+      overwritten.add(held.base().version().computeFingerprint());
+    }
+    Cell increments = held.cells().get(Increments.COLUMN_ID);
+    Map<String, Cell> cells = change.cells();
+    if (increments != null || (lacksValues && base.kind() == Base.Kind.DELETE)) {
+      cells = new LinkedHashMap<>(cells);
+      cells.put(
+          Increments.SEEN_COLUMN_ID,
+          new Cell(base.version(), increments == null ? null : increments.value()));
+    }
+    return new RowUpdate(tableId, key, new RowState(base, cells), overwritten);
+  }
+
   /** Returns the sum of {@link Values#estimateValueSize} over the values of the change. */
   long estimateSize() {
     long byteCount = 0;
@@ -29,8 +67,25 @@ public record RowUpdate(
   }
 
   @Override
-  public boolean isStoredValueConcurrent(Version version, LongSupplier lossId) {
+  public boolean isStoredValueConcurrent(Version version, boolean isOwn, LongSupplier lossId) {
     return !overwritten.contains(version.computeFingerprint());
+  }
+
+  /**
+   * Without the cell, the author saw no increments, or has a release that names only the latest.
+   */
+  @Override
+  public boolean isStoredTotalConcurrent(
+      Increments.SessionTotal total, boolean isOwn, LongSupplier lossId) {
+    return change.cells().containsKey(Increments.SEEN_COLUMN_ID)
+        || isStoredValueConcurrent(total.highestVersion(), isOwn, lossId);
+  }
+
+  /** The delete of an earlier release has no such cell, and does not name the row's insert. */
+  @Override
+  public boolean namesReplacedRow() {
+    return change.base().kind() != Base.Kind.DELETE
+        || change.cells().containsKey(Increments.SEEN_COLUMN_ID);
   }
 
   /** Commits arrive in causal order, so no stored change can have seen this one. */

@@ -1,6 +1,8 @@
 package app.dunhollow.db.tables.merge;
 
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.tables.row.Cell;
+import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.row.Version;
 import com.google.protobuf.ByteString;
@@ -10,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 
 /**
  * Detects the conflicts of a snapshot merge. A snapshot does not name what each change overwrote.
@@ -18,7 +19,7 @@ import java.util.function.Predicate;
  * reached the snapshot's author, which then recorded whether it lost.
  */
 public final class SnapshotCausality implements Causality {
-  private final Predicate<MachineId> isOwnAuthor;
+
   private final LostWrites lostWrites;
   private final Map<Long, Long> lossTimestamps = new HashMap<>();
 
@@ -26,10 +27,14 @@ public final class SnapshotCausality implements Causality {
   private final Set<Integer> concurrentVersions = new HashSet<>();
 
   private final Set<Integer> overwrittenVersions = new HashSet<>();
+
+  /** By table id and key. */
+  private final Map<ByteString, Map<ByteString, Map<String, Set<Version>>>> equalWrites =
+      new HashMap<>();
+
   private boolean hasUnreadableCommits;
 
-  SnapshotCausality(Predicate<MachineId> isOwnAuthor, LostWrites lostWrites) {
-    this.isOwnAuthor = isOwnAuthor;
+  SnapshotCausality(LostWrites lostWrites) {
     this.lostWrites = lostWrites;
   }
 
@@ -48,6 +53,18 @@ public final class SnapshotCausality implements Causality {
         "The list of losses has a wrong length");
   }
 
+  /** Adds a record of the snapshot's header that has passed {@link EqualWrites#decodeVersions}. */
+  public void addEqualWrites(ByteString tableId, ByteString key, ByteString versions) {
+    equalWrites
+        .computeIfAbsent(tableId, id -> new HashMap<>())
+        .put(key, EqualWrites.decodeVersions(versions));
+  }
+
+  @Override
+  public Map<ByteString, Map<String, Set<Version>>> getEqualWrites(ByteString tableId) {
+    return equalWrites.getOrDefault(tableId, Map.of());
+  }
+
   /** Adds a commit that this device holds and the snapshot lacks. */
   public void addConcurrentCommit(MachineId author, ByteString payload) {
     Iterable<RowUpdate> rows;
@@ -61,13 +78,18 @@ public final class SnapshotCausality implements Causality {
     for (RowUpdate row : rows) {
       concurrentVersions.add(row.change().getHighestVersion().computeFingerprint());
       overwrittenVersions.addAll(row.overwritten());
+      Map<String, Cell> cells = row.change().cells();
+      Increments.listTotals(cells.get(Increments.COLUMN_ID))
+          .forEach(total -> concurrentVersions.add(total.toVersion().computeFingerprint()));
+      Increments.listTotals(cells.get(Increments.SEEN_COLUMN_ID))
+          .forEach(total -> overwrittenVersions.add(total.toVersion().computeFingerprint()));
     }
   }
 
   @Override
-  public boolean isStoredValueConcurrent(Version version, LongSupplier lossId) {
+  public boolean isStoredValueConcurrent(Version version, boolean isOwn, LongSupplier lossId) {
     if (concurrentVersions.contains(version.computeFingerprint())
-        || (hasUnreadableCommits && !isOwnAuthor.test(version.author()))) {
+        || (hasUnreadableCommits && !isOwn)) {
       return true;
     }
     return !lossTimestamps.isEmpty()

@@ -21,6 +21,9 @@ public record DropMarks(Set<String> columnIds) {
 
   private static final String COLUMN_PREFIX = "_dundb_drop_";
 
+  /** A mark lists this version if it lists totals. That of an earlier release lists none. */
+  private static final Version NAMES_TOTALS = Version.ZERO;
+
   /** Returns the reserved column of the drop with {@code dropId}. */
   public static String toColumnId(ByteString dropId) {
     return COLUMN_PREFIX + Integer.toHexString(dropId.asReadOnlyByteBuffer().getInt());
@@ -31,6 +34,11 @@ public record DropMarks(Set<String> columnIds) {
     Set<Integer> fingerprints = new LinkedHashSet<>();
     fingerprints.add(state.base().version().computeFingerprint());
     state.cells().values().forEach(cell -> fingerprints.add(cell.version().computeFingerprint()));
+    for (Increments.SessionTotal total :
+        Increments.listTotals(state.cells().get(Increments.COLUMN_ID))) {
+      fingerprints.add(NAMES_TOTALS.computeFingerprint());
+      fingerprints.add(total.toVersion().computeFingerprint());
+    }
     BinaryWriter writer = new BinaryWriter();
     fingerprints.forEach(fingerprint -> writer.writeFixed(fingerprint, Integer.BYTES));
     return writer.toByteString();
@@ -53,6 +61,12 @@ public record DropMarks(Set<String> columnIds) {
   /** Returns whether the author of a drop had seen {@code version} in {@code state}. */
   public boolean coversVersion(RowState state, Version version) {
     return listsVersion(state, version, Integer.MAX_VALUE);
+  }
+
+  /** Like {@link #coversVersion}, for increments. */
+  public boolean coversTotal(RowState state, Increments.SessionTotal total) {
+    return coversVersion(
+        state, coversVersion(state, NAMES_TOTALS) ? total.toVersion() : total.highestVersion());
   }
 
   private boolean listsVersion(RowState state, Version version, int maxFingerprintCount) {

@@ -1,12 +1,18 @@
 package app.dunhollow.db.tables.row;
 
+import app.dunhollow.db.core.crypto.Hashes;
+import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -19,6 +25,48 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Increments {
   public static final String COLUMN_ID = "_dundb_increments";
+
+  /**
+   * The column in which an insert or a delete repeats the increments that its author saw. That cell
+   * has the version of its base, so no merged state keeps it.
+   */
+  public static final String SEEN_COLUMN_ID = "_dundb_seen";
+
+  /** Marks the count of a total that cancels the session with the inverted id, for a reset. */
+  private static final long CANCEL_FLAG = 1L << 62;
+
+  /**
+   * The {@code sum} of one session's first {@code count} increments of a column.
+   *
+   * @param highestVersion of all increments with that {@code anchor}
+   */
+  public record SessionTotal(
+      Version anchor,
+      Version highestVersion,
+      String columnId,
+      long sessionId,
+      long count,
+      long sum) {
+    /** Returns whether both are totals of one session, column and anchor. */
+    public boolean hasSlotOf(SessionTotal other) {
+      return sessionId == other.sessionId
+          && columnId.equals(other.columnId)
+          && anchor.equals(other.anchor);
+    }
+
+    /** Returns a stand-in for the version of the last increment: its timestamp is the count. */
+    public Version toVersion() {
+      BinaryWriter writer = new BinaryWriter();
+      writer.writeFixed(sessionId, Long.BYTES);
+      writer.writeFixed(anchor.computeFingerprint(), Integer.BYTES);
+      writer.writeText(columnId);
+      return new Version(
+          count,
+          BigInteger.ZERO,
+          new MachineId(Hashes.computeHash("dundb/session-total/1", writer.toByteString())),
+          0);
+    }
+  }
 
   private static final Increments NONE = new Increments(new TreeMap<>());
 
@@ -58,17 +106,41 @@ public final class Increments {
         : sumColumn(parseCell(cell).byAnchor.get(state.base().anchor()), columnId);
   }
 
-  /**
-   * Like {@link #findSum}, for the increments in {@code state} of a row that {@code merged} has
-   * replaced.
-   */
-  public static @Nullable Cell findLostSum(RowState state, RowState merged, String columnId) {
-    Cell cell = state.cells().get(COLUMN_ID);
-    if (cell == null) {
-      return null;
-    }
-    SortedMap<Version, Totals> lost = parseCell(cell).byAnchor.headMap(merged.base().anchor());
-    return lost.isEmpty() ? null : sumColumn(lost.get(lost.firstKey()), columnId);
+  /** Returns a session id whose high half identifies {@code author}. */
+  public static long createSessionId(MachineId author, long randomBits) {
+    return ((long) author.bytes().asReadOnlyByteBuffer().getInt() << Integer.SIZE)
+        | (randomBits & 0xFFFFFFFFL);
+  }
+
+  /** Returns the first bytes of the id of the author of {@code sessionId}. */
+  public static ByteString getAuthorPrefix(long sessionId) {
+    return Bytes.wrap(
+        ByteBuffer.allocate(Integer.BYTES).putInt((int) (sessionId >> Integer.SIZE)).array());
+  }
+
+  /** Returns the totals of the increments in {@code cell}, including those that a reset cancels. */
+  public static List<SessionTotal> listTotals(@Nullable Cell cell) {
+    List<SessionTotal> totals = new ArrayList<>(0);
+    parseCell(cell)
+        .byAnchor
+        .forEach(
+            (anchor, anchored) ->
+                anchored
+                    .bySlot()
+                    .forEach(
+                        (slot, total) -> {
+                          if (total.count() < CANCEL_FLAG) {
+                            totals.add(
+                                new SessionTotal(
+                                    anchor,
+                                    anchored.version(),
+                                    slot.columnId(),
+                                    slot.sessionId(),
+                                    total.count(),
+                                    total.sum()));
+                          }
+                        }));
+    return totals;
   }
 
   private static @Nullable Cell sumColumn(@Nullable Totals totals, String columnId) {
@@ -99,13 +171,27 @@ public final class Increments {
   }
 
   /**
-   * Returns the cell of a commit that adds {@code amounts}, by column id, to the row {@code state}.
+   * Returns the cell of a commit that adds {@code amounts}, by column id, to the row {@code state},
+   * after it has cancelled the held increments of {@code resetColumnIds}; null if it has no totals.
    */
-  public static Cell createCell(
-      RowState state, Version version, long sessionId, Map<String, Long> amounts) {
+  public static @Nullable Cell createCell(
+      RowState state,
+      Version version,
+      long sessionId,
+      Map<String, Long> amounts,
+      Set<String> resetColumnIds) {
     Totals held = parseCell(state.cells().get(COLUMN_ID)).byAnchor.get(state.base().anchor());
     Map<Slot, Total> heldTotals = held == null ? Map.of() : held.bySlot();
     SortedMap<Slot, Total> totals = new TreeMap<>(Slot.ORDER);
+    heldTotals.forEach(
+        (slot, total) -> {
+          if (resetColumnIds.contains(slot.columnId()) && total.count() < CANCEL_FLAG) {
+            // Concurrent resets write the same slot, so the increments are cancelled once.
+            totals.put(
+                new Slot(slot.columnId(), ~slot.sessionId()),
+                new Total(total.count() | CANCEL_FLAG, -total.sum()));
+          }
+        });
     amounts.forEach(
         (columnId, amount) -> {
           Slot slot = new Slot(columnId, sessionId);
@@ -116,8 +202,10 @@ public final class Increments {
           Total total = heldTotals.getOrDefault(slot, new Total(0, 0));
           totals.put(slot, new Total(total.count() + 1, total.sum() + amount));
         });
-    return new Increments(new TreeMap<>(Map.of(state.base().anchor(), new Totals(version, totals))))
-        .toCell();
+    return totals.isEmpty()
+        ? null
+        : new Increments(new TreeMap<>(Map.of(state.base().anchor(), new Totals(version, totals))))
+            .toCell();
   }
 
   /**

@@ -33,6 +33,11 @@ public record RowState(Base base, Map<String, Cell> cells) {
     return base.kind() == Base.Kind.INSERT && cells.isEmpty();
   }
 
+  /** Returns whether this state, as a change, can replace the value of {@code column}. */
+  public boolean writesColumn(String column) {
+    return base.kind() != Base.Kind.NONE || cells.containsKey(column);
+  }
+
   /** Returns the value of {@code column} and its version, or null if the default applies. */
   public @Nullable Cell findVisibleCell(String column) {
     Cell cell = cells.get(column);

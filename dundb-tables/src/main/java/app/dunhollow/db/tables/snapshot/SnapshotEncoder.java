@@ -6,12 +6,14 @@ import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.state.SnapshotSource;
+import app.dunhollow.db.tables.merge.EqualWrites;
 import app.dunhollow.db.tables.merge.LostWrites;
 import app.dunhollow.db.tables.query.ReaderPool;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.snapshot.column.Vocabulary;
 import app.dunhollow.db.tables.snapshot.column.VocabularyBuilder;
+import app.dunhollow.db.tables.snapshot.format.EqualWriteRecord;
 import app.dunhollow.db.tables.snapshot.format.HeaderBody;
 import app.dunhollow.db.tables.snapshot.format.TableManifest;
 import app.dunhollow.db.tables.storage.TableStore;
@@ -78,9 +80,16 @@ public final class SnapshotEncoder implements SnapshotSource {
     scan.finish();
     chunks.flushChunk();
     header.setCatalog(SnapshotHeader.encodeCatalog(store.getCatalog().getChanges(), indexes));
-    new LostWrites(reader.connection())
-        .readAll()
-        .forEach((id, timestamp) -> header.addLossIds(id).addLossTimestamps(timestamp));
+    Map<Long, Long> lossTimestamps = new LostWrites(reader.connection()).readAll();
+    for (EqualWrites.Row row :
+        new EqualWrites(reader.connection()).listSnapshotRows(lossTimestamps)) {
+      header.addEqualWrites(
+          EqualWriteRecord.newBuilder()
+              .setTableId(row.tableId())
+              .setKey(row.key())
+              .setVersions(row.versions()));
+    }
+    lossTimestamps.forEach((id, timestamp) -> header.addLossIds(id).addLossTimestamps(timestamp));
     Optional.ofNullable(store.readGroupName()).ifPresent(header::setGroupName);
     HeaderBody body = header.build();
     return SnapshotHeader.encodeHeader(

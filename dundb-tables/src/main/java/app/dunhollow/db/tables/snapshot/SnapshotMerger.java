@@ -138,6 +138,10 @@ public final class SnapshotMerger implements SnapshotInstaller {
   private void mergeHeader(SnapshotVerifier verified) {
     HeaderBody header = verified.getHeader();
     causality.addLosses(header.getLossIdsList(), header.getLossTimestampsList());
+    header
+        .getEqualWritesList()
+        .forEach(
+            row -> causality.addEqualWrites(row.getTableId(), row.getKey(), row.getVersions()));
     boolean wasEmpty = store.getCatalog().getChanges().isEmpty();
     merger.mergeSchema(verified.getSchemaChanges());
     if (wasEmpty) {

@@ -38,6 +38,10 @@ public record ParsedStatement(
   /** Replaces a statement that has no effect. */
   public static final String NO_OPERATION_SQL = "REINDEX";
 
+  private static final String[] ASSIGNMENT_ENDS = {
+    ",", "FROM", "WHERE", "RETURNING", "ON", "ORDER", "LIMIT"
+  };
+
   /** The statements that are allowed. */
   public enum Kind {
     QUERY,
@@ -55,6 +59,26 @@ public record ParsedStatement(
   /** Returns the ON CONFLICT clauses that the application wrote. */
   public List<InsertClauses.Upsert> getUpserts() {
     return clauses == null ? List.of() : clauses.upserts();
+  }
+
+  /** Returns the lower-case columns that an update or an upsert sets to the literal 0. */
+  public Set<String> listZeroedColumns() {
+    Set<String> columns = new HashSet<>();
+    TokenStream tokens = new TokenStream(sql);
+    for (tokens.skipUntil("SET"); tokens.accept("SET"); tokens.skipUntil("SET")) {
+      do {
+        String name = Names.normalize(tokens.peek().value());
+        int startIndex = tokens.getIndex();
+        tokens.skipUntil(ASSIGNMENT_ENDS);
+        List<Token> assignment = tokens.getTokensFrom(startIndex);
+        if (assignment.size() == 3
+            && assignment.get(2).type() == Token.Type.LITERAL
+            && assignment.get(2).value().equals("0")) {
+          columns.add(name);
+        }
+      } while (tokens.accept(","));
+    }
+    return columns;
   }
 
   /** Returns whether this is a REPLACE with a column list, which updates an existing row. */
@@ -300,7 +324,7 @@ public record ParsedStatement(
           tokens.peek().matches("(")
               ? tokens.readNameList()
               : List.of(Names.normalize(tokens.readName())));
-      tokens.skipUntil(",", "FROM", "WHERE", "RETURNING", "ON", "ORDER", "LIMIT");
+      tokens.skipUntil(ASSIGNMENT_ENDS);
     }
     return columns;
   }

@@ -22,6 +22,10 @@ public final class DatabaseFormat {
           "_dundb_conflicts (id INTEGER PRIMARY KEY AUTOINCREMENT, kind, table_name, key, lost_values, detected_at)",
           "_dundb_properties (name TEXT PRIMARY KEY, value)");
 
+  /** Earlier files of this version lack it. */
+  private static final String CREATE_EQUAL_WRITES =
+      "CREATE TABLE _dundb_equal_writes (table_id BLOB, key BLOB, versions BLOB NOT NULL, PRIMARY KEY (table_id, key)) WITHOUT ROWID";
+
   private DatabaseFormat() {}
 
   public static boolean lacksChecksums(SqlConnection connection) {
@@ -33,6 +37,7 @@ public final class DatabaseFormat {
     long version = (Long) requireNonNull(connection.queryValue("PRAGMA user_version"));
     if (version == 0) {
       TABLES.forEach(table -> connection.execute("CREATE TABLE " + table));
+      connection.execute(CREATE_EQUAL_WRITES);
       connection.execute("PRAGMA user_version = " + VERSION);
       connection.commit();
     } else if (version == VERSION_WITHOUT_CHECKSUMS) {
@@ -44,6 +49,11 @@ public final class DatabaseFormat {
               + ", but this release reads version "
               + VERSION,
           null);
+    } else if (connection.queryValue(
+            "SELECT 1 FROM sqlite_master WHERE name = '_dundb_equal_writes'")
+        == null) {
+      connection.execute(CREATE_EQUAL_WRITES);
+      connection.commit();
     }
   }
 }

@@ -34,7 +34,7 @@ public record TestSnapshot(List<ByteString> chunks) {
   }
 
   /** {@code prepare} names the commits of {@code device} that the snapshot lacks. */
-  boolean installInto(TestDevice device, Consumer<SnapshotInstaller> prepare) {
+  public boolean installInto(TestDevice device, Consumer<SnapshotInstaller> prepare) {
     boolean valid = device.database.isValidSnapshot(chunks.iterator(), BigInteger.ZERO);
     SnapshotInstaller installer = device.database.beginSnapshot(chunks.get(0), BigInteger.ZERO);
     prepare.accept(installer);
@@ -56,7 +56,12 @@ public record TestSnapshot(List<ByteString> chunks) {
     return withChunk(
         0,
         SnapshotHeader.encodeHeader(
-            decodeHeader().toBuilder().clearLossIds().clearLossTimestamps().build(), 1));
+            decodeHeader().toBuilder()
+                .clearLossIds()
+                .clearLossTimestamps()
+                .clearEqualWrites()
+                .build(),
+            1));
   }
 
   TestSnapshot withChunk(int index, ByteString chunk) {

@@ -1,0 +1,211 @@
+package app.dunhollow.db.tables.merge;
+
+import app.dunhollow.db.tables.row.Base;
+import app.dunhollow.db.tables.row.Cell;
+import app.dunhollow.db.tables.row.Increments;
+import app.dunhollow.db.tables.row.KeyedRow;
+import app.dunhollow.db.tables.row.RowState;
+import app.dunhollow.db.tables.row.Version;
+import app.dunhollow.db.tables.schema.CatalogTable;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the values that lose, and those that an equal value replaces, in the merge of one row. */
+final class RowLosses {
+  /** The value of {@link EqualWrites#ROW_COLUMN_ID}. */
+  private static final Long EXISTS = 1L;
+
+  private final ByteString tableId;
+  private final ByteString key;
+  private final RowState before;
+  private final RowState incoming;
+  private final RowState after;
+  private final Causality causality;
+  private final OwnAuthors ownAuthors;
+  private final Map<Long, Long> lossTimestamps;
+  private final Map<String, @Nullable Object> ownValues = new HashMap<>();
+
+  /** Adds the lost values of other authors to {@code lossTimestamps}, for {@link LostWrites}. */
+  RowLosses(
+      ByteString tableId,
+      KeyedRow row,
+      RowState before,
+      RowState after,
+      Causality causality,
+      OwnAuthors ownAuthors,
+      Map<Long, Long> lossTimestamps) {
+    this.tableId = tableId;
+    this.before = before;
+    this.after = after;
+    this.causality = causality;
+    this.ownAuthors = ownAuthors;
+    this.lossTimestamps = lossTimestamps;
+    key = row.key();
+    incoming = row.state();
+  }
+
+  /** Returns the lost values of this device, by stored column id. */
+  Map<String, @Nullable Object> getOwnValues() {
+    return ownValues;
+  }
+
+  /** Takes the row's {@link EqualWrites} before the merge, and returns those after it. */
+  Map<String, Set<Version>> findLosses(CatalogTable table, Map<String, Set<Version>> storedEqual) {
+    Map<String, Set<Version>> incomingEqual =
+        causality.getEqualWrites(tableId).getOrDefault(key, Map.of());
+    Map<String, Set<Version>> equal = new HashMap<>(storedEqual);
+    List<String> columnIds = new ArrayList<>(List.of(EqualWrites.ROW_COLUMN_ID));
+    table.getStoredColumns().forEach(column -> columnIds.add(column.id()));
+    for (String columnId : columnIds) {
+      if (incoming.writesColumn(columnId)) {
+        Set<Version> versions =
+            mergeColumn(
+                columnId,
+                listVersions(before, columnId, storedEqual),
+                listVersions(incoming, columnId, incomingEqual));
+        equal.compute(columnId, (id, unused) -> versions.isEmpty() ? null : versions);
+      }
+    }
+    if (incoming.base().kind() != Base.Kind.NONE) {
+      findStoredIncrements();
+    }
+    findIncomingIncrements();
+    return equal;
+  }
+
+  /** Returns the versions that the winner replaces without a change of the value. */
+  private Set<Version> mergeColumn(
+      String columnId, Set<Version> storedVersions, Set<Version> incomingVersions) {
+    Cell winner = findCell(after, columnId);
+    Set<Version> equal = new HashSet<>();
+    boolean isNamed = !columnId.equals(EqualWrites.ROW_COLUMN_ID) || causality.namesReplacedRow();
+    for (Version version : storedVersions) {
+      boolean isOwn = ownAuthors.test(version.author());
+      if (isNamed
+          && !isWinner(version, winner)
+          && (incomingVersions.contains(version)
+              || causality.isStoredValueConcurrent(
+                  version, isOwn, () -> computeLossId(columnId, version)))) {
+        addReplacedValue(columnId, version, findCell(before, columnId), isOwn, equal);
+      }
+    }
+    for (Version version : incomingVersions) {
+      if (!isWinner(version, winner)
+          && !storedVersions.contains(version)
+          && causality.isIncomingValueConcurrent(version)) {
+        addReplacedValue(
+            columnId, version, findCell(incoming, columnId), isRestoredCommit(version), equal);
+      }
+    }
+    return equal;
+  }
+
+  private void addReplacedValue(
+      String columnId, Version version, @Nullable Cell cell, boolean isOwn, Set<Version> equal) {
+    Cell winner = findCell(after, columnId);
+    if (cell == null) {
+      return;
+    }
+    if (winner != null && Objects.equals(winner.value(), cell.value())) {
+      equal.add(version);
+    } else if (isOwn) {
+      ownValues.put(columnId, cell.value());
+    } else {
+      addLoss(columnId, version);
+    }
+  }
+
+  private void findStoredIncrements() {
+    List<Increments.SessionTotal> totals = listDiscardedTotals(before);
+    List<Increments.SessionTotal> ownTotals = ownAuthors.selectOwnTotals(totals);
+    List<Increments.SessionTotal> seenTotals =
+        Increments.listTotals(incoming.cells().get(Increments.SEEN_COLUMN_ID));
+    for (Increments.SessionTotal total : totals) {
+      Increments.SessionTotal seen =
+          seenTotals.stream().filter(total::hasSlotOf).findAny().orElse(null);
+      boolean isOwn = ownTotals.contains(total);
+      if ((seen == null || seen.count() < total.count())
+          && causality.isStoredTotalConcurrent(
+              total, isOwn, () -> computeLossId(total.columnId(), total.toVersion()))) {
+        addLostTotal(total, total.sum() - (seen == null ? 0 : seen.sum()), isOwn);
+      }
+    }
+  }
+
+  private void findIncomingIncrements() {
+    for (Increments.SessionTotal total : listDiscardedTotals(incoming)) {
+      if (causality.isIncomingValueConcurrent(total.toVersion())) {
+        addLostTotal(total, total.sum(), isRestoredCommit(total.highestVersion()));
+      }
+    }
+  }
+
+  private void addLostTotal(Increments.SessionTotal total, long amount, boolean isOwn) {
+    if (isOwn) {
+      ownValues.put(
+          total.columnId(),
+          amount + (ownValues.get(total.columnId()) instanceof Long lost ? lost : 0));
+    } else {
+      addLoss(total.columnId(), total.toVersion());
+    }
+  }
+
+  private List<Increments.SessionTotal> listDiscardedTotals(RowState state) {
+    List<Increments.SessionTotal> totals =
+        Increments.listTotals(state.cells().get(Increments.COLUMN_ID));
+    totals.removeIf(total -> !after.base().anchor().isAfter(total.anchor()));
+    return totals;
+  }
+
+  /** Returns whether a commit that this device wrote after its backup is returning from a peer. */
+  private boolean isRestoredCommit(Version version) {
+    return causality instanceof RowUpdate && ownAuthors.isFormerKey(version.author());
+  }
+
+  private static boolean isWinner(Version version, @Nullable Cell winner) {
+    return winner != null && winner.version().equals(version);
+  }
+
+  /** Returns the versions that have written the value of a column, except that of a seed. */
+  private static Set<Version> listVersions(
+      RowState state, String columnId, Map<String, Set<Version>> equal) {
+    Base base = state.base();
+    Cell cell = findCell(state, columnId);
+    Set<Version> versions = equal.getOrDefault(columnId, Set.of());
+    if (cell == null
+        || (base.kind() == Base.Kind.SEED && cell.version().equals(base.version()))
+        || (columnId.equals(EqualWrites.ROW_COLUMN_ID) && !base.values().isEmpty())) {
+      return versions;
+    }
+    if (versions.isEmpty()) {
+      return Set.of(cell.version());
+    }
+    Set<Version> allVersions = new HashSet<>(versions);
+    allVersions.add(cell.version());
+    return allVersions;
+  }
+
+  private static @Nullable Cell findCell(RowState state, String columnId) {
+    if (columnId.equals(EqualWrites.ROW_COLUMN_ID)) {
+      return state.isVisible() ? new Cell(state.base().version(), EXISTS) : null;
+    }
+    return state.base().kind() == Base.Kind.NONE
+        ? state.cells().get(columnId)
+        : state.findVisibleCell(columnId);
+  }
+
+  private void addLoss(String columnId, Version version) {
+    lossTimestamps.merge(computeLossId(columnId, version), version.timestamp(), Math::max);
+  }
+
+  private long computeLossId(String columnId, Version version) {
+    return LostWrites.computeId(tableId, key, columnId, version.author());
+  }
+}
