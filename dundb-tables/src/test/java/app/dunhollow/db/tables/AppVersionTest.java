@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import app.dunhollow.db.tables.capture.LocalTransaction;
 import app.dunhollow.db.tables.schema.SchemaOverride;
+import app.dunhollow.db.tables.schema.SchemaStatement;
 import app.dunhollow.db.tables.storage.TableStore;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -286,6 +288,29 @@ class AppVersionTest extends TwoDeviceFixture {
     assertThat(second.query("SELECT * FROM tasks")).isEqualTo("[[a, Cook, null]]");
     ensureSchema(second, TASKS);
     assertThat(second.query("SELECT * FROM tasks")).isEqualTo("[[a, red, Cook]]");
+  }
+
+  @Test
+  void initialLayoutKeepsExchangedNames() {
+    String table = "CREATE TABLE t (id INTEGER PRIMARY KEY, a INTEGER, c TEXT)";
+    first.execute(table, "INSERT INTO t VALUES (1, 10, 'x')");
+    migrateFirst(
+        "ALTER TABLE t RENAME c TO b; ALTER TABLE t RENAME a TO c; ALTER TABLE t RENAME b TO a");
+    // The previous release stored this declaration, and left the table with the group's names.
+    TableStore store = second.database.getTableStore();
+    SchemaOverride declared =
+        SchemaOverride.fromDefinitions(List.of(SchemaStatement.parseDefinition(table)));
+    store.writeProperty(
+        TableStore.OVERRIDE_PROPERTY,
+        new SchemaOverride(declared.definitions(), true).toByteString());
+    store.getConnection().execute("PRAGMA user_version = 3");
+    store.getConnection().commit();
+    second = second.reopen();
+    first.execute("INSERT INTO t VALUES (2, 20, 'y')");
+    second.execute("UPDATE t SET c = 11");
+    assertSyncedRows("SELECT c, a FROM t ORDER BY id", "[[11, x], [20, y]]");
+    assertThat(second.database.getTableStore().getConnection().queryValue("PRAGMA user_version"))
+        .isEqualTo(4L);
   }
 
   private void declareOnBoth(String... schema) {

@@ -21,22 +21,18 @@ final class DeclaredNames {
   private final SchemaObjects objects;
   private final SchemaHistory history;
 
-  /** False for {@link SchemaOverride#hasInitialLayout}, which binds each name by itself. */
-  private final boolean bindsTogether;
-
   /** In this order, they turn the declared names into the replicated ones. */
   private final List<Renaming> renamings = new ArrayList<>();
 
-  private DeclaredNames(SchemaObjects objects, SchemaHistory history, boolean bindsTogether) {
+  private DeclaredNames(SchemaObjects objects, SchemaHistory history) {
     this.objects = objects;
     this.history = history;
-    this.bindsTogether = bindsTogether;
   }
 
   /** Gives {@code objects} the names of {@code override}; returns the renamings that undo that. */
   static List<Renaming> restoreNames(
       SchemaObjects objects, SchemaHistory history, SchemaOverride override) {
-    DeclaredNames names = new DeclaredNames(objects, history, !override.hasInitialLayout());
+    DeclaredNames names = new DeclaredNames(objects, history);
     Map<String, Definition.Table> tables = new LinkedHashMap<>();
     override
         .definitions()
@@ -46,6 +42,10 @@ final class DeclaredNames {
                 tables.put(name, table);
               }
             });
+    if (override.hasInitialLayout()) {
+      tables.values().forEach(declared -> names.restoreInitialLayout(declared, override));
+      return names.renamings;
+    }
     names.restoreTables(tables, override);
     for (Definition.Table declared : tables.values()) {
       CatalogTable table = objects.findTable(declared.name());
@@ -56,11 +56,47 @@ final class DeclaredNames {
     return names.renamings;
   }
 
+  /** Binds each name by itself, as the stored tables of such an {@code override} require. */
+  private void restoreInitialLayout(Definition.Table declared, SchemaOverride override) {
+    for (SchemaObjects.FormerName former : List.copyOf(objects.getFormerNames())) {
+      CatalogTable table = objects.getTable(former.tableId());
+      if (former.name().equals(Names.normalize(declared.name()))
+          && !table.isHidden()
+          && !override.definitions().containsKey(Names.normalize(table.getName()))
+          && table.getDefinition().listKeyTypes().equals(declared.listKeyTypes())
+          && objects.findTable(declared.name()) == null) {
+        objects.renameTable(table, declared.name());
+        renamings.add(0, Renaming.forTable(declared.name(), table.getName()));
+      }
+    }
+    CatalogTable table = objects.findTable(declared.name());
+    if (table != null) {
+      for (Column column : declared.columns()) {
+        restoreInitialColumn(objects.getTable(table.getId()), declared, column);
+      }
+    }
+  }
+
+  private void restoreInitialColumn(CatalogTable table, Definition.Table declared, Column column) {
+    Column owner = table.getDefinition().findColumn(column.id());
+    if (owner != null && owner.storesLike(column)) {
+      return;
+    }
+    for (ColumnHistory.FormerColumn former : table.getColumnHistory().formerColumns()) {
+      if (former.column().id().equals(column.id())
+          && (owner == null || former.column().storesLike(column))) {
+        Column present = table.findStoredColumn(former.storedId());
+        if (present == null || declared.findColumn(present.id()) == null) {
+          restoreColumn(table, column, former.storedId());
+        }
+        return;
+      }
+    }
+  }
+
   private void restoreTables(Map<String, Definition.Table> tables, SchemaOverride override) {
     NameBindings<ByteString> bindings =
-        new NameBindings<>(
-            this::listTableNames,
-            (replaced, successor) -> bindsTogether && history.coexisted(replaced, successor));
+        new NameBindings<>(this::listTableNames, history::coexisted);
     tables.forEach((name, declared) -> bindings.addName(name, listOwners(declared, override)));
     Map<ByteString, String> names = bindings.resolveNames();
     names
@@ -90,12 +126,11 @@ final class DeclaredNames {
         .ifPresent(table -> owners.add(table.getId()));
 
     String name = Names.normalize(declared.name());
-    for (SchemaObjects.FormerName former :
-        bindsTogether ? history.releasedNames : objects.getFormerNames()) {
+    for (SchemaObjects.FormerName former : history.releasedNames) {
       CatalogTable table = objects.getTable(former.tableId());
-      if (former.name().equals(name) && (bindsTogether || !table.isHidden())) {
+      if (former.name().equals(name)) {
         Definition namesake = override.definitions().get(Names.normalize(table.getName()));
-        if ((namesake == null || (bindsTogether && namesake instanceof Definition.Table))
+        if ((namesake == null || namesake instanceof Definition.Table)
             && (table.isHidden()
                 || table.getDefinition().listKeyTypes().equals(declared.listKeyTypes()))) {
           owners.add(table.getId());
@@ -109,7 +144,7 @@ final class DeclaredNames {
     List<String> names =
         new ArrayList<>(List.of(Names.normalize(objects.getTable(tableId).getName())));
     for (SchemaObjects.FormerName former : objects.getFormerNames()) {
-      if (bindsTogether && former.tableId().equals(tableId)) {
+      if (former.tableId().equals(tableId)) {
         names.add(former.name());
       }
     }
@@ -127,9 +162,8 @@ final class DeclaredNames {
     versions.addAll(table.getColumnHistory().formerColumns());
     NameBindings<String> bindings =
         new NameBindings<>(
-            storedId -> listColumnNames(table, versions, storedId),
-            (replaced, successor) ->
-                bindsTogether && history.coexisted(table.getId(), replaced, successor));
+            storedId -> listColumnNames(versions, storedId),
+            (replaced, successor) -> history.coexisted(table.getId(), replaced, successor));
     for (Column column : declared.columns()) {
       Column owner = table.getDefinition().findColumn(column.id());
       List<String> owners = new ArrayList<>();
@@ -154,10 +188,9 @@ final class DeclaredNames {
     }
   }
 
-  private List<String> listColumnNames(
-      CatalogTable table, List<ColumnHistory.FormerColumn> versions, String storedId) {
+  private static List<String> listColumnNames(
+      List<ColumnHistory.FormerColumn> versions, String storedId) {
     return versions.stream()
-        .limit(bindsTogether ? versions.size() : table.getDefinition().columns().size())
         .filter(version -> version.storedId().equals(storedId))
         .map(version -> version.column().id())
         .collect(Collectors.toList());

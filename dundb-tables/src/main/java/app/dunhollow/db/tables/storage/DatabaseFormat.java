@@ -8,7 +8,11 @@ import java.util.Objects;
 
 /** Creates the internal tables of a group's file, and checks the version of an existing file. */
 public final class DatabaseFormat {
-  private static final long VERSION = 3;
+  private static final long VERSION = 4;
+
+  /** Has the same tables. Its release would misread the schema that this one stores. */
+  private static final long PREVIOUS_VERSION = 3;
+
   private static final long VERSION_WITHOUT_CHECKSUMS = 2;
   private static final List<String> TABLES =
       List.of(
@@ -38,6 +42,9 @@ public final class DatabaseFormat {
     if (version == 0) {
       TABLES.forEach(table -> connection.execute("CREATE TABLE " + table));
       connection.execute(CREATE_EQUAL_WRITES);
+      connection.execute("PRAGMA user_version = " + VERSION);
+      connection.commit();
+    } else if (version == PREVIOUS_VERSION) {
       connection.execute("PRAGMA user_version = " + VERSION);
       connection.commit();
     } else if (version == VERSION_WITHOUT_CHECKSUMS) {
