@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A start depends on no free space in {@code java.io.tmpdir}. */
 class NativeLibraryExtractionTest {
@@ -20,7 +19,6 @@ class NativeLibraryExtractionTest {
   }
 
   @Test
-  @ExpectedToFail("Each killed process leaves another copy of SQLite's library")
   void killedProcessesLeaveNoGrowingFiles() throws Exception {
     assertThat(runDevice(directory)).isZero();
     String[] names = directory.toFile().list();
@@ -31,7 +29,6 @@ class NativeLibraryExtractionTest {
   }
 
   @Test
-  @ExpectedToFail("Each start extracts the native libraries again")
   void restartWritesNothingToTheTemporaryDirectory() throws Exception {
     assertThat(runDevice(directory)).isZero();
 

@@ -81,7 +81,7 @@ public final class DefaultDevice implements Device {
               options, keys, (key, address) -> new DeviceNetwork(options, address, key));
       resources.addResource(network::close);
       machine = network.createMachine(environment).withDiskCreatedAt(restoredAtMillis);
-      NativeLibraries.loadLibraries();
+      NativeLibraries.loadLibraries(directory.getPath().resolve("native"));
       registry = new GroupRegistry(machine, files, executors, options.fleet);
       resources.addResource(registry::close);
       registry.resumeGroups(groupIds);

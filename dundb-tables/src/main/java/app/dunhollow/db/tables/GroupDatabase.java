@@ -75,6 +75,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
 
   private static final String RESTORE_PROPERTY = "restored at";
 
+  private final Path file;
   private final Environment environment;
   private final SqlConnection connection;
   private final TableStore store;
@@ -119,6 +120,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
       Consumer<TableChanges> listener,
       DamageListener damageListener) {
     this.damageListener = damageListener;
+    this.file = file;
     this.environment = environment;
     this.listener = listener;
     connection = new SqlConnection(file, false, environment, damageListener);
@@ -404,6 +406,11 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   public void scan(
       ByteString startKey, ByteString endKey, BiPredicate<ByteString, ByteString> visitor) {
     keyValues.scanRange(startKey, endKey, visitor);
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return file.toFile().getTotalSpace() == 0 ? Long.MAX_VALUE : file.toFile().getUsableSpace();
   }
 
   @Override

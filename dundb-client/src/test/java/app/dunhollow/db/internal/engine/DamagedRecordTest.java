@@ -102,7 +102,6 @@ class DamagedRecordTest extends VirtualGroupFixture {
   }
 
   @Test
-  @ExpectedToFail("Peers refuse a stored commit with a wrong signature, and all later ones")
   void writesAfterABadlySignedCommitAreDelivered() throws Exception {
     founder.stop();
     writer.execute(INSERT_UNSENT);

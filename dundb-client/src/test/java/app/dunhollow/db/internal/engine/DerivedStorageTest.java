@@ -14,7 +14,6 @@ class DerivedStorageTest extends VirtualGroupFixture {
       "SELECT count(*) FROM search WHERE search MATCH 'word*'";
 
   @Test
-  @ExpectedToFail("FTS5 writes its pages under the statement's small length limit")
   void statementWithManyFunctionCallsKeepsTheSearchIndexValid() {
     buildSearchIndex();
 
@@ -39,7 +38,6 @@ class DerivedStorageTest extends VirtualGroupFixture {
   }
 
   @Test
-  @ExpectedToFail("The merge indexes each updated row again while it holds the write lock")
   void mergedUpdateOfAnUnindexedColumnLeavesTheSearchIndexUnchanged() {
     buildSearchIndex();
     founder.execute("UPDATE items SET note = 'word'");

@@ -11,6 +11,8 @@ import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.core.state.ReplicatedState;
+import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.engine.ReplicaRouter;
 import app.dunhollow.db.replication.invitation.Invitation;
@@ -18,6 +20,7 @@ import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.tables.GroupDatabase;
 import app.dunhollow.db.transport.virtual.VirtualNetwork;
 import app.dunhollow.db.transport.virtual.VirtualTransport;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.reflect.Proxy;
@@ -28,6 +31,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -139,6 +143,9 @@ abstract class VirtualGroupFixture {
     GroupDatabase database;
     Runnable afterMerge = () -> {};
 
+    /** A store commit with more bytes fails. */
+    long freeBytes = Long.MAX_VALUE;
+
     TestDevice() {
       devices.add(this);
     }
@@ -155,12 +162,34 @@ abstract class VirtualGroupFixture {
               file,
               store -> {
                 database = (GroupDatabase) store;
-                return store;
+                return limitSpace(store);
               },
               this::interceptMerges,
               EngineListener.NONE);
       machine.network().acceptStreams(new ReplicaRouter(groupId -> engine.getReplica()));
       return engine;
+    }
+
+    private GroupStore limitSpace(GroupStore store) {
+      return (GroupStore)
+          Proxy.newProxyInstance(
+              getClass().getClassLoader(),
+              new Class<?>[] {GroupStore.class},
+              (proxy, method, arguments) -> {
+                if (method.getName().equals("getFreeBytes")) {
+                  return freeBytes;
+                }
+                if (method.getName().equals("commit")
+                    && arguments[0] instanceof Map<?, ?> changes
+                    && changes.values().stream()
+                            .mapToLong(value -> ((ByteString) value).size())
+                            .sum()
+                        > freeBytes) {
+                  throw StorageException.forFullDisk("The disk is full", null);
+                }
+                return ReflectionSupport.invokeMethod(
+                    method, store, arguments == null ? new Object[0] : arguments);
+              });
     }
 
     private ReplicatedState interceptMerges(ReplicatedState tables) {

@@ -9,4 +9,9 @@ public interface Scheduler extends Executor {
 
   /** Runs a long computation without occupying the threads of {@link #execute}. */
   void executeInBackground(Runnable task);
+
+  /** Returns whether a background task may wait for a task of {@link #execute}. */
+  default boolean hasBackgroundThreads() {
+    return false;
+  }
 }

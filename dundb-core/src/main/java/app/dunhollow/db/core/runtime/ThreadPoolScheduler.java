@@ -48,6 +48,11 @@ public final class ThreadPoolScheduler implements Scheduler, AutoCloseable {
     backgroundWorkers.execute(() -> runTask(task));
   }
 
+  @Override
+  public boolean hasBackgroundThreads() {
+    return true;
+  }
+
   /** Returns the number of tasks that wait for a worker thread. */
   public int getQueueDepth() {
     return workers.getQueue().size();

@@ -44,6 +44,11 @@ public interface GroupStore {
     return false;
   }
 
+  /** Returns the free space of the store's disk, or Long.MAX_VALUE if that is unknown. */
+  default long getFreeBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Discards the row changes since the previous commit. A store without rows has none. */
   default void rollback() {}
 }

@@ -210,7 +210,7 @@ final class CommitLoop {
       stopEngine(
           StorageException.forFailure("The store is being replaced: groupId=" + groupId, null));
       replacement.run();
-      storageError = null;
+      storageError = spaceProbe.isWaiting() ? storageError : null;
       open();
     } catch (RuntimeException e) {
       throw discardUnflushed(e);

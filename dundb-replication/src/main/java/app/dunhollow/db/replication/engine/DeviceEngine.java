@@ -11,6 +11,7 @@ import app.dunhollow.db.replication.join.ReinstatementProbe;
 import app.dunhollow.db.replication.maintenance.InvitationCloser;
 import app.dunhollow.db.replication.maintenance.KeySwitch;
 import app.dunhollow.db.replication.maintenance.MemberMaintenance;
+import app.dunhollow.db.replication.maintenance.OwnCommitVerifier;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.ObjectRequest;
 import app.dunhollow.db.replication.state.OverwriteTracker;
@@ -26,6 +27,7 @@ final class DeviceEngine extends SyncEngine {
   private final LocalSharing sharing;
   private final MemberMaintenance maintenance;
   private final OverwriteTracker overwrites;
+  private final OwnCommitVerifier ownCommits;
   private final @Nullable KeySwitch keySwitch;
   private GateRecord.Phase phase = GateRecord.Phase.NONE;
   private @Nullable Joiner joiner;
@@ -40,6 +42,7 @@ final class DeviceEngine extends SyncEngine {
         new MemberMaintenance(
             state, loop, redemption, new InvitationCloser(state, loop, sessions, expiryClock));
     overwrites = requireNonNull(state.getOverwrites());
+    ownCommits = new OwnCommitVerifier(state, loop);
     keySwitch = KeySwitch.createIfNeeded(state, progress);
   }
 
@@ -82,6 +85,7 @@ final class DeviceEngine extends SyncEngine {
       }
       statusReporter.updateJoinBytes();
     }
+    ownCommits.verifyNextItems(lastError.get());
     overwrites.prepareCommit();
     saveProgressIfDue();
   }

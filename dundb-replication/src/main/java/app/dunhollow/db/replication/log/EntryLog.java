@@ -245,7 +245,12 @@ public final class EntryLog {
 
   /** Keeps only the ids of the last item, so that it is replaced like a corrupt one. */
   public void deleteLastRecord() {
-    store.deleteRecord(RecordType.LOG.createKey(getEnd()));
+    deleteRecord(getEnd());
+  }
+
+  /** Like {@link #deleteLastRecord}, for the item at {@code position}. */
+  public void deleteRecord(long position) {
+    store.deleteRecord(RecordType.LOG.createKey(position));
     clearCache();
   }
 

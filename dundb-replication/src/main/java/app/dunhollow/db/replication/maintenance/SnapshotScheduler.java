@@ -14,11 +14,14 @@ import app.dunhollow.db.replication.session.Session;
 import app.dunhollow.db.replication.session.SessionTable;
 import app.dunhollow.db.replication.session.SnapshotDemand;
 import app.dunhollow.db.replication.snapshot.SnapshotBuilder;
+import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the snapshot that serves joins close to the end of the log. A host asks one connected
@@ -26,6 +29,11 @@ import org.jspecify.annotations.Nullable;
  * An invitation that the present snapshot cannot serve gets a new one at once.
  */
 public final class SnapshotScheduler {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotScheduler.class);
+
+  /** Remains free for writes during a build. */
+  private static final long SPACE_RESERVE_BYTES = 1024 * 1024;
+
   private final ReplicaState state;
   private final EventLoop loop;
   private final SessionTable sessions;
@@ -111,6 +119,25 @@ public final class SnapshotScheduler {
         && !snapshotDemand.hasUnservedInvitation();
   }
 
+  /** A build pins the WAL, which therefore holds the whole snapshot before the database does. */
+  private boolean hasSpaceForBuild() {
+    StoredSnapshot current = state.getSnapshots().getCurrent();
+    long estimatedBytes = state.getLog().getLastItem().getTotalCommitBytes();
+    if (current != null) {
+      estimatedBytes +=
+          current.getManifest().getByteCount() - current.getState().getCoveredCommitBytes();
+    }
+    long requiredBytes = 2 * estimatedBytes + SPACE_RESERVE_BYTES;
+    boolean hasSpace = state.getStore().getFreeBytes() >= requiredBytes;
+    if (!hasSpace) {
+      LOG.warn(
+          "A snapshot waits for free space: groupId={}, requiredBytes={}",
+          state.getGroupId(),
+          requiredBytes);
+    }
+    return hasSpace;
+  }
+
   private boolean isOwnBuildDue() {
     if (snapshotDemand.hasWaitingPeer()) {
       return timer.isAttemptDue(/* urgent= */ true);
@@ -139,7 +166,9 @@ public final class SnapshotScheduler {
         .filter(session -> session.getBuildRequest() != null)
         .forEach(requestersOfLastBuild::add);
     SnapshotSource source =
-        keyId == null ? null : requireNonNull(state.getApplier()).openSnapshot();
+        keyId == null || !hasSpaceForBuild()
+            ? null
+            : requireNonNull(state.getApplier()).openSnapshot();
     if (keyId != null && source != null) {
       builder.startBuild(
           source,

@@ -27,6 +27,7 @@ public final class SnapshotBuilder {
   private final EntryLog log;
   private final SnapshotStore snapshots;
   private final Executor groupExecutor;
+  private final ChunkQueue chunkQueue;
   private final BiConsumer<List<EntryId>, Map<String, Long>> digestListener;
   private final Predicate<StoredSnapshot> verifySnapshot;
   private boolean building;
@@ -48,6 +49,8 @@ public final class SnapshotBuilder {
     this.log = log;
     this.snapshots = snapshots;
     this.groupExecutor = groupExecutor;
+    chunkQueue =
+        new ChunkQueue(groupExecutor, machine.environment().scheduler().hasBackgroundThreads());
   }
 
   public boolean isBuilding() {
@@ -93,6 +96,7 @@ public final class SnapshotBuilder {
   /** Ends a running build at its next chunk. */
   public void close() {
     closed = true;
+    chunkQueue.close();
   }
 
   private Manifest writeChunks(
@@ -123,7 +127,7 @@ public final class SnapshotBuilder {
     }
     ByteString ciphertext = key.encrypt(chunk, groupId.bytes(), machine.environment().random());
     List<ByteString> pieces = StoredObjects.splitContent(ciphertext);
-    groupExecutor.execute(() -> snapshots.storeDraftChunk(slot, index, pieces));
+    chunkQueue.submitChunk(ciphertext.size(), () -> snapshots.storeDraftChunk(slot, index, pieces));
     return Manifest.describeChunk(pieces);
   }
 }

@@ -168,6 +168,11 @@ public final class RecordStore {
             == computeChecksum(key, stored.substring(0, length));
   }
 
+  /** See {@link GroupStore#getFreeBytes}. */
+  public long getFreeBytes() {
+    return store.getFreeBytes();
+  }
+
   /** Returns whether a buffered change is lost without a commit. */
   public boolean hasChanges() {
     return hasChanges;

@@ -168,11 +168,19 @@ public final class SearchIndexes {
     connection.execute(
         String.format("INSERT INTO %1$s (%1$s, rank) VALUES ('secure-delete', 1)", name));
     connection.execute(copySql);
+    String changeSql =
+        Names.joinSql(
+                index.columnIds(),
+                " OR ",
+                id ->
+                    String.format(
+                        "CAST(OLD.%1$s AS BLOB) IS NOT CAST(NEW.%1$s AS BLOB)", Names.quote(id)))
+            + String.format(" OR OLD.%1$s <> NEW.%1$s", rowNumber);
     ROWS_BY_EVENT.forEach(
         (event, rows) ->
             connection.execute(
                 String.format(
-                    "CREATE TRIGGER %1$s AFTER %2$s ON %3$s BEGIN "
+                    "CREATE TRIGGER %1$s AFTER %2$s ON %3$s WHEN %8$s BEGIN "
                         + REVISION_MARK
                         + " DELETE FROM %4$s WHERE rowid IN (%5$s); %6$s WHERE %7$s IN (%5$s); END",
                     toTriggerName(index, event),
@@ -181,7 +189,8 @@ public final class SearchIndexes {
                     name,
                     Names.joinSql(rows, ", ", row -> row + "." + rowNumber),
                     copySql,
-                    rowNumber)));
+                    rowNumber,
+                    event.equals("UPDATE") ? changeSql : "1")));
   }
 
   /**

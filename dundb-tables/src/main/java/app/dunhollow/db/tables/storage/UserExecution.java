@@ -5,6 +5,7 @@ import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.guard.GuardCache;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.schema.Definition;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.Parameters;
 import app.dunhollow.db.tables.sql.ParsedStatement;
@@ -27,6 +28,9 @@ public final class UserExecution {
   private static final long INITIAL_ALLOWANCE_BYTES = 4 * 1024 * 1024;
 
   private static final int ALLOWANCE_GROWTH_FACTOR = 8;
+
+  /** FTS5 silently stores NULL for a page above the length limit. A page can hold a 32 KiB term. */
+  private static final int MIN_SEARCH_INDEX_VALUE_BYTES = 64 * 1024;
 
   /** What a value can take in SQLite's record beyond the length of its text. */
   private static final long MAX_COLUMN_OVERHEAD_BYTES = 9;
@@ -189,11 +193,19 @@ public final class UserExecution {
   }
 
   private void applyLengthLimit() {
-    connection.setLengthLimit(
-        (int)
-            Math.min(
-                Math.min(getMaxValueBytes(), maxSafeValueBytes),
-                allowanceBytes / profile.valueCount()));
+    long byteCount =
+        Math.min(
+            Math.min(getMaxValueBytes(), maxSafeValueBytes), allowanceBytes / profile.valueCount());
+    if (byteCount < MIN_SEARCH_INDEX_VALUE_BYTES && mayWriteSearchIndex()) {
+      byteCount = MIN_SEARCH_INDEX_VALUE_BYTES;
+    }
+    connection.setLengthLimit((int) byteCount);
+  }
+
+  /** A query can flush the index entries of its transaction's earlier statements. */
+  private boolean mayWriteSearchIndex() {
+    return (!parsed.isQuery() || connection.hasWritten())
+        && schema.getIndexesAndViews().stream().anyMatch(Definition.SearchIndex.class::isInstance);
   }
 
   private long getMaxAllowanceBytes() {

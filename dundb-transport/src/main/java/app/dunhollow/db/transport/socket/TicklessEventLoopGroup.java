@@ -11,9 +11,12 @@ import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /** NIO event loops on daemon threads that start on demand, and do not wake while they are idle. */
 public final class TicklessEventLoopGroup extends MultiThreadIoEventLoopGroup {
+  private static final long MEMORY_RETRY_NANOS = 10_000_000;
+
   public TicklessEventLoopGroup(
       String threadName, int threadCount, EventExecutorChooserFactory chooserFactory) {
     super(
@@ -30,7 +33,17 @@ public final class TicklessEventLoopGroup extends MultiThreadIoEventLoopGroup {
       protected void run() {
         // Without any scheduled task, Netty selects with a timeout of 1 s.
         Future<?> unusedFuture = scheduleAtFixedRate(() -> {}, 1, 1, TimeUnit.DAYS);
-        super.run();
+        // The first use of a class needs memory.
+        LockSupport.parkNanos(0);
+        while (true) {
+          try {
+            super.run();
+            return;
+          } catch (OutOfMemoryError e) {
+            // Netty logs failures, which needs memory too. It never restarts a loop that has ended.
+            LockSupport.parkNanos(MEMORY_RETRY_NANOS);
+          }
+        }
       }
     };
   }
