@@ -130,7 +130,7 @@ public final class AdmissionRequest {
           "INVALID_INVITATION", "The join proof is not valid for device " + joiner.id());
     }
     if (membership.getResolution().isRevoked(invitation)
-        || new MissedInvitations(membership).containsInvitation(invitation)) {
+        || new MissedInvitations(membership, true).containsInvitation(invitation)) {
       return new AdmissionDecision.Reject(
           "INVITATION_REVOKED",
           "The invitation was revoked, directly or by the removal of a device");

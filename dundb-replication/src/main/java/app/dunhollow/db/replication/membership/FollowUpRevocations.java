@@ -78,16 +78,17 @@ public final class FollowUpRevocations {
       return null;
     }
     try {
-      return editor.createRemoval(target.member, Set.of(target.device));
+      return editor.createRemoval(target.member, Set.of(target.device), true);
     } catch (PermissionDeniedException | InvalidRequestException e) {
       return null;
     }
   }
 
+  /** The members that joined after a legacy removal are established, and stay confirmed. */
   private @Nullable ByteString revokeMissedInvitations(Authority authority) {
     List<InvitationGrant> invitations =
         graph.invitationsByRecord.values().stream()
-            .filter(new MissedInvitations(membership)::containsInvitation)
+            .filter(new MissedInvitations(membership, false)::containsInvitation)
             .filter(invitation -> !hasOwnRevocation(own -> own.invitations().contains(invitation)))
             .filter(
                 invitation ->

@@ -116,6 +116,13 @@ public final class KeyLinks {
             grants.add(grant);
           }
         });
+    // A former member's unconfirmed grant gives no role either.
+    for (DeviceGrant grant : resolution.unconfirmedGrants) {
+      if (resolution.findAuthority(grant) != null
+          && resolution.findAuthority(grant.device) == null) {
+        grants.add(grant);
+      }
+    }
     grants.sort(Comparator.comparing(grant -> grant.id, Bytes.ORDER));
     return grants;
   }

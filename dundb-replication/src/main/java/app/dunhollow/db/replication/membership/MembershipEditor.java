@@ -126,7 +126,11 @@ public final class MembershipEditor {
         }
         // An admin keeps every record, and the list must omit those of its removed devices.
         if (role != Role.ADMIN) {
-          addSeenRecords(revocation, grant);
+          if (active.contains(grant)) {
+            addSeenRecords(revocation, grant);
+          } else {
+            addValidRecords(revocation, grant);
+          }
         }
       }
       if (role == Role.ADMIN) {
@@ -155,7 +159,7 @@ public final class MembershipEditor {
       }
     }
 
-    return createRemoval(member, devices);
+    return createRemoval(member, devices, false);
   }
 
   /**
@@ -165,7 +169,7 @@ public final class MembershipEditor {
    * every open invitation.
    */
   public ByteString createDeviceRemoval(MachineId device) {
-    return createRemoval(getListedGrant(device).member, Set.of(device));
+    return createRemoval(getListedGrant(device).member, Set.of(device), false);
   }
 
   /** Removes the caller's own member. The last admin cannot leave. */
@@ -175,7 +179,7 @@ public final class MembershipEditor {
 
   /**
    * Entitles one of {@link MemberView#unconfirmedDevices} to new keys. Needs an admin. What the
-   * device did before, such as removing the caller, does not take effect.
+   * device did before, does not take effect, except its admissions and those restrictions of other members that have a receipt.
    */
   public ByteString createConfirmation(MachineId device) {
     Authority authority = getAuthority(Role.ADMIN, "Confirming a device");
@@ -192,8 +196,8 @@ public final class MembershipEditor {
     ConfirmationRecord.Builder confirmation =
         ConfirmationRecord.newBuilder().addDeviceGrants(grant.id);
     for (Node dependent : grant.dependents) {
-      if (dependent instanceof RecordNode record && !membership.getResolution().isValid(record)) {
-        confirmation.addExcludedRecords(record.id);
+      if (dependent instanceof RecordNode record && !membership.getResolution().isValid(record)
+          && !isRestoredByConfirmation(record, authority.device().member)) { confirmation.addExcludedRecords(record.id);
       }
     }
     return membership
@@ -232,10 +236,13 @@ public final class MembershipEditor {
         .toByteString();
   }
 
-  /** Revokes {@code invitations}. Needs an admin, unless the caller's member wrote all of them. */
+  /**
+   * Revokes {@code invitations} for a removal whose author lacked them, and so had seen none of
+   * their admissions. Needs an admin, unless the caller's member wrote all of them.
+   */
   ByteString createInvitationsRevocation(List<InvitationGrant> invitations) {
     RevocationRecord.Builder revocation = RevocationRecord.newBuilder();
-    invitations.forEach(invitation -> addInvitation(revocation, invitation));
+    invitations.forEach(invitation -> revocation.addInvitationRecords(invitation.source.id));
     return buildRevocation(getAuthority(Role.READER, "Revoking an invitation"), revocation);
   }
 
@@ -247,12 +254,7 @@ public final class MembershipEditor {
     Resolution resolution = membership.getResolution();
     for (DeviceGrant grant : member.devices) {
       if (resolution.revokedGrants.contains(grant) || resolution.excludedNodes.contains(grant)) {
-        revocation.addDeviceGrants(grant.id);
-        for (Node dependent : grant.dependents) {
-          if (dependent instanceof RecordNode record && resolution.isValid(record)) {
-            revocation.addSeen(record.id);
-          }
-        }
+        addValidRecords(revocation.addDeviceGrants(grant.id), grant);
       } else if (grant.linkDepth > 0 && resolution.unconfirmedGrants.contains(grant)) {
         InvitationGrant link = requireNonNull(grant.invitation);
         revocation.addInvitationRecords(link.source.id);
@@ -272,7 +274,8 @@ public final class MembershipEditor {
         .forEach(grant -> addSeenRecords(revocation.addDeviceGrants(grant.id), grant));
   }
 
-  ByteString createRemoval(MemberGrants member, Set<MachineId> devices) {
+  /** A {@code repetition} of an earlier removal revokes only the invitations of {@code devices}. */
+  ByteString createRemoval(MemberGrants member, Set<MachineId> devices, boolean repetition) {
     Authority authority = getAuthorityOver(member, "Removing another member's device");
     List<DeviceGrant> grants =
         devices.stream()
@@ -285,13 +288,13 @@ public final class MembershipEditor {
             && undisputedGrants.removeIf(grant -> isRemovableByProposal(grant, authority));
     checkSeniority(authority, undisputedGrants);
     checkAdminRemains(grants);
-    RevocationRecord.Builder revocation = RevocationRecord.newBuilder();
+    RevocationRecord.Builder revocation = RevocationRecord.newBuilder().setRepetition(repetition);
     for (DeviceGrant grant : grants) {
       addSeenRecords(revocation.addDeviceGrants(grant.id), grant);
     }
-    boolean revokesAll = authority.isAdmin() && !devices.contains(self);
-    addOpenInvitations(
-        revocation, invitation -> revokesAll || isWrittenBy(invitation, member.devices));
+    boolean revokesAll = authority.isAdmin() && !devices.contains(self) && !repetition;
+    List<DeviceGrant> inviters = repetition ? grants : member.devices;
+    addOpenInvitations(revocation, invitation -> revokesAll || isWrittenBy(invitation, inviters));
     // The earlier revocation of such a link leaves a concurrent joiner an unconfirmed member.
     graph.invitationsByRecord.values().stream()
         .filter(membership.getResolution().revokedInvitations::contains)
@@ -308,6 +311,18 @@ public final class MembershipEditor {
                 .setUnwitnessed(!new Endorsements(membership).hasWitness(authority)))
         .build()
         .toByteString();
+  }
+
+  /** Returns whether {@code record} is a restriction with a receipt that spares {@code confirmer}. */
+  private boolean isRestoredByConfirmation(RecordNode record, MemberGrants confirmer) {
+    return graph.revocations.stream()
+        .filter(revocation -> revocation.source() == record)
+        .filter(revocation -> !revocation.namesDeviceOf(confirmer))
+        .filter(revocation -> revocation.roles().stream().noneMatch(confirmer.roles::contains))
+        .anyMatch(
+            revocation ->
+                !RevocationReceipts.findSigners(graph, membership.getResolution(), revocation)
+                    .isEmpty());
   }
 
   /** Only the recovery key overrides a recovery. */
@@ -349,6 +364,14 @@ public final class MembershipEditor {
   private static void addSeenRecords(RevocationRecord.Builder revocation, Node grant) {
     for (Node dependent : grant.dependents) {
       if (dependent instanceof RecordNode record) {
+        revocation.addSeen(record.id);
+      }
+    }
+  }
+
+  private void addValidRecords(RevocationRecord.Builder revocation, Node grant) {
+    for (Node dependent : grant.dependents) {
+      if (dependent instanceof RecordNode record && membership.getResolution().isValid(record)) {
         revocation.addSeen(record.id);
       }
     }

@@ -98,7 +98,7 @@ public final class RecoveryEditor {
   public List<ByteString> createRecoveryRecords(Identity recoveryKey) {
     ByteString recovery = createRecovery(recoveryKey);
     MemberGrants founder = graph.getFounderMember();
-    RevocationRecord.Builder removals = RevocationRecord.newBuilder();
+    RevocationRecord.Builder removals = RevocationRecord.newBuilder().setRepetition(true);
     if (!membership.getResolution().isActive(founder.roles.get(0))) {
       new MembershipEditor(membership, self).repeatRemovals(removals, founder);
     }

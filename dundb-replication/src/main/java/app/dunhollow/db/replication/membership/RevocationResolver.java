@@ -1,5 +1,7 @@
 package app.dunhollow.db.replication.membership;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.MachineId;
@@ -317,18 +319,61 @@ final class RevocationResolver {
       }
       if (linksRemovedDevice) {
         excluded.add(grant);
-      } else if (confirmationIds.contains(grant.id)) {
-        findUnseenRecords(grant, revocation).stream()
-            .filter(record -> confirmationIds.contains(record.id))
-            .forEach(excluded::add);
       } else {
-        resolution.unconfirmedGrants.add(grant);
-        // An unconfirmed device keeps its key records, because it needs them to write.
-        findUnseenRecords(grant, revocation).stream()
-            .filter(record -> !record.content.hasKeys())
-            .forEach(excluded::add);
+        requireConfirmation(grant, revocation, excluded);
       }
     }
+  }
+
+  /** Also applies to the devices that {@code joiner} has admitted or linked while unconfirmed. */
+  private void requireConfirmation(DeviceGrant joiner, Revocation revocation, List<Node> excluded) {
+    Set<DeviceGrant> visited = new HashSet<>();
+    Deque<DeviceGrant> queue = new ArrayDeque<>(List.of(joiner));
+    for (DeviceGrant grant = queue.poll(); grant != null; grant = queue.poll()) {
+      if (!visited.add(grant)) {
+        continue;
+      }
+      List<RecordNode> records = findUnseenRecords(grant, revocation);
+      if (confirmationIds.contains(grant.id)) {
+        records.stream()
+            .filter(record -> confirmationIds.contains(record.id))
+            .forEach(excluded::add);
+        continue;
+      }
+      resolution.unconfirmedGrants.add(grant);
+      for (RecordNode record : records) {
+        if (!revocation.source().hasLegacyAction()
+            && (record.content.hasAdmission() || record.content.getInvitation().getLinkDevice())) {
+          listDependentJoiners(record).stream()
+              .filter(dependent -> !targets.isProtected(dependent, revocation))
+              .forEach(queue::add);
+        } else if (!record.content.hasKeys()) {
+          // An unconfirmed device keeps its key records, because it needs them to write.
+          excluded.add(record);
+        }
+      }
+    }
+  }
+
+  private boolean hasUnconfirmedAuthor(Node admission) {
+    return admission.dependencies.stream().anyMatch(resolution.unconfirmedGrants::contains);
+  }
+
+  /** Returns the grants that depend on an unconfirmed device's admission or link {@code record}. */
+  private List<DeviceGrant> listDependentJoiners(RecordNode record) {
+    InvitationGrant link = graph.invitationsByRecord.get(record.id);
+    if (link != null) {
+      resolution.revokedInvitations.add(link);
+      return link.admitted;
+    }
+    List<DeviceGrant> joiners = new ArrayList<>();
+    for (Node dependent : record.dependents) {
+      if (dependent instanceof DeviceGrant grant
+          && grant.dependencies.stream().allMatch(this::hasUnconfirmedAuthor)) {
+        joiners.add(grant);
+      }
+    }
+    return joiners;
   }
 
   private static List<RecordNode> findUnseenRecords(Node grant, Revocation revocation) {

@@ -73,7 +73,7 @@ final class RevocationTargets {
   }
 
   private boolean supersedesRole(RoleGrant newRole, RoleGrant other) {
-    return resolution.isActive(newRole)
+    return resolution.isValid(newRole)
         && other.role.compareTo(newRole.role) < 0
         && other.source.content.hasRevocation()
         && !other.source.content.getRevocation().getRoleGrantsList().contains(newRole.id)
@@ -113,12 +113,14 @@ final class RevocationTargets {
     if (grant.member == author.device().member) {
       return !resolution.seniority.isSeniorAdmin(new Authority(grant, author.role()), author);
     }
+    Set<MachineId> signers = receiptSigners.getOrDefault(revocation.source(), Set.of());
     return revocation.namesDeviceOf(grant.member)
-        && receiptSigners.getOrDefault(revocation.source(), Set.of()).stream()
+        && graph.revocationReceipts.getOrDefault(revocation.source().id, List.of()).stream()
+            .filter(receipt -> signers.contains(receipt.author) && resolution.isValid(receipt))
             .anyMatch(
-                signer ->
-                    graph.hostGrants.containsKey(signer.bytes())
-                        || resolution.isAnyProtected(graph.getGrants(signer), author));
+                receipt ->
+                    receipt.authority == null
+                        || resolution.seniority.isSeniorAdmin(receipt.authority, author));
   }
 
   /** The records of earlier releases keep their outcome, so that an upgrade voids no admission. */

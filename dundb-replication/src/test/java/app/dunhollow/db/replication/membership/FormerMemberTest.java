@@ -120,8 +120,6 @@ class FormerMemberTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "The revocation of its author's invitation voids the removal, despite its receipts")
   void confirmedAdminsRemovalStays() {
     ControlGroup records = new ControlGroup(1);
     ControlReplica member = records.addMember(records.founder, Role.WRITER);
@@ -138,7 +136,6 @@ class FormerMemberTest {
   }
 
   @Test
-  @ExpectedToFail("The unconfirmed grant of a device that once left is not listed")
   void returningMemberIsListedAsUnconfirmed() {
     ControlGroup records = new ControlGroup(1);
     ControlReplica member = records.addMember(records.founder, Role.WRITER);
@@ -154,6 +151,8 @@ class FormerMemberTest {
     assertThat(records.founder.membership.getMembers())
         .flatMap(MemberView::unconfirmedDevices)
         .contains(member.getId());
+    records.founder.applyEdit(editor -> editor.createConfirmation(member.getId()));
+    assertThat(records.founder.getRoleOf(member)).isEqualTo(Role.WRITER);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package app.dunhollow.db.replication.membership;
 
+import org.junit.jupiter.api.Test;
+import app.dunhollow.db.replication.invitation.Invitation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.replication.membership.wire.ControlRecord;
@@ -27,6 +29,10 @@ class LegacyRevocationTest {
         founder.createUncheckedRecord().setLegacyRevocation(promotion).build().toByteString());
     founder.syncFrom(tablet);
     assertThat(founder.getRoleOf(phone)).isEqualTo(Role.ADMIN);
+    Invitation invitation = founder.createInvitation(Role.WRITER);
+    ControlReplica host = group.hosts.get(0);
+    host.syncFrom(founder);
+    ControlReplica joiner = group.admitDevice(invitation, host);
     FollowUpRevocations followUps = new FollowUpRevocations(founder.membership, founder.getId());
 
     founder.appendRecord(followUps.createNextRecord());
@@ -34,6 +40,25 @@ class LegacyRevocationTest {
     assertThat(founder.getRoleOf(phone)).isNull();
     assertThat(founder.getRoleOf(tablet)).isEqualTo(Role.ADMIN);
     assertThat(followUps.createNextRecord()).isNull();
+    founder.syncFrom(host);
+    assertThat(founder.membership.isUnconfirmed(joiner.getId())).isFalse();
+    assertThat(founder.membership.isInvitationRevoked(invitation.getId())).isFalse();
+  }
+
+  @Test
+  void invitationThatALegacyRemovalMissedKeepsItsMembersAndAdmitsNoMore() {
+    ControlGroup group = new ControlGroup(1);
+    ControlReplica founder = group.founder;
+    ControlReplica guest = group.addMember(founder, Role.WRITER);
+    ControlReplica partner = group.addMember(founder, Role.ADMIN);
+    Invitation invitation = partner.createInvitation(Role.WRITER);
+    founder.applyEdit(editor -> convertToLegacy(editor.createDeviceRemoval(guest.getId())));
+    founder.syncFrom(partner);
+
+    assertThat(new FollowUpRevocations(founder.membership, founder.getId()).createNextRecord())
+        .isNull();
+    assertThat(guest.redeemInvitation(invitation, founder))
+        .isInstanceOf(AdmissionDecision.Reject.class);
   }
 
   private static ByteString convertToLegacy(ByteString payload) {

@@ -76,4 +76,39 @@ class OldInvitationTest {
     assertThat(member.getStatus().state()).isEqualTo(JoinState.REJECTED);
     assertThat(partner.replica.getMembership().isInvitationRevoked(invitation.getId())).isTrue();
   }
+
+  @Test
+  void joinerWithAnInvitationThatTheRemoverLackedIsUnconfirmed() {
+    ControlReplica partner = group.addMember(founder, Role.ADMIN);
+    ControlReplica member = group.addMember(founder, Role.WRITER);
+    partner.syncFrom(founder);
+    founder.removeDevice(member);
+    ControlReplica joiner = group.addMember(partner, Role.WRITER);
+    founder.syncFrom(partner);
+
+    founder.appendRecord(
+        new FollowUpRevocations(founder.membership, founder.getId()).createNextRecord());
+
+    assertThat(founder.membership.isUnconfirmed(joiner.getId())).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deviceThatAConcurrentJoinerAdmittedIsUnconfirmed(boolean linksDevice) {
+    ControlReplica guest = group.addMember(founder, Role.WRITER);
+    Invitation invitation = founder.createInvitation(Role.WRITER);
+    host.syncFrom(founder);
+    ControlReplica donor = group.admitDevice(invitation, host);
+    ControlReplica joiner =
+        linksDevice ? group.linkDevice(donor) : group.admitDevice(invitation, donor);
+    founder.removeDevice(guest);
+    founder.syncFrom(donor);
+    assertThat(founder.membership.isUnconfirmed(joiner.getId())).isTrue();
+
+    founder.applyEdit(editor -> editor.createConfirmation(donor.getId()));
+    founder.applyEdit(editor -> editor.createConfirmation(joiner.getId()));
+
+    assertThat(founder.getRoleOf(joiner)).isEqualTo(Role.WRITER);
+    assertThat(founder.membership.isUnconfirmed(joiner.getId())).isFalse();
+  }
 }

@@ -204,6 +204,42 @@ class RemovalAndRoleChangeTest {
     assertThat(founder.getRoleOf(device)).isEqualTo(Role.READER);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"WRITER", "ADMIN"})
+  void laterRoleChangeDoesNotValidateTheDeletionOfASupersededAdmin(Role laterRole) {
+    senior.changeRole(phone, Role.READER);
+    junior.changeRole(phone, Role.ADMIN);
+    phone.syncFrom(junior);
+    phone.applyEdit(MembershipEditor::createDeletion);
+    founder.syncFrom(senior, phone);
+    assertThat(founder.membership.isDeleted()).isFalse();
+
+    founder.changeRole(phone, laterRole);
+
+    assertThat(founder.membership.isDeleted()).isFalse();
+    assertThat(founder.getRoleOf(phone)).isEqualTo(laterRole);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removalOutlastsTheRoleOfItsReceiptsAuthor(boolean demotesSigner) {
+    junior.removeDevice(phone);
+    senior.syncFrom(junior);
+    senior.reviewRevocations();
+    founder.changeRole(tablet, Role.ADMIN);
+    ControlGroup.syncAll(founder, senior);
+    assertOnlyTabletHas(Role.ADMIN);
+
+    if (demotesSigner) {
+      founder.changeRole(senior, Role.WRITER);
+    } else {
+      senior.applyEdit(MembershipEditor::createLeave);
+      founder.syncFrom(senior);
+    }
+
+    assertOnlyTabletHas(Role.ADMIN);
+  }
+
   private ControlReplica getDevice(String name) {
     return Map.of("phone", phone, "tablet", tablet, "junior", junior).get(name);
   }
