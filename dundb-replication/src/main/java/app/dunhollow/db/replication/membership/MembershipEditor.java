@@ -179,7 +179,8 @@ public final class MembershipEditor {
 
   /**
    * Entitles one of {@link MemberView#unconfirmedDevices} to new keys. Needs an admin. What the
-   * device did before, does not take effect, except its admissions and those restrictions of other members that have a receipt.
+   * device did before, does not take effect, except its admissions and those restrictions of other
+   * members that have a receipt.
    */
   public ByteString createConfirmation(MachineId device) {
     Authority authority = getAuthority(Role.ADMIN, "Confirming a device");
@@ -196,8 +197,10 @@ public final class MembershipEditor {
     ConfirmationRecord.Builder confirmation =
         ConfirmationRecord.newBuilder().addDeviceGrants(grant.id);
     for (Node dependent : grant.dependents) {
-      if (dependent instanceof RecordNode record && !membership.getResolution().isValid(record)
-          && !isRestoredByConfirmation(record, authority.device().member)) { confirmation.addExcludedRecords(record.id);
+      if (dependent instanceof RecordNode record
+          && !membership.getResolution().isValid(record)
+          && !isRestoredByConfirmation(record, authority.device().member)) {
+        confirmation.addExcludedRecords(record.id);
       }
     }
     return membership
@@ -293,12 +296,17 @@ public final class MembershipEditor {
       addSeenRecords(revocation.addDeviceGrants(grant.id), grant);
     }
     boolean revokesAll = authority.isAdmin() && !devices.contains(self) && !repetition;
-    List<DeviceGrant> inviters = repetition ? grants : member.devices;
-    addOpenInvitations(revocation, invitation -> revokesAll || isWrittenBy(invitation, inviters));
+    // A resignation may name no invitation of another member, to which a device once belonged.
+    List<DeviceGrant> inviters = new ArrayList<>(grants);
+    inviters.removeIf(grant -> devices.contains(self) && grant.member != member);
+    addOpenInvitations(
+        revocation,
+        invitation ->
+            revokesAll || isWrittenBy(invitation, repetition ? inviters : member.devices));
     // The earlier revocation of such a link leaves a concurrent joiner an unconfirmed member.
     graph.invitationsByRecord.values().stream()
         .filter(membership.getResolution().revokedInvitations::contains)
-        .filter(invitation -> invitation.terms.getLinkDevice() && isWrittenBy(invitation, grants))
+        .filter(invitation -> invitation.terms.getLinkDevice() && isWrittenBy(invitation, inviters))
         .forEach(link -> addInvitation(revocation, link));
     if (!needsWitnesses) {
       return buildRevocation(authority, revocation);
@@ -313,7 +321,9 @@ public final class MembershipEditor {
         .toByteString();
   }
 
-  /** Returns whether {@code record} is a restriction with a receipt that spares {@code confirmer}. */
+  /**
+   * Returns whether {@code record} is a restriction with a receipt that spares {@code confirmer}.
+   */
   private boolean isRestoredByConfirmation(RecordNode record, MemberGrants confirmer) {
     return graph.revocations.stream()
         .filter(revocation -> revocation.source() == record)

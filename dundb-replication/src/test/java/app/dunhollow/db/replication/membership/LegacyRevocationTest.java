@@ -1,12 +1,12 @@
 package app.dunhollow.db.replication.membership;
 
-import org.junit.jupiter.api.Test;
-import app.dunhollow.db.replication.invitation.Invitation;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.membership.wire.ControlRecord;
 import app.dunhollow.db.replication.membership.wire.RevocationRecord;
 import com.google.protobuf.ByteString;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

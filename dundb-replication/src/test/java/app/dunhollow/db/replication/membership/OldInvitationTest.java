@@ -111,4 +111,19 @@ class OldInvitationTest {
     assertThat(founder.getRoleOf(joiner)).isEqualTo(Role.WRITER);
     assertThat(founder.membership.isUnconfirmed(joiner.getId())).isFalse();
   }
+
+  @Test
+  void adminThatLinkedADeviceUnderAnEarlierMembershipLeaves() {
+    ControlReplica member = group.addMember(founder, Role.WRITER);
+    group.linkDevice(member);
+    founder.syncFrom(member);
+    founder.applyEdit(
+        editor -> editor.createMemberRemoval(founder.membership.getMemberId(member.getId())));
+    member.redeemInvitation(founder.createInvitation(Role.ADMIN), founder);
+    assertThat(founder.getRoleOf(member)).isEqualTo(Role.ADMIN);
+
+    member.applyEdit(MembershipEditor::createLeave);
+
+    assertThat(member.getRoleOf(member)).isNull();
+  }
 }
