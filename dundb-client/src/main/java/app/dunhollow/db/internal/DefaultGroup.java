@@ -114,10 +114,7 @@ final class DefaultGroup implements Group {
 
   @Override
   public GroupStatus awaitCaughtUp(Duration timeout) {
-    GroupStatus status =
-        statusPublisher.awaitStatus(
-            engine.requestExchange(), DefaultGroup::endsCaughtUpWait, timeout);
-    return endsCaughtUpWait(status) ? status : engine.getStatus();
+    return statusPublisher.awaitStatus(engine.requestExchange(), DefaultGroup::endsCaughtUpWait, timeout);
   }
 
   @Override

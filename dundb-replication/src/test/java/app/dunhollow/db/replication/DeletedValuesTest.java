@@ -1,4 +1,5 @@
 package app.dunhollow.db.replication;
+import app.dunhollow.db.replication.fleet.FleetCredential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -35,6 +36,66 @@ class DeletedValuesTest {
     group.hosts.get(0).powerOff();
 
     assertJoinWithoutSecrets(group, group.startJoin(invitation), 10_000);
+  }
+
+  @Test
+  void hostsKeepTheSnapshotOfAnInvitationBesideAHeavierOne() {
+    TestGroup group = new TestGroup(3, 50);
+    TestMachine writer = group.addMember();
+    group.partition(
+        List.of(writer, group.hosts.get(2)),
+        List.of(group.founder, group.hosts.get(0), group.hosts.get(1)));
+    writer.writeRows("row", 60, 1_000);
+    group.waitUntilQuiet();
+    writer.powerOff();
+    writeAndDeleteSecrets(group, 10);
+    Invitation invitation = group.founder.createInvitation();
+    group.assertWithin(10_000, () -> group.founder.getStatus().replicated());
+    group.founder.powerOff();
+    group.network.healAllLinks();
+    var unused = group.hosts.get(2).replica.syncWithHosts(host -> true, List.of());
+    group.waitUntilQuiet();
+
+    TestMachine joiner = group.startJoin(invitation);
+
+    group.assertWithin(30_000, joiner::isWritable);
+  }
+
+  @Test
+  void snapshotOnOneOfThreeHostsIsNotReplicated() {
+    TestGroup group = new TestGroup(3, 50);
+    group.founder.writeRows("row", 30, 100_000);
+    writeAndDeleteSecrets(group, 10);
+    group.founder.transport.getUplink().setBytesPerSecond(500_000);
+    group.founder.createInvitation();
+    group.scheduler.advanceTime(1_500);
+    group.hosts.subList(1, 3).forEach(TestMachine::powerOff);
+    group.waitUntilQuiet();
+
+    assertThat(group.founder.getStatus().replicated()).isFalse();
+    group.hosts.get(1).start();
+    group.assertWithin(30_000, () -> group.founder.getStatus().replicated());
+  }
+
+  @Test
+  void replicatedDeviceLinkHasItsSnapshotOnHostsThatWereAddedLater() {
+    TestGroup group = new TestGroup(0, 50);
+    writeAndDeleteSecrets(group, 10);
+    TestMachine member =
+        group.startJoin(
+            group.founder.createInvitation(new InvitationOptions(Role.WRITER, 600_000, 1, false)));
+    group.waitUntilQuiet();
+    FleetCredential fleet = group.startSecondFleet();
+    group.founder.applyEdit(editor -> editor.createFleetChange(fleet));
+    group.waitUntilQuiet();
+    group.founder.powerOff();
+    Invitation link = member.createInvitation(new InvitationOptions(Role.WRITER, 600_000, 0, true));
+    group.assertWithin(30_000, () -> member.getStatus().replicated());
+    member.powerOff();
+
+    TestMachine joiner = group.startJoin(link);
+
+    group.assertWithin(30_000, joiner::isWritable);
   }
 
   @Test

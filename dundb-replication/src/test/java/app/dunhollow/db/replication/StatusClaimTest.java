@@ -116,7 +116,6 @@ class StatusClaimTest {
   }
 
   @Test
-  @ExpectedToFail("A device whose commits exceed the quota dials no member")
   void membersConvergePastTheQuota() {
     TestGroup group = new TestGroup(1, 50);
     TestMachine member = group.addMember();
@@ -128,7 +127,6 @@ class StatusClaimTest {
   }
 
   @Test
-  @ExpectedToFail("A joiner is caught up with a host that is cut off from the majority")
   void caughtUpJoinerHasEveryReplicatedWrite() {
     TestGroup group = new TestGroup(3, 50);
     Invitation invitation = group.founder.createInvitation();
@@ -174,6 +172,27 @@ class StatusClaimTest {
     group.founder.start();
     group.assertWithin(TIMEOUT_MILLIS, () -> author.replica.findForgetRefusal() == null);
     assertThat(group.founder.disk.getRows()).contains("row");
+  }
+
+  @Test
+  @ExpectedToFail("A reader cannot vouch for the removed author's write on which a later one builds")
+  void writeThatAPresentWriterBuiltOnIsDeliveredByAReader() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine author = group.addMember();
+    TestMachine writer = group.addMember();
+    TestMachine reader = group.addMember(group.founder, Role.READER);
+    group.separateFromFounderAndHosts(List.of(author, writer, reader));
+    author.writeRow("insert");
+    group.waitUntilQuiet();
+    writer.writeRow("update");
+    group.waitUntilQuiet();
+    author.powerOff();
+    writer.powerOff();
+
+    group.founder.removeDevice(author);
+    group.healAfterQuietPeriod();
+
+    assertThat(group.founder.disk.getRows()).contains("insert", "update");
   }
 
   private static void writeReplicatedRow(TestGroup group, TestMachine author) {

@@ -69,9 +69,9 @@ public final class StatusPublisher {
       return future.get(Arguments.toMillis(timeout), TimeUnit.MILLISECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      return statusSource.get();
+      return source.get();
     } catch (TimeoutException e) {
-      return statusSource.get();
+      return source.get();
     } catch (ExecutionException e) {
       throw (RuntimeException) requireNonNull(e.getCause());
     } finally {

@@ -1,4 +1,7 @@
 package app.dunhollow.db.internal.engine;
+import app.dunhollow.db.internal.events.CallbackExecutors;
+import app.dunhollow.db.internal.events.StatusPublisher;
+import java.time.Duration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -46,6 +49,25 @@ class JoinTrafficTest {
             results.add(joiner.getStatus().caughtUp());
           }
           return assertThat(results).startsWith(false, false, false, false).contains(true);
+        });
+  }
+
+  @Test
+  void timedOutWaitIgnoresAnExchangeThatBeganBeforeIt() {
+    runAfterJoin(
+        1,
+        (scheduler, uplink, joiner) -> {
+          uplink.setDelayMillis(900);
+          joiner.requestExchange();
+          scheduler.advanceTime(500);
+          Supplier<GroupStatus> ownExchange = joiner.requestExchange();
+          assertThat(scheduler.runUntil(() -> joiner.getStatus().caughtUp(), 5_000)).isTrue();
+          StatusPublisher publisher =
+              new StatusPublisher(joiner::getStatus, new CallbackExecutors(Runnable::run, Runnable::run));
+
+          GroupStatus status = publisher.awaitStatus(ownExchange, GroupStatus::caughtUp, Duration.ZERO);
+
+          return assertThat(status.caughtUp()).isFalse();
         });
   }
 

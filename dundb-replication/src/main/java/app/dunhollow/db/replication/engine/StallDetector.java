@@ -83,9 +83,11 @@ final class StallDetector {
     }
     Session awaited = null;
     long receivedCount = 0;
+    long sentCount = 0;
     boolean connected = false;
     for (Session session : sessions) {
       connected |= session.isSource();
+      sentCount += session.getSentObjectCount();
       if (session.isSource()
           && (!session.isCaughtUp()
               || session.getChannel().getExchanges().getAnsweredNumber()
@@ -102,9 +104,9 @@ final class StallDetector {
         receiveTimer.hasExpired(awaited != null || silentPeer != null, receivedCount);
     boolean sendStalled =
         sendTimer.hasExpired(
-            connected && progress.getUnreplicatedEnd() > 0, progress.getReplicatedPosition());
+            connected && progress.getUnreplicatedEnd() > 0, progress.getReplicatedPosition() + sentCount);
     boolean snapshotStalled =
-        snapshotTimer.hasExpired(connected && progress.areHostsAwaitingSnapshot(), 0);
+        snapshotTimer.hasExpired(connected && progress.areHostsAwaitingSnapshot(), sentCount);
     if (receiveStalled) {
       return createSyncError(
           awaited != null

@@ -1,4 +1,5 @@
 package app.dunhollow.db.replication.engine;
+import app.dunhollow.db.replication.maintenance.SnapshotScheduler;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.JoinState;
@@ -31,7 +32,9 @@ final class StatusReporter {
   private final Progress progress;
   private final DigestComparison digests;
   private final MemberRedemption redemption;
+  private final SnapshotScheduler snapshots;
   private final StallDetector stalls;
+  private final StandbyCheck standbys;
   private boolean caughtUp;
   private long exchangeNumber;
   private int connectedPeerCount;
@@ -48,7 +51,9 @@ final class StatusReporter {
       DialTable dials,
       Progress progress,
       DigestComparison digests,
-      MemberRedemption redemption) {
+      MemberRedemption redemption,
+      SnapshotScheduler snapshots) {
+    this.snapshots = snapshots;
     this.state = state;
     this.lastError = lastError;
     this.sessions = sessions;
@@ -56,6 +61,7 @@ final class StatusReporter {
     this.digests = digests;
     this.redemption = redemption;
     stalls = new StallDetector(state, loop, channels, sessions, dials, progress);
+    standbys = new StandbyCheck(state, loop, sessions, dials);
   }
 
   void setConnectedPeerCount(int count) {
@@ -110,6 +116,7 @@ final class StatusReporter {
       return refusal;
     }
     ReplicaError failure = lastError.get() != null ? lastError.get() : digests.getFault();
+    failure = failure != null ? failure : snapshots.findBuildError();
     for (Session session : sessions) {
       failure = failure != null ? failure : session.getRefusedItems().findError();
     }
@@ -165,7 +172,7 @@ final class StatusReporter {
 
   private void updateCaughtUp(boolean readsAllItems) {
     boolean anyActive = false;
-    boolean allCaughtUp = readsAllItems && state.canSync();
+    boolean allCaughtUp = !standbys.isAwaitingPeer() && readsAllItems && state.canSync();
     long answeredNumber = Long.MAX_VALUE;
     long syncedAtMillis = Long.MIN_VALUE;
     for (Session session : sessions) {

@@ -47,6 +47,8 @@ public final class ObjectServer {
   private final Consumer<CorruptRecordException> onCorruption;
   private final Map<TransferKey, Transfer> transfers = new LinkedHashMap<>(0);
 
+  private long sentObjectCount;
+
   public ObjectServer(
       Channel peer,
       Function<ObjectSetId, @Nullable ObjectSet> findObjects,
@@ -113,6 +115,10 @@ public final class ObjectServer {
         .forEach(this::removeTransfer);
   }
 
+  public long getSentObjectCount() {
+    return sentObjectCount;
+  }
+
   public void close() {
     List.copyOf(transfers.keySet()).forEach(this::removeTransfer);
   }
@@ -139,6 +145,7 @@ public final class ObjectServer {
                 .setIndex(index)
                 .setContent(transfer.objects.readObject(index)));
         transfer.requested.clear(index);
+        sentObjectCount++;
       } catch (CorruptRecordException e) {
         unavailable.set(index);
         onCorruption.accept(e);

@@ -141,7 +141,7 @@ public final class Donor {
       return createParking(
           "it lacks commits that the inviter held; the group may be over its quota", List.of());
     }
-    InvitationRecord requirement = getMemberInvitation(invitationId);
+    InvitationRecord requirement = SnapshotRequirement.getMemberInvitation(state.getMembership(), invitationId);
     StoredSnapshot snapshot = selectSnapshot(request, requirement);
     if (snapshot == null && needsSnapshot(request, requirement)) {
       snapshotDemand.addParkedJoin(channel, requirement);
@@ -202,17 +202,6 @@ public final class Donor {
     return catchUp.canAdmit() ? null : "it must first catch up with another host or a member";
   }
 
-  /** Returns the invitation whose {@link SnapshotRequirement} applies to the joiner. */
-  private InvitationRecord getMemberInvitation(ByteString invitationId) {
-    Membership membership = state.getMembership();
-    InvitationRecord invitation = membership.getInvitationRecord(invitationId);
-    InvitationRecord linked =
-        invitation.getLinkDevice()
-            ? membership.findInvitationOf(membership.getInviter(invitationId))
-            : null;
-    return linked == null ? invitation : linked;
-  }
-
   private void startStream(
       Channel channel,
       JoinRequest request,
@@ -222,7 +211,7 @@ public final class Donor {
     Session session =
         sessionFactory.startSession(channel, Route.getDefaultInstance(), Session.ACTIVE_ROUTE);
     session.markJoinTarget();
-    session.getSender().getDeletedValues().recordJoin(getMemberInvitation(invitationId));
+    session.getSender().getDeletedValues().recordJoin(SnapshotRequirement.getMemberInvitation(state.getMembership(), invitationId));
     pacer.recordJoin(channel.getPeer());
     snapshotDemand.recordJoin();
     session.getExchange().applySummary(request.getSummary());

@@ -46,6 +46,7 @@ final class HostSnapshots {
     for (Session session : sessions) {
       if (session.isPeerHost()) {
         session.offerSnapshot(state.getSnapshots().getCurrent());
+        snapshotDemand.listRequiredSnapshots().forEach(session::offerRequiredSnapshot);
       }
     }
     if (pendingWriter != null && !canBuild(pendingWriter)) {

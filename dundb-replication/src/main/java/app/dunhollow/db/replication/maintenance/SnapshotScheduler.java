@@ -1,4 +1,6 @@
 package app.dunhollow.db.replication.maintenance;
+import app.dunhollow.db.error.ErrorCode;
+import app.dunhollow.db.replication.ReplicaError;
 
 import static java.util.Objects.requireNonNull;
 
@@ -84,8 +86,17 @@ public final class SnapshotScheduler {
       updateDevice();
     }
     snapshotDemand.endPass();
-    state.getSnapshots().deleteUnused(snapshotDemand::answersReplayRequest);
+    state.getSnapshots().deleteUnused(snapshotDemand::needsSnapshot);
     digests.update();
+  }
+
+  /** Returns null unless an open invitation needs a snapshot that exceeds a limit. */
+  public @Nullable ReplicaError findBuildError() {
+    String message = builder.getLimitMessage();
+    return message != null && snapshotDemand.hasUnservedInvitation()
+        ? new ReplicaError(
+            ErrorCode.LIMIT_EXCEEDED.name(), "Joins wait for a snapshot that cannot be built: " + message)
+        : null;
   }
 
   boolean isBuilding() {

@@ -150,6 +150,11 @@ public final class Confirmations {
   void addToBatch(Batch.Builder batch) {
     batch.setStoredPosition(storedPosition).setReplicatedPosition(replicatedPosition);
     sentAwaitsSnapshot = awaitsSnapshot();
+    if (sentAwaitsSnapshot && !state.getMembership().isHost(peer)) {
+      // Connects this host to the others, whose reports end the wait.
+      progress.setAwaitedPosition(
+          Math.max(progress.getAwaitedPosition(), snapshotDemand.getInvitationPosition()));
+    }
     sentCannotBuild = cannotBuildSnapshot();
     batch.setAwaitsSnapshot(sentAwaitsSnapshot).setCannotBuildSnapshot(sentCannotBuild);
     sentStoredPosition = storedPosition;
@@ -164,7 +169,7 @@ public final class Confirmations {
         && membership.isWriter(state.getSelf());
   }
 
-  /** Among the devices, only an admin invites new members, and so waits for their snapshot. */
+  /** Among the devices, the admins and the author of a device link wait for the snapshot. */
   private boolean awaitsSnapshot() {
     if (!state.isHost()) {
       return false;
@@ -172,6 +177,6 @@ public final class Confirmations {
     Membership membership = state.getMembership();
     return membership.isHost(peer)
         ? snapshotDemand.hasUnservedInvitation()
-        : membership.getRole(peer) == Role.ADMIN && snapshotDemand.isMajorityWaiting();
+        : (membership.getRole(peer) == Role.ADMIN || snapshotDemand.isInviter(peer)) && snapshotDemand.isMajorityWaiting();
   }
 }

@@ -227,6 +227,10 @@ public final class LogSender {
     return !unknownPeerTips.isEmpty();
   }
 
+  List<EntryId> getUnknownPeerTips() {
+    return unknownPeerTips;
+  }
+
   /** Returns whether the peer has named or sent every item after {@code startPosition}. */
   boolean isHeldByPeerAfter(long startPosition) {
     return log.getAncestry().getTipsAfter(startPosition).stream()

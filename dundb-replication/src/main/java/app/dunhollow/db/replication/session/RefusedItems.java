@@ -29,6 +29,8 @@ public final class RefusedItems {
   /** The first refused item of each author. */
   private Map<MachineId, LogItem> firstItems = Map.of();
 
+  private boolean quotaExceeded;
+
   /** Whether the peer refused an item that this device may have confirmed as a writer. */
   private boolean hasConfirmedItem;
 
@@ -49,7 +51,8 @@ public final class RefusedItems {
     if (!state.getMembership().isTrustedForwarder(peer)) {
       return;
     }
-
+    loop.markTopologyChangedIf(!report.getQuotaMessage().isEmpty());
+    quotaExceeded = !report.getQuotaMessage().isEmpty();
     if (!report.getQuotaMessage().isEmpty()) {
       lastError.set(new ReplicaError(HostQuota.EXCEEDED_CODE, report.getQuotaMessage()));
     } else if (state.listOwnChains(false).stream()
@@ -64,6 +67,11 @@ public final class RefusedItems {
       hasConfirmedItem =
           firstItems.values().removeIf(item -> item.getPosition().getPosition() <= writerPosition);
     }
+  }
+
+  /** Returns whether the peer, a host, stores no further commit of this session. */
+  public boolean isQuotaExceeded() {
+    return quotaExceeded;
   }
 
   /** Returns null unless this reader keeps commits of another device that the peer refuses. */

@@ -1,4 +1,7 @@
 package app.dunhollow.db.replication.session;
+import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import java.util.Set;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.ReplicaError;
@@ -75,6 +78,7 @@ public final class Session implements ChannelHandler {
   private long trustVersion;
   private boolean peerIsHost;
   private long peerSnapshotWeight;
+  private final Set<ByteString> offeredRequiredIds = new HashSet<>(0);
   private @Nullable SnapshotBuildRequest buildRequest;
   private boolean awaitingBuild;
 
@@ -210,11 +214,27 @@ public final class Session implements ChannelHandler {
     // A joiner sends no batch while its gate is closed, even if it holds the target.
     boolean joining =
         isServingJoin() || (joinTargetPosition > 0 && receiver.getPeerPosition() == 0);
-    return isActive() && trusted && !joining && !channel.isSuspected();
+    return isActive() && trusted && !joining && !channel.isSuspected() && (channel.isBidirectional() || channel.isPeerBlocked());
   }
 
   public boolean isCaughtUp() {
     return receiver.isCaughtUp() && !orderedMessages.isWaiting();
+  }
+
+  /** Returns whether the peer has named an entry that this machine lacks and would accept. */
+  public boolean hasNamedMissingEntry() {
+    Membership membership = state.getMembership();
+    return sender.getUnknownPeerTips().stream()
+        .anyMatch(
+            tip ->
+                !state.getAncestry().mayContainEntry(tip)
+                    && (membership.isTrustedForwarder(peer)
+                        || membership.isWriter(tip.chain().author())));
+  }
+
+  /** Returns how many parts of commits and snapshots this session has sent. */
+  public long getSentObjectCount() {
+    return server.getSentObjectCount();
   }
 
   public boolean isOfferingSnapshot() {
@@ -310,6 +330,16 @@ public final class Session implements ChannelHandler {
       offers.offerOptionalSnapshot(snapshot);
     }
     return offered;
+  }
+
+  /** Offers {@code snapshot} once to a host that lacks one for an invitation. */
+  public void offerRequiredSnapshot(StoredSnapshot snapshot) {
+    if (confirmations.isPeerAwaitingSnapshot()
+        && canOfferSnapshot()
+        && !isOfferingSnapshot()
+        && offeredRequiredIds.add(snapshot.getManifest().getId())) {
+      offers.offerOptionalSnapshot(snapshot);
+    }
   }
 
   public RefusedItems getRefusedItems() {

@@ -1,4 +1,8 @@
 package app.dunhollow.db.replication.session;
+import com.google.protobuf.ByteString;
+import app.dunhollow.db.core.id.MachineId;
+import java.util.LinkedHashSet;
+import java.util.HashSet;
 
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.net.Endpoint;
@@ -32,6 +36,16 @@ public final class SnapshotDemand {
   /** Their invitations can be closed, if another donor has admitted the joiner. */
   private final Map<Channel, InvitationRecord> parkedJoins = new LinkedHashMap<>(0);
 
+  /** On a host: the snapshots other than the current one that open invitations need. */
+  private final Set<StoredSnapshot> requiredSnapshots = new LinkedHashSet<>(0);
+
+  /** The authors of the open invitations that require a snapshot. */
+  private final Set<MachineId> inviters = new HashSet<>(0);
+
+  /** The number of open invitations that require a snapshot, served or not. */
+  private int requiringCount;
+
+  private long snapshotCount;
   private Set<Set<EntryId>> replayRequests = Set.of();
   private boolean substituteRequested;
   private long membershipVersion;
@@ -75,6 +89,36 @@ public final class SnapshotDemand {
     return replayRequests.stream().anyMatch(manifest::hasReplayed);
   }
 
+  /** Returns whether a stored snapshot must stay although it is not the current one. */
+  public boolean needsSnapshot(Manifest manifest) {
+    return answersReplayRequest(manifest)
+        || requiredSnapshots.stream()
+            .anyMatch(required -> required.getManifest().getId().equals(manifest.getId()));
+  }
+
+  public List<StoredSnapshot> listRequiredSnapshots() {
+    updateInvitations();
+    return List.copyOf(requiredSnapshots);
+  }
+
+  /** Returns whether {@code manifest} meets the requirement of an invitation that is unserved. */
+  boolean servesOpenInvitation(Manifest manifest) {
+    updateInvitations();
+    return openInvitations.stream()
+        .anyMatch(
+            invitation -> SnapshotRequirement.isMetByFrontier(invitation, manifest.getFrontier()));
+  }
+
+  boolean isInviter(MachineId device) {
+    updateInvitations();
+    return inviters.contains(device);
+  }
+
+  /** Returns the log prefix that a majority must confirm without awaiting a snapshot, or 0. */
+  long getInvitationPosition() {
+    return invitationPosition;
+  }
+
   /** Asks for a snapshot of the whole log, until {@link #endPass}. */
   void requestSubstitute() {
     substituteRequested = true;
@@ -83,6 +127,9 @@ public final class SnapshotDemand {
   /** A sender that still waits repeats its request in the next pass. */
   public void endPass() {
     updateInvitations();
+    if (state.isHost() && openInvitations.isEmpty()) {
+      countServedHosts();
+    }
     parkedJoins.keySet().removeIf(Channel::isClosed);
     substituteRequested = false;
   }
@@ -103,17 +150,20 @@ public final class SnapshotDemand {
     if (hasUnservedInvitation()) {
       return true;
     }
+    countServedHosts();
+    return invitationPosition > 0 && openInvitations.size() < requiringCount;
+  }
+
+  private void countServedHosts() {
     if (invitationPosition == 0) {
-      return false;
+      return;
     }
-    boolean anyWaiting = false;
     int servedCount = 1;
     for (Endpoint host : state.getMembership().getHosts()) {
       boolean served = false;
       for (Session session : sessions) {
         if (session.getPeer().equals(host.id())) {
           Confirmations confirmations = session.getConfirmations();
-          anyWaiting |= confirmations.isPeerAwaitingSnapshot();
           served |=
               !confirmations.isPeerAwaitingSnapshot()
                   && confirmations.getPeerStoredPosition() >= invitationPosition;
@@ -124,26 +174,28 @@ public final class SnapshotDemand {
     if (servedCount > state.getMembership().getHosts().size() / 2) {
       invitationPosition = 0;
     }
-    return anyWaiting && invitationPosition > 0;
   }
 
   private void updateInvitations() {
     if (membershipVersion == state.getMembershipVersion()
+        && snapshotCount == state.getSnapshots().countComplete()
         && snapshot == state.getSnapshots().getCurrent()) {
       return;
     }
     membershipVersion = state.getMembershipVersion();
     snapshot = state.getSnapshots().getCurrent();
+    snapshotCount = state.getSnapshots().countComplete();
     // The next pass retries the parked joins.
     loop.markTopologyChangedIf(!parkedJoins.isEmpty());
     openInvitations.clear();
+    requiredSnapshots.clear();
+    inviters.clear();
+    requiringCount = 0;
     for (InvitationView view : state.getMembership().getInvitations()) {
       if (isOpen(view)) {
-        openInvitations.add(
-            state.getMembership().getInvitationRecord(Bytes.decodeText(view.invitationId())));
+        addOpenInvitation(Bytes.decodeText(view.invitationId()));
       }
     }
-    openInvitations.removeIf(this::isServed);
     invitationPosition = openInvitations.isEmpty() ? invitationPosition : state.getLog().getEnd();
   }
 
@@ -154,8 +206,25 @@ public final class SnapshotDemand {
         && expiryClock.getAdmissionMillis() < view.expiresAtMillis();
   }
 
-  private boolean isServed(InvitationRecord invitation) {
-    return SnapshotRequirement.isMetBySnapshot(invitation, snapshot);
+  private void addOpenInvitation(ByteString invitationId) {
+    InvitationRecord invitation =
+        SnapshotRequirement.getMemberInvitation(state.getMembership(), invitationId);
+    if (!invitation.getRequiresSnapshot()) {
+      return;
+    }
+    requiringCount++;
+    inviters.add(state.getMembership().getInviter(invitationId));
+    if (SnapshotRequirement.isMetBySnapshot(invitation, snapshot)) {
+      return;
+    }
+    // A device builds a new snapshot instead.
+    StoredSnapshot other =
+        state.isHost() ? SnapshotRequirement.findSnapshot(invitation, List.of(), state) : null;
+    if (other == null) {
+      openInvitations.add(invitation);
+    } else {
+      requiredSnapshots.add(other);
+    }
   }
 
   private boolean canMeetAny(Collection<InvitationRecord> invitations) {

@@ -1,4 +1,6 @@
 package app.dunhollow.db.replication.snapshot;
+import org.jspecify.annotations.Nullable;
+import app.dunhollow.db.error.LimitExceededException;
 
 import app.dunhollow.db.core.crypto.SymmetricKey;
 import app.dunhollow.db.core.id.GroupId;
@@ -34,6 +36,8 @@ public final class SnapshotBuilder {
   private volatile boolean closed;
 
   /** {@code digestListener} receives the frontier and the table digests of each new snapshot. */
+  private @Nullable String limitMessage;
+
   public SnapshotBuilder(
       Machine machine,
       GroupId groupId,
@@ -51,6 +55,11 @@ public final class SnapshotBuilder {
     this.groupExecutor = groupExecutor;
     chunkQueue =
         new ChunkQueue(groupExecutor, machine.environment().scheduler().hasBackgroundThreads());
+  }
+
+  /** Returns the limit that the latest build exceeded, or null. */
+  public @Nullable String getLimitMessage() {
+    return limitMessage;
   }
 
   public boolean isBuilding() {
@@ -80,12 +89,16 @@ public final class SnapshotBuilder {
           try (source) {
             Manifest manifest = writeChunks(source, slot, key, body);
             Map<String, Long> digests = source.computeTableDigests();
-            groupExecutor.execute(() -> finishBuild(slot, manifest, coveredSlots, digests));
+            groupExecutor.execute(() -> { limitMessage = null; finishBuild(slot, manifest, coveredSlots, digests); });
           } catch (RuntimeException e) {
             if (!closed) {
               LOG.warn("Snapshot build failed: groupId={}", groupId, e);
             }
-            groupExecutor.execute(() -> snapshots.deleteDraft(slot));
+            groupExecutor.execute(
+                () -> {
+                  snapshots.deleteDraft(slot);
+                  limitMessage = e instanceof LimitExceededException ? e.getMessage() : null;
+                });
           } finally {
             groupExecutor.execute(() -> building = false);
           }

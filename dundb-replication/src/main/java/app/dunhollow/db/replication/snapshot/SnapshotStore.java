@@ -63,6 +63,10 @@ public final class SnapshotStore {
             .orElse(null);
   }
 
+  public long countComplete() {
+    return snapshots.values().stream().filter(snapshot -> snapshot.getState().getComplete()).count();
+  }
+
   public long getCurrentWeight() {
     return current == null ? 0 : current.getManifest().getWeight();
   }

@@ -1,4 +1,5 @@
 package app.dunhollow.db.replication.state;
+import app.dunhollow.db.replication.membership.Membership;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.log.ChainId;
@@ -28,6 +29,16 @@ public final class SnapshotRequirement {
   public static boolean appliesTo(MachineId device, ReplicaState state) {
     InvitationRecord invitation = state.getMembership().findInvitationOf(device);
     return invitation != null && invitation.getRequiresSnapshot();
+  }
+
+  /** Returns the invitation whose requirement applies to a join with {@code invitationId}. */
+  public static InvitationRecord getMemberInvitation(Membership membership, ByteString invitationId) {
+    InvitationRecord invitation = membership.getInvitationRecord(invitationId);
+    InvitationRecord linked =
+        invitation.getLinkDevice()
+            ? membership.findInvitationOf(membership.getInviter(invitationId))
+            : null;
+    return linked == null ? invitation : linked;
   }
 
   public static boolean isMetBySnapshot(

@@ -134,6 +134,9 @@ public final class DeviceTopology {
     searchStartMillis = settled ? loop.getNowMillis() : searchStartMillis;
     settled = isSettled();
     List<Candidate> recorded = new ArrayList<>(settled ? List.of() : listCandidates());
+    if (settled && isQuotaExceeded()) {
+      recorded.addAll(memberSelector.selectMembers(upstream));
+    }
     recorded.addAll(uninformedHosts);
     List<Candidate> candidates = hints.extendCandidates(recorded);
     dialer.updateDials(
@@ -152,6 +155,7 @@ public final class DeviceTopology {
       if (session == upstream
           || !session.isTrusted()
           || isNeededToVouch(session)
+          || (isQuotaExceeded() && state.getMembership().getRole(session.getPeer()) != null)
           || uninformedHosts.stream().anyMatch(host -> host.id().equals(session.getPeer()))) {
         session.getExchange().setRoute(sessions.createRoute(true, true));
       } else if (session == sessionsByPeer.get(session.getPeerInstance())
@@ -246,6 +250,11 @@ public final class DeviceTopology {
     return upstream != null
         && upstream.hasRefusedCommits()
         && state.getMembership().isTrustedForwarder(session.getPeer());
+  }
+
+  /** Commits that the hosts refuse reach the members only directly. */
+  private boolean isQuotaExceeded() {
+    return upstream != null && upstream.getRefusedItems().isQuotaExceeded();
   }
 
   /** Returns the announced upstream, or this device if it is the root of a tree. */

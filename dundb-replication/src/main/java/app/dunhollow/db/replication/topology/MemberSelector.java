@@ -101,6 +101,7 @@ final class MemberSelector {
     }
     if (upstream != null
         && upstream.isPeerHost()
+        && !upstream.getRefusedItems().isQuotaExceeded()
         && upstream.getPeerRoute().getUnreachableHostsCount() == 0) {
       return List.of();
     }

@@ -55,6 +55,9 @@ public enum Feature {
   /** At the end, a lost device's backup starts with a new key, and the old key is removed. */
   RESTORED_KEYS(15),
 
+  /** At the end, a device is destroyed once it reports that its write is safe. */
+  AUTHOR_LOSS(20),
+
   /** Until the next heal, some commits and snapshots have a format that a device does not know. */
   UNKNOWN_FORMATS(15),
 

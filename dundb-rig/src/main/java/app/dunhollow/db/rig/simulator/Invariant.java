@@ -17,6 +17,9 @@ public enum Invariant {
 
   /** A write is {@code replicated} only on a majority of the hosts or, without hosts, a writer. */
   REPLICATED_SURVIVES_REMOVAL,
+
+  /** The remaining members show a write whose author was replicated, or could forget the group. */
+  REPLICATED_SURVIVES_AUTHOR,
   /** Connected machines hold each other's writes within the budget after a heal. */
   TIMELY_CONVERGENCE,
   /** A device shows all rows of each write that it holds, in one table per name, and no others. */

@@ -1,0 +1,67 @@
+package app.dunhollow.db.replication.engine;
+import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.session.Session;
+import app.dunhollow.db.replication.session.DialTable;
+import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.state.ReplicaState;
+
+/** Finds the peers outside a device's active sessions that it must hear before it is caught up. */
+final class StandbyCheck {
+  /** Covers a connection and a handshake at 900 ms of delay. */
+  private static final long DIAL_TIMEOUT_MILLIS = 4_000;
+
+  private final ReplicaState state;
+  private final EventLoop loop;
+  private final SessionTable sessions;
+  private final DialTable dials;
+  private long dialDeadlineMillis = Long.MAX_VALUE;
+
+  StandbyCheck(ReplicaState state, EventLoop loop, SessionTable sessions, DialTable dials) {
+    this.state = state;
+    this.loop = loop;
+    this.sessions = sessions;
+    this.dials = dials;
+  }
+
+  /** Call it in every pass. */
+  boolean isAwaitingPeer() {
+    if (state.isHost() || !state.canSync()) {
+      return false;
+    }
+    return isAwaitingMajority()
+        || sessions.stream()
+            .anyMatch(
+                session ->
+                    !session.isActive() && session.isResponsive() && session.hasNamedMissingEntry());
+  }
+
+  /** A host that reaches no majority may lack replicated writes, which another host then holds. */
+  private boolean isAwaitingMajority() {
+    List<Endpoint> otherHosts = new ArrayList<>(state.getMembership().getHosts());
+    int hostCount = otherHosts.size();
+    boolean hasMajority = false;
+    for (Session session : sessions) {
+      if (session.isPeerHost() && session.isSource()) {
+        otherHosts.removeIf(host -> host.id().equals(session.getPeer()));
+        hasMajority |= 2 * session.getPeerRoute().getUnreachableHostsCount() < hostCount;
+      }
+    }
+    if (hasMajority || otherHosts.size() == hostCount || 2 * otherHosts.size() < hostCount) {
+      dialDeadlineMillis = Long.MAX_VALUE;
+      return false;
+    }
+
+    dialDeadlineMillis = Math.min(dialDeadlineMillis, loop.getNowMillis() + DIAL_TIMEOUT_MILLIS);
+    Set<MachineId> connected = sessions.findResponsivePeers();
+    return otherHosts.stream()
+        .anyMatch(
+            host ->
+                connected.contains(host.id())
+                    || (!dials.hasFailed(host.id()) && !loop.isDue(dialDeadlineMillis)));
+  }
+}

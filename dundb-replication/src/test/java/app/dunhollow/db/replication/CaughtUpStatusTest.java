@@ -1,0 +1,59 @@
+package app.dunhollow.db.replication;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** {@code caughtUp} and {@code SYNC_STALLED} follow the connections that can deliver entries. */
+class CaughtUpStatusTest {
+  private static final long TIMEOUT_MILLIS = 120_000;
+
+  @Test
+  void deviceIsNotCaughtUpWhileAStandbyPeerHasNamedAMissingCommit() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine writer = group.addMember();
+    TestMachine member = group.addMember();
+    member.powerOff();
+    writer.transport.getUplink().setBytesPerSecond(125_000);
+    writer.writeRows("large", 1, 3_000_000);
+    member.start();
+    group.assertWithin(TIMEOUT_MILLIS, () -> member.getStatus().connectedPeerCount() == 2);
+
+    long exchange = member.replica.requestExchange();
+    group.assertWithin(TIMEOUT_MILLIS, () -> member.getStatus().isCaughtUpSince(exchange));
+
+    assertThat(member.disk.getRows().size()).isEqualTo(2);
+  }
+
+  @Test
+  void peerThatReceivesNoAnswerDoesNotDelayCaughtUp() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine member = group.addMember();
+    group.addMember();
+    group.getLink(group.founder, member).cut();
+    member.writeRow("row");
+    group.assertConvergence(TIMEOUT_MILLIS, List.of(member, group.founder));
+    group.waitUntilQuiet();
+
+    for (int index = 0; index < 10; index++) {
+      long exchange = group.founder.replica.requestExchange();
+      group.assertWithin(500, () -> group.founder.getStatus().isCaughtUpSince(exchange));
+      group.scheduler.advanceTime(1_000);
+    }
+  }
+
+  @Test
+  void uploadOfOneLargeCommitIsNoStall() {
+    TestGroup group = new TestGroup(1, 50);
+    group.waitUntilQuiet();
+    group.founder.transport.getUplink().setBytesPerSecond(250_000);
+
+    group.founder.writeRows("large", 1, 4_000_000);
+
+    group.assertWithin(
+        TIMEOUT_MILLIS,
+        () -> {
+          assertThat(group.founder.getStatus().lastError()).isNull();
+          return group.founder.getStatus().replicated();
+        });
+  }
+}
