@@ -1,11 +1,13 @@
 package app.dunhollow.db;
+
 import static org.assertj.core.api.Assertions.assertThat;
-import java.time.Duration;
+
 import java.nio.file.Path;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A snapshot's header holds every schema change, and has a limit of 8 MiB. */
 class LongSchemaHistoryTest {

@@ -114,7 +114,8 @@ final class DefaultGroup implements Group {
 
   @Override
   public GroupStatus awaitCaughtUp(Duration timeout) {
-    return statusPublisher.awaitStatus(engine.requestExchange(), DefaultGroup::endsCaughtUpWait, timeout);
+    return statusPublisher.awaitStatus(
+        engine.requestExchange(), DefaultGroup::endsCaughtUpWait, timeout);
   }
 
   @Override

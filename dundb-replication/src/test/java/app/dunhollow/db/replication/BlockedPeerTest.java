@@ -18,6 +18,8 @@ class BlockedPeerTest {
 
     group.assertConvergence(10_000, List.of(group.founder, member));
     group.assertWithin(10_000, () -> group.founder.getStatus().replicated());
+    long exchange = member.replica.requestExchange();
+    group.assertWithin(10_000, () -> member.getStatus().isCaughtUpSince(exchange));
   }
 
   @ParameterizedTest

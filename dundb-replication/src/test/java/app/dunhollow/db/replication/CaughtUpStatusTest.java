@@ -1,5 +1,7 @@
 package app.dunhollow.db.replication;
+
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,8 +1,8 @@
 package app.dunhollow.db.replication;
-import app.dunhollow.db.replication.fleet.FleetCredential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.membership.Role;

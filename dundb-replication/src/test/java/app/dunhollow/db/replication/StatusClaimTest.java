@@ -175,7 +175,8 @@ class StatusClaimTest {
   }
 
   @Test
-  @ExpectedToFail("A reader cannot vouch for the removed author's write on which a later one builds")
+  @ExpectedToFail(
+      "A reader cannot vouch for the removed author's write on which a later one builds")
   void writeThatAPresentWriterBuiltOnIsDeliveredByAReader() {
     TestGroup group = new TestGroup(0, 50);
     TestMachine author = group.addMember();

@@ -1,7 +1,4 @@
 package app.dunhollow.db.internal.engine;
-import app.dunhollow.db.internal.events.CallbackExecutors;
-import app.dunhollow.db.internal.events.StatusPublisher;
-import java.time.Duration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +9,8 @@ import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
+import app.dunhollow.db.internal.events.CallbackExecutors;
+import app.dunhollow.db.internal.events.StatusPublisher;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.engine.ReplicaRouter;
 import app.dunhollow.db.replication.invitation.Invitation;
@@ -20,6 +19,7 @@ import app.dunhollow.db.transport.virtual.VirtualLink;
 import app.dunhollow.db.transport.virtual.VirtualNetwork;
 import app.dunhollow.db.transport.virtual.VirtualTransport;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -63,9 +63,12 @@ class JoinTrafficTest {
           Supplier<GroupStatus> ownExchange = joiner.requestExchange();
           assertThat(scheduler.runUntil(() -> joiner.getStatus().caughtUp(), 5_000)).isTrue();
           StatusPublisher publisher =
-              new StatusPublisher(joiner::getStatus, new CallbackExecutors(Runnable::run, Runnable::run));
+              new StatusPublisher(
+                  joiner::getStatus,
+                  new CallbackExecutors(Runnable::run, scheduler, Runnable::run));
 
-          GroupStatus status = publisher.awaitStatus(ownExchange, GroupStatus::caughtUp, Duration.ZERO);
+          GroupStatus status =
+              publisher.awaitStatus(ownExchange, GroupStatus::caughtUp, Duration.ZERO);
 
           return assertThat(status.caughtUp()).isFalse();
         });

@@ -104,7 +104,8 @@ final class StallDetector {
         receiveTimer.hasExpired(awaited != null || silentPeer != null, receivedCount);
     boolean sendStalled =
         sendTimer.hasExpired(
-            connected && progress.getUnreplicatedEnd() > 0, progress.getReplicatedPosition() + sentCount);
+            connected && progress.getUnreplicatedEnd() > 0,
+            progress.getReplicatedPosition() + sentCount);
     boolean snapshotStalled =
         snapshotTimer.hasExpired(connected && progress.areHostsAwaitingSnapshot(), sentCount);
     if (receiveStalled) {

@@ -1,14 +1,15 @@
 package app.dunhollow.db.replication.engine;
-import java.util.Set;
-import java.util.ArrayList;
-import java.util.List;
+
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
-import app.dunhollow.db.replication.session.Session;
-import app.dunhollow.db.replication.session.DialTable;
-import app.dunhollow.db.replication.session.SessionTable;
 import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.session.DialTable;
+import app.dunhollow.db.replication.session.Session;
+import app.dunhollow.db.replication.session.SessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 
 /** Finds the peers outside a device's active sessions that it must hear before it is caught up. */
 final class StandbyCheck {
@@ -37,7 +38,9 @@ final class StandbyCheck {
         || sessions.stream()
             .anyMatch(
                 session ->
-                    !session.isActive() && session.isResponsive() && session.hasNamedMissingEntry());
+                    !session.isActive()
+                        && session.isResponsive()
+                        && session.hasNamedMissingEntry());
   }
 
   /** A host that reaches no majority may lack replicated writes, which another host then holds. */

@@ -1,5 +1,4 @@
 package app.dunhollow.db.replication.engine;
-import app.dunhollow.db.replication.maintenance.SnapshotScheduler;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.JoinState;
@@ -12,6 +11,7 @@ import app.dunhollow.db.replication.channel.LastError;
 import app.dunhollow.db.replication.join.Joiner;
 import app.dunhollow.db.replication.join.MemberRedemption;
 import app.dunhollow.db.replication.maintenance.DigestComparison;
+import app.dunhollow.db.replication.maintenance.SnapshotScheduler;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.objects.StoredObjects;
 import app.dunhollow.db.replication.proto.GateRecord;

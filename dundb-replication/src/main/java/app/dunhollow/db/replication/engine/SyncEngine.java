@@ -173,7 +173,16 @@ abstract class SyncEngine implements ChannelTable.Listener {
             introductions);
     statusReporter =
         new StatusReporter(
-            state, loop, channels, lastError, sessions, dials, progress, digests, redemption, snapshotScheduler);
+            state,
+            loop,
+            channels,
+            lastError,
+            sessions,
+            dials,
+            progress,
+            digests,
+            redemption,
+            snapshotScheduler);
   }
 
   /** Makes the changes that belong in the same commit as the latest events. */

@@ -8,7 +8,6 @@ import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.AdmissionDecision;
 import app.dunhollow.db.replication.membership.AdmissionRequest;
-import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.membership.wire.JoinProof;
 import app.dunhollow.db.replication.proto.ExpiryReport;
@@ -141,7 +140,8 @@ public final class Donor {
       return createParking(
           "it lacks commits that the inviter held; the group may be over its quota", List.of());
     }
-    InvitationRecord requirement = SnapshotRequirement.getMemberInvitation(state.getMembership(), invitationId);
+    InvitationRecord requirement =
+        SnapshotRequirement.getMemberInvitation(state.getMembership(), invitationId);
     StoredSnapshot snapshot = selectSnapshot(request, requirement);
     if (snapshot == null && needsSnapshot(request, requirement)) {
       snapshotDemand.addParkedJoin(channel, requirement);
@@ -211,7 +211,10 @@ public final class Donor {
     Session session =
         sessionFactory.startSession(channel, Route.getDefaultInstance(), Session.ACTIVE_ROUTE);
     session.markJoinTarget();
-    session.getSender().getDeletedValues().recordJoin(SnapshotRequirement.getMemberInvitation(state.getMembership(), invitationId));
+    session
+        .getSender()
+        .getDeletedValues()
+        .recordJoin(SnapshotRequirement.getMemberInvitation(state.getMembership(), invitationId));
     pacer.recordJoin(channel.getPeer());
     snapshotDemand.recordJoin();
     session.getExchange().applySummary(request.getSummary());

@@ -1,11 +1,11 @@
 package app.dunhollow.db.replication.maintenance;
-import app.dunhollow.db.error.ErrorCode;
-import app.dunhollow.db.replication.ReplicaError;
 
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.core.state.SnapshotSource;
+import app.dunhollow.db.error.ErrorCode;
+import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.Membership;
@@ -95,7 +95,8 @@ public final class SnapshotScheduler {
     String message = builder.getLimitMessage();
     return message != null && snapshotDemand.hasUnservedInvitation()
         ? new ReplicaError(
-            ErrorCode.LIMIT_EXCEEDED.name(), "Joins wait for a snapshot that cannot be built: " + message)
+            ErrorCode.LIMIT_EXCEEDED.name(),
+            "Joins wait for a snapshot that cannot be built: " + message)
         : null;
   }
 

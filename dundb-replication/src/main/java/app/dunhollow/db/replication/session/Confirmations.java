@@ -177,6 +177,7 @@ public final class Confirmations {
     Membership membership = state.getMembership();
     return membership.isHost(peer)
         ? snapshotDemand.hasUnservedInvitation()
-        : (membership.getRole(peer) == Role.ADMIN || snapshotDemand.isInviter(peer)) && snapshotDemand.isMajorityWaiting();
+        : (membership.getRole(peer) == Role.ADMIN || snapshotDemand.isInviter(peer))
+            && snapshotDemand.isMajorityWaiting();
   }
 }

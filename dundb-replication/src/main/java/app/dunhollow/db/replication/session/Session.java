@@ -1,7 +1,4 @@
 package app.dunhollow.db.replication.session;
-import com.google.protobuf.ByteString;
-import java.util.HashSet;
-import java.util.Set;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.ReplicaError;
@@ -21,6 +18,9 @@ import app.dunhollow.db.replication.proto.SnapshotBuildRequest;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.ReplicaState;
+import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -214,7 +214,17 @@ public final class Session implements ChannelHandler {
     // A joiner sends no batch while its gate is closed, even if it holds the target.
     boolean joining =
         isServingJoin() || (joinTargetPosition > 0 && receiver.getPeerPosition() == 0);
-    return isActive() && trusted && !joining && !channel.isSuspected() && (channel.isBidirectional() || channel.isPeerBlocked());
+    return isActive()
+        && trusted
+        && !joining
+        && !channel.isSuspected()
+        && (channel.isBidirectional() || isOnlyActivePeerBlocked());
+  }
+
+  /** A blocked peer stays a source while no other exists, so that the status names it. */
+  private boolean isOnlyActivePeerBlocked() {
+    return channel.isPeerBlocked()
+        && sessions.stream().noneMatch(other -> other.isActive() && other.isUsable());
   }
 
   public boolean isCaughtUp() {

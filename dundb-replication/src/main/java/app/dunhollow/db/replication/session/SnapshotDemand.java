@@ -1,10 +1,7 @@
 package app.dunhollow.db.replication.session;
-import com.google.protobuf.ByteString;
-import app.dunhollow.db.core.id.MachineId;
-import java.util.LinkedHashSet;
-import java.util.HashSet;
 
 import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.EventLoop;
@@ -15,9 +12,12 @@ import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.state.SnapshotRequirement;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -108,7 +108,9 @@ public final class SnapshotReceiver {
         state.getSnapshots().getCurrentWeight()
             + (state.getMembership().isHost(channel.getPeer()) ? 1 : 0);
     boolean needed =
-        (state.isHost() && (manifest.getWeight() >= minWeight || snapshotDemand.servesOpenInvitation(manifest)))
+        (state.isHost()
+                && (manifest.getWeight() >= minWeight
+                    || snapshotDemand.servesOpenInvitation(manifest)))
             || snapshotDemand.answersReplayRequest(manifest);
     if (!needed
         || !state.getAncestry().containsAll(manifest.getFrontier())

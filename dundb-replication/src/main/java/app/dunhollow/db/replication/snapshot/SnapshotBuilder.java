@@ -1,10 +1,9 @@
 package app.dunhollow.db.replication.snapshot;
-import org.jspecify.annotations.Nullable;
-import app.dunhollow.db.error.LimitExceededException;
 
 import app.dunhollow.db.core.crypto.SymmetricKey;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.state.SnapshotSource;
+import app.dunhollow.db.error.LimitExceededException;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryLog;
@@ -17,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -89,7 +89,11 @@ public final class SnapshotBuilder {
           try (source) {
             Manifest manifest = writeChunks(source, slot, key, body);
             Map<String, Long> digests = source.computeTableDigests();
-            groupExecutor.execute(() -> { limitMessage = null; finishBuild(slot, manifest, coveredSlots, digests); });
+            groupExecutor.execute(
+                () -> {
+                  limitMessage = null;
+                  finishBuild(slot, manifest, coveredSlots, digests);
+                });
           } catch (RuntimeException e) {
             if (!closed) {
               LOG.warn("Snapshot build failed: groupId={}", groupId, e);

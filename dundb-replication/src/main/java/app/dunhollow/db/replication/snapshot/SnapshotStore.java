@@ -64,7 +64,9 @@ public final class SnapshotStore {
   }
 
   public long countComplete() {
-    return snapshots.values().stream().filter(snapshot -> snapshot.getState().getComplete()).count();
+    return snapshots.values().stream()
+        .filter(snapshot -> snapshot.getState().getComplete())
+        .count();
   }
 
   public long getCurrentWeight() {

@@ -1,9 +1,9 @@
 package app.dunhollow.db.replication.state;
-import app.dunhollow.db.replication.membership.Membership;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
@@ -32,7 +32,8 @@ public final class SnapshotRequirement {
   }
 
   /** Returns the invitation whose requirement applies to a join with {@code invitationId}. */
-  public static InvitationRecord getMemberInvitation(Membership membership, ByteString invitationId) {
+  public static InvitationRecord getMemberInvitation(
+      Membership membership, ByteString invitationId) {
     InvitationRecord invitation = membership.getInvitationRecord(invitationId);
     InvitationRecord linked =
         invitation.getLinkDevice()

@@ -78,6 +78,7 @@ class HostingTest {
   void groupPastItsQuotaStillRemovesMembersAndRecoversWhenTheQuotaRises() {
     group = new TestGroup(3, 50);
     List<TestMachine> members = group.addMembers(2);
+    group.partition(List.of(group.founder), members);
     group.quotaBytes = 10_000;
     group.founder.writeRows("row", 10, 2_000);
     group.founder.removeDevice(members.get(0));

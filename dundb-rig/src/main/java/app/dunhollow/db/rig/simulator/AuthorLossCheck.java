@@ -1,10 +1,11 @@
 package app.dunhollow.db.rig.simulator;
-import org.jspecify.annotations.Nullable;
-import java.util.function.BooleanSupplier;
-import java.util.ArrayList;
-import java.util.List;
+
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.fleet.FleetCredential;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Destroys a device as soon as it reports {@code replicated} or may forget the group. The remaining

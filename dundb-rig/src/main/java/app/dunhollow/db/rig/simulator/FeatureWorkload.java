@@ -67,7 +67,9 @@ final class FeatureWorkload {
     world
         .findChoices(Feature.RESTORED_KEYS)
         .ifPresent(choices -> new RestoredKeyCheck(world, choices, rows, credential).runScenario());
-    world.findChoices(Feature.AUTHOR_LOSS).ifPresent(choices -> new AuthorLossCheck(world, choices, rows, credential).runScenario());
+    world
+        .findChoices(Feature.AUTHOR_LOSS)
+        .ifPresent(choices -> new AuthorLossCheck(world, choices, rows, credential).runScenario());
   }
 
   private void deleteGroup(Choices choices) {

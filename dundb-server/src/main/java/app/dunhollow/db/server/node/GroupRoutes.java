@@ -98,14 +98,30 @@ final class GroupRoutes {
         .thenApplyAsync(
             status ->
                 Responses.createOk(
-                    new NamedStatus(group.getName(), status != null ? status : getStatusAtTimeout(group, condition))),
+                    new NamedStatus(
+                        group.getName(),
+                        status != null ? status : getStatusAtTimeout(group, condition))),
             request.executor());
   }
 
   /** The group may be caught up by an exchange that began before the wait, which does not count. */
   private static GroupStatus getStatusAtTimeout(Group group, String condition) {
     GroupStatus status = group.getStatus();
-    return new GroupStatus(status.groupId(), status.deviceId(), status.memberId(), status.state(), status.tablesTotal(), status.tablesSynced(), status.bytesReceived(), status.bytesTotal(), status.connectedPeerCount(), status.caughtUp() && !condition.equals("caught_up"), status.lastSyncedAt(), status.unreplicatedCommitCount(), status.replicated(), status.lastError());
+    return new GroupStatus(
+        status.groupId(),
+        status.deviceId(),
+        status.memberId(),
+        status.state(),
+        status.tablesTotal(),
+        status.tablesSynced(),
+        status.bytesReceived(),
+        status.bytesTotal(),
+        status.connectedPeerCount(),
+        status.caughtUp() && !condition.equals("caught_up"),
+        status.lastSyncedAt(),
+        status.unreplicatedCommitCount(),
+        status.replicated(),
+        status.lastError());
   }
 
   private static Response listPeers(ApiRequest request) {
