@@ -374,6 +374,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
         name ->
             !name.startsWith(IdempotencyStore.RECORD_PREFIX)
                 && !name.equals(TableStore.OVERRIDE_PROPERTY)
+                && !name.equals(TableStore.LOCAL_REVISION_PROPERTY)
                 && !name.equals(TableStore.LOCAL_SCHEMA_PROPERTY));
   }
 

@@ -68,4 +68,54 @@ class ConcurrentMigrationTest extends TwoDeviceFixture {
     assertSyncedRows("SELECT price FROM costs", "[[7]]");
     assertThat(second.query(sql)).isEqualTo(expectedPage);
   }
+
+  @Test
+  @ExpectedToFail("The two rebuilds give the column different stored ids, and both columns stay")
+  void rebuildOfThePreviousReleaseAppliesOnceWithTheSameOne() {
+    String script =
+        "CREATE TABLE copy (id INTEGER PRIMARY KEY, price INTEGER); INSERT INTO copy SELECT id, %s FROM costs;"
+            + "DROP TABLE costs; ALTER TABLE copy RENAME TO costs; INSERT INTO costs VALUES (%d, 7)";
+    // This term gives the change that the previous release derived from the second device's term.
+    executeScript(first, script.formatted("0 + coalesce(amount, 0)", 1));
+    executeScript(second, script.formatted("coalesce(amount, 0)", 2));
+    assertSyncedRows("SELECT price FROM costs", "[[7], [7]]");
+  }
+
+  @Test
+  @ExpectedToFail("An UPDATE is an ordinary write, which no later arrival is compared with")
+  void writeThatMissesAnUpdateOfAllRowsIsConvertedOrListed() {
+    first.execute(
+        "ALTER TABLE costs RENAME amount TO cents", "UPDATE costs SET cents = cents * 100");
+    second.execute("INSERT INTO costs VALUES (1, 7)");
+    second.receiveFrom(first);
+    assertThat(second)
+        .satisfiesAnyOf(
+            device -> assertThat(device.query("SELECT cents FROM costs")).isEqualTo("[[700]]"),
+            device -> assertThat(listConflicts(device)).isNotEmpty());
+  }
+
+  @Test
+  @ExpectedToFail("The later rebuild sets all names, also those that it did not change")
+  void rebuildUndoesNoConcurrentRename() {
+    first.execute("ALTER TABLE costs RENAME amount TO price");
+    clock.wallMillis += 1000;
+    executeScript(
+        second,
+        COSTS.replace("costs", "copy")
+            + "; INSERT INTO copy SELECT * FROM costs; DROP TABLE costs; ALTER TABLE copy RENAME TO costs");
+    assertSyncedRows("SELECT price FROM costs", "[]");
+  }
+
+  @Test
+  @ExpectedToFail("A merge runs no foreign key action of a local table")
+  void mergedDeleteCascadesToALocalChild() {
+    first.execute("INSERT INTO costs VALUES (1, 7)");
+    second.receiveFrom(first);
+    second.execute(
+        "CREATE LOCAL TABLE notes (cost REFERENCES costs ON DELETE CASCADE)",
+        "INSERT INTO notes VALUES (1)");
+    first.execute("DELETE FROM costs");
+    second.receiveFrom(first);
+    assertThat(second.query("SELECT * FROM notes")).isEqualTo("[]");
+  }
 }

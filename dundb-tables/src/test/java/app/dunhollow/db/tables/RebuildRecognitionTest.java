@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import app.dunhollow.db.tables.capture.LocalTransaction;
+import app.dunhollow.db.tables.snapshot.TestSnapshot;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -277,6 +278,15 @@ class RebuildRecognitionTest extends TwoDeviceFixture {
         .containsExactly("OVERWRITTEN [2]{city=Bern}", "OVERWRITTEN [4]{city=Graz}");
     assertThat(listConflicts(first)).doesNotContain("OVERWRITTEN [4]");
     assertThat(first.commits).noneMatch(LocalTransaction.Output::needsAdmin);
+  }
+
+  @Test
+  void snapshotListsAValueThatMissesAConversion() {
+    createContacts();
+    executeScript(first, COPY_ADDRESSES + "; ALTER TABLE contacts DROP city");
+    second.execute("UPDATE contacts SET city = 'Bern' WHERE id = 2");
+    assertThat(TestSnapshot.build(first, 100).installInto(second)).isTrue();
+    assertThat(listConflicts(second)).containsExactly("OVERWRITTEN [2]");
   }
 
   @Test

@@ -179,6 +179,17 @@ class RenameReferenceTest extends TwoDeviceFixture {
     assertThat(second.query("SELECT * FROM result")).isEqualTo("[[100]]");
   }
 
+  @Test
+  void localViewFollowsNoRenameTwiceInAReplay() {
+    first.execute("CREATE LOCAL VIEW result AS SELECT n, t FROM third");
+    executeScript(
+        first,
+        "ALTER TABLE third RENAME n TO m; ALTER TABLE third RENAME t TO n; ALTER TABLE third RENAME m TO t");
+    first.database.clearForReplay();
+    first.receiveFrom(first);
+    assertThat(first.query("SELECT * FROM result")).isEqualTo("[[100, 200]]");
+  }
+
   private static void renameEverything(TestDevice device) {
     device.execute(
         "ALTER TABLE t RENAME COLUMN a TO b",

@@ -37,7 +37,7 @@ public final class TableStore {
 
   public static final String LOCAL_SCHEMA_PROPERTY = "local schema";
   public static final String DEPENDENCIES_PREFIX = "dependencies:";
-  private static final String LOCAL_REVISION_PROPERTY = "local schema revision";
+  public static final String LOCAL_REVISION_PROPERTY = "local schema revision";
   private static final String VOID_DROPS_PROPERTY = "void drops";
 
   private final GroupId groupId;
@@ -540,7 +540,8 @@ public final class TableStore {
             && oldCatalog.getRevision() < revision)) {
       return;
     }
-    writeProperty(LOCAL_REVISION_PROPERTY, (long) catalog.getRevision());
+    writeProperty(
+        LOCAL_REVISION_PROPERTY, (long) Math.max(oldCatalog.getRevision(), catalog.getRevision()));
     SchemaOverride renamed = LocalReferences.followRenames(oldCatalog, catalog);
     if (!renamed.equals(catalog.getLocalSchema())) {
       writeProperty(LOCAL_SCHEMA_PROPERTY, renamed.toByteString());
