@@ -97,6 +97,26 @@ class DamagedRecordTest extends VirtualGroupFixture {
   }
 
   @Test
+  @ExpectedToFail("A group without a gate record cannot be opened, although its rows are intact")
+  void unsentWriteSurvivesTheLossOfBothGateRecords() throws Exception {
+    founder.stop();
+    writer.execute(INSERT_UNSENT);
+    writer.database.eraseReplacedRecords();
+    writer.stop();
+    try (Connection connection = writer.openFile();
+        Statement statement = connection.createStatement()) {
+      statement.executeUpdate(
+          "DELETE FROM _dundb_store WHERE substr(key, 1, 1) = CAST('G' AS BLOB)");
+    }
+
+    founder.start();
+    writer.start();
+    scheduler.advanceTime(120_000);
+
+    assertAllDevicesHave("rent=amount-10", "unsent=1");
+  }
+
+  @Test
   void syncContinuesAfterACorruptGateRecord() throws Exception {
     assertSyncAfterCorruption(writer, 'G');
   }

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage to the file of a device that has unsent writes, in virtual time. */
 class TableRepairTest extends VirtualGroupFixture {
@@ -120,6 +121,17 @@ class TableRepairTest extends VirtualGroupFixture {
     makeTablesDiverge(writer);
 
     founder.execute("INSERT INTO files VALUES ('large', randomblob(40000))");
+
+    assertAllDevicesHave("rent=amount-10");
+  }
+
+  @Test
+  @ExpectedToFail("Digests are compared only after a snapshot, and a small group builds none")
+  void divergedTablesOfASmallGroupAreRebuilt() {
+    makeTablesDiverge(writer);
+
+    founder.execute("INSERT INTO files (id) VALUES ('small')");
+    scheduler.advanceTime(2 * 86_400_000L);
 
     assertAllDevicesHave("rent=amount-10");
   }

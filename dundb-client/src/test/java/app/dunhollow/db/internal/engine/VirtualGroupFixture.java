@@ -142,6 +142,7 @@ abstract class VirtualGroupFixture {
     GroupEngine engine;
     GroupDatabase database;
     Runnable afterMerge = () -> {};
+    Runnable afterSnapshotStart = () -> {};
 
     /** A store commit with more bytes fails. */
     long freeBytes = Long.MAX_VALUE;
@@ -203,6 +204,8 @@ abstract class VirtualGroupFixture {
                         method, tables, arguments == null ? new Object[0] : arguments);
                 if (method.getName().equals("applyCommit")) {
                   afterMerge.run();
+                } else if (method.getName().equals("beginSnapshot")) {
+                  afterSnapshotStart.run();
                 }
                 return result;
               });
