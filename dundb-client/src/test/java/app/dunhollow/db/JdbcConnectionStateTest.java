@@ -12,12 +12,14 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
 import java.sql.Savepoint;
+import java.sql.Statement;
 import java.util.List;
 import org.jdbi.v3.core.Handle;
 import org.jdbi.v3.core.Jdbi;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a JDBC connection remembers between its statements. */
 class JdbcConnectionStateTest {
@@ -104,5 +106,24 @@ class JdbcConnectionStateTest {
       connection.commit();
     }
     assertThat(queryColumn(reader, "SELECT body FROM drafts")).containsExactly("kept");
+  }
+
+  @Test
+  @ExpectedToFail("Change capture drops an update that assigns only the key")
+  void upsertThatChangesNothingReportsItsKey() throws SQLException {
+    Group group = devices.foundGroup();
+    group.execute("CREATE TABLE tags (id INTEGER PRIMARY KEY, name TEXT UNIQUE)");
+    group.execute("INSERT INTO tags VALUES (7, 'kitchen')");
+    try (Connection connection = group.getDataSource().getConnection()) {
+      for (String assignment : List.of("name = name", "id = id")) {
+        Statement statement = connection.createStatement();
+        statement.execute(
+            "INSERT INTO tags (name) VALUES ('kitchen') ON CONFLICT (name) DO UPDATE SET "
+                + assignment);
+        ResultSet keys = statement.getGeneratedKeys();
+        assertThat(keys.next()).as(assignment).isTrue();
+        assertThat(keys.getLong(1)).isEqualTo(7);
+      }
+    }
   }
 }

@@ -48,10 +48,13 @@ final class DatabaseFileRoutes {
   private static Response exportDatabase(ApiRequest request) throws IOException {
     try (TemporaryDatabase database = TemporaryDatabase.create()) {
       request.getGroup().exportDatabase(database.getFile());
+      long byteCount = Files.size(database.getFile());
       // The open file stays readable after its deletion.
       FileStream content =
           new FileStream(Files.newInputStream(database.getFile()), request.executor());
-      return Response.ofStream("application/vnd.sqlite3", new byte[0], content);
+      // Without chunks, only the length tells a client that the body is complete.
+      return Response.ofStream("application/vnd.sqlite3", new byte[0], content)
+          .setHeader("Content-Length", Long.toString(byteCount));
     }
   }
 

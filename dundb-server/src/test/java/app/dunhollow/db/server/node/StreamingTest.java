@@ -11,6 +11,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -149,6 +150,18 @@ class StreamingTest extends ApiFixture {
       assertThat(cursor.readRow()).isNotNull();
       assertThatThrownBy(cursor::readRow).hasMessageContaining("malformed JSON");
       assertThatThrownBy(cursor::readRow).hasMessageContaining("run the query again");
+    }
+  }
+
+  @Test
+  void exportOverHttp10HasALengthThatRevealsATruncation() throws IOException {
+    String head = formatHead("GET " + groupPath + "/export").replace("HTTP/1.1", "HTTP/1.0");
+    try (Socket socket = sendRaw(head)) {
+      String[] parts =
+          new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1)
+              .split("\r\n\r\n", 2);
+      assertThat(parts[0].lines())
+          .anyMatch(("Content-Length: " + parts[1].length())::equalsIgnoreCase);
     }
   }
 

@@ -42,6 +42,11 @@ public final class Placeholders {
     }
   }
 
+  /** Returns the number of the placeholder at {@code index} among the placeholders. */
+  int getNumber(int index) {
+    return numbers.get(index);
+  }
+
   /** Returns the count of the parameters that the statement up to offset {@code end} takes. */
   public int countParameters(int end) {
     int count = 0;

@@ -1,7 +1,5 @@
 package app.dunhollow.db.tables.sql;
 
-import static java.util.Objects.requireNonNull;
-
 import app.dunhollow.db.tables.Limits;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,20 +22,12 @@ final class StatementEditor {
 
   StatementEditor(String sql) {
     this.sql = sql;
-    Map<String, Integer> numbersByName = new HashMap<>();
-    int highestNumber = 0;
-    for (TokenStream stream = new TokenStream(sql); !stream.isAtEnd(); ) {
+    TokenStream stream = new TokenStream(sql);
+    Placeholders placeholders = new Placeholders(sql);
+    while (!stream.isAtEnd()) {
       Token token = stream.next();
       if (token.type() == Token.Type.PARAMETER) {
-        int number = highestNumber + 1;
-        if (token.value().matches("\\?[0-9]{1,9}")) {
-          number = Integer.parseInt(token.value().substring(1));
-        } else if (!token.value().equals("?")) {
-          numbersByName.putIfAbsent(token.value(), number);
-          number = requireNonNull(numbersByName.get(token.value()));
-        }
-        highestNumber = Math.max(highestNumber, number);
-        parameterNumbers.put(tokens.size(), number);
+        parameterNumbers.put(tokens.size(), placeholders.getNumber(parameterNumbers.size()));
       }
       tokens.add(token);
     }
