@@ -56,5 +56,4 @@ only literal defaults. A column that is nested too deeply makes its commit inval
 
 ## What remains
 
-The estimate models SQLite's planner and is not a proof; only a separate process would be. A query that starts during
-the commit of a new view is checked against the previous catalog, and so can miss the lower length limit.
+The estimate models SQLite's planner and is not a proof; only a separate process would be. 

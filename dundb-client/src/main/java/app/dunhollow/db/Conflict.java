@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param id positive for an event, which can be dismissed; negative for a condition, which lasts
  *     until it is repaired
  * @param kind {@code OVERWRITTEN} or {@code DELETED} for lost values, {@code DUPLICATE} for a row
- *     that violates UNIQUE, {@code CYCLE} for a row that is its own ancestor, {@code ORPHAN} for a
- *     row without its parent, {@code TABLE_RENAMED}, {@code TABLE_DROPPED} or {@code
- *     INVALID_COMMIT}
+ *     that violates UNIQUE, {@code CHECK_FAILED} for a counter that has merged past its CHECK,
+ *     {@code CYCLE} for a row that is its own ancestor, {@code ORPHAN} for a row without its
+ *     parent, {@code TABLE_RENAMED}, {@code TABLE_DROPPED} or {@code INVALID_COMMIT}
  * @param table the affected table
  * @param primaryKey the affected row; empty if the conflict concerns the whole table
  * @param lostValues this device's values that lost, by column

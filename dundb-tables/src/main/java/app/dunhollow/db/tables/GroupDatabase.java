@@ -161,7 +161,21 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
 
   /** Starts a read-only query on the committed state. Thread-safe. */
   public RowCursor openCursor(String sql, List<? extends @Nullable Object> parameters) {
-    return readers.openCursor(parseStatement(sql, parameters), parameters, committedCatalog);
+    Catalog catalog = committedCatalog;
+    return readers.openCursor(
+        parseStatement(sql, parameters), parameters, reader -> resolveCatalog(catalog, reader));
+  }
+
+  /**
+   * Returns a catalog with the views that {@code reader} sees, whose cost limits its queries. It
+   * has pinned its state after {@code published} was read, so a commit can lie in between.
+   */
+  private Catalog resolveCatalog(Catalog published, SqlConnection reader) {
+    return !published.isReplaced()
+            || List.copyOf(store.getCatalog().getIndexesAndViews())
+                .equals(List.copyOf(published.getIndexesAndViews()))
+        ? published
+        : new TableStore(store.getGroupId(), reader).getCatalog();
   }
 
   /** Returns the committed schema. Thread-safe. */

@@ -13,6 +13,7 @@ public final class Limits {
   public static final int MAX_DEFINITION_CHARACTERS = 64 * 1024;
   public static final int MAX_NAME_CHARACTERS = 255;
   public static final int MAX_ROW_BYTES = 8 * 1024 * 1024;
+  public static final int MAX_OVERSIZED_GROWTH_BYTES = 64 * 1024;
   public static final int MAX_KEY_BYTES = 4 * 1024;
   public static final int MAX_COMMIT_BYTES = 30 * 1024 * 1024;
   public static final int MAX_COMMIT_ROWS = 100_000;

@@ -32,8 +32,7 @@ class GeneratedColumnTest extends TwoDeviceFixture {
     first.execute("ALTER TABLE notes ADD tag TEXT NOT NULL AS (body ->> 'tag')");
     second.execute("INSERT INTO notes (body) VALUES ('no JSON')");
     assertSyncedRows("SELECT body FROM notes", "[[no JSON]]");
-    assertThatThrownBy(() -> first.query("SELECT tag FROM notes"))
-        .hasMessageContaining("malformed JSON");
+    assertSyncedRows("SELECT tag FROM notes", "[[null]]");
     assertThatThrownBy(() -> first.execute("INSERT INTO notes (body) VALUES ('{}')"))
         .hasMessageContaining("NOT NULL");
     first.execute(

@@ -3,6 +3,7 @@ package app.dunhollow.db.tables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import app.dunhollow.db.error.LimitExceededException;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -123,5 +124,72 @@ class MergedConstraintTest extends TwoDeviceFixture {
     first.runTransaction(transaction -> transaction.seed(seed, List.of()));
 
     assertSyncedRows("SELECT id FROM tags ORDER BY id", "[[a], [d]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CAST(pin AS TEXT) <> ''",
+        "CASE WHEN pin > 0 THEN 1 END",
+        "pin COLLATE nocase NOT LIKE 'x'"
+      })
+  void keywordInACheckConnectsNoColumn(String check) {
+    first.execute(
+        "CREATE TABLE cards (id INTEGER PRIMARY KEY, text, `end`, nocase, `like`, pin CHECK ("
+            + check
+            + "))",
+        "INSERT INTO cards VALUES (1, 0, 0, 0, 0, 1)");
+    second.receiveFrom(first);
+    first.execute("UPDATE cards SET text = 1, `end` = 1, nocase = 1, `like` = 1");
+    clock.wallMillis += 1000;
+    second.execute("UPDATE cards SET pin = 2");
+    assertSyncedRows("SELECT * FROM cards", "[[1, 1, 1, 1, 1, 2]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"used <= quota", "used <= 10"})
+  void counterThatMergesPastItsCheckIsListedUntilRepaired(String check) {
+    first.execute(
+        "CREATE TABLE budgets (id INTEGER PRIMARY KEY, used INTEGER COUNTER DEFAULT 0, quota, CHECK ("
+            + check
+            + "))",
+        "INSERT INTO budgets VALUES (1, 0, 10), (2, 0, 10)");
+    second.receiveFrom(first);
+    first.execute("UPDATE budgets SET used = used + 8");
+    second.execute("UPDATE budgets SET used = used + 7 WHERE id = 1");
+    assertSyncedRows("SELECT used FROM budgets ORDER BY id", "[[15], [8]]");
+    assertThat(listConflicts(first)).containsExactly("CHECK_FAILED [1]");
+    assertThat(listConflicts(second)).containsExactly("CHECK_FAILED [1]");
+    first.execute("UPDATE budgets SET used = used - 5");
+    assertThat(listConflicts(first)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"body ->> 'due'", "json_extract(body, '$.due')"})
+  void mergedTextThatIsNoJsonReadsAsNull(String expression) {
+    first.execute(
+        "CREATE TABLE memos (id INTEGER PRIMARY KEY, body)",
+        "INSERT INTO memos VALUES (1, '{due: 5}')");
+    second.receiveFrom(first);
+    first.execute("ALTER TABLE memos ADD due AS (" + expression + ")");
+    second.execute("INSERT INTO memos VALUES (2, 'plain text')");
+    assertSyncedRows("SELECT id, due FROM memos ORDER BY id", "[[1, 5], [2, null]]");
+    assertThatThrownBy(() -> first.execute("INSERT INTO memos VALUES (3, 'plain text')"))
+        .hasMessageContaining("malformed JSON");
+  }
+
+  @Test
+  void writeCannotEnlargeAnOversizedMergedRow() {
+    first.execute(
+        "CREATE TABLE albums (id INTEGER PRIMARY KEY, a, b, c)",
+        "INSERT INTO albums (id) VALUES (1)");
+    second.receiveFrom(first);
+    first.execute("UPDATE albums SET a = zeroblob(5000000)");
+    second.execute("UPDATE albums SET b = zeroblob(5000000)");
+    first.receiveFrom(second);
+    assertThatThrownBy(() -> first.execute("UPDATE albums SET c = zeroblob(5000000)"))
+        .isInstanceOf(LimitExceededException.class);
+    first.execute("UPDATE albums SET a = NULL, c = zeroblob(5000100)");
+    assertSyncedRows("SELECT length(b), length(c) FROM albums", "[[5000000, 5000100]]");
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import app.dunhollow.db.error.LimitExceededException;
+import app.dunhollow.db.tables.capture.LocalTransaction;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -248,5 +249,20 @@ class SqlGuardTest extends TwoDeviceFixture {
   private void receiveDefinition(String sql) {
     first.database.applyCommit(second.id, InvalidCommitTest.encodeDefinition(sql), false);
     first.execute();
+  }
+
+  @Test
+  void queryDuringTheCommitOfAViewHasItsLimit() {
+    first.execute("CREATE TABLE texts (body)", "INSERT INTO texts VALUES (hex(zeroblob(100000)))");
+    LocalTransaction transaction = first.database.beginTransaction();
+    transaction.execute(
+        ParsedStatement.parse("CREATE VIEW costly AS SELECT instr(body, body) FROM texts"),
+        List.of());
+    transaction.finish();
+    transaction.release();
+    // Readers see the view from here on, before the database has published its catalog.
+    first.database.getTableStore().getConnection().commit();
+    assertThatThrownBy(() -> first.query("SELECT * FROM costly"))
+        .isInstanceOf(LimitExceededException.class);
   }
 }

@@ -6,6 +6,7 @@ import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.row.Values;
 import app.dunhollow.db.tables.sql.InsertSource;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
@@ -48,8 +49,8 @@ public final class ChangeRecorder {
   record Event(
       int operation, int subject, List<@Nullable Object> values, List<ColumnHash> previousHashes) {}
 
-  /** The hash of the former value in the value column at {@code index}. */
-  record ColumnHash(int index, int hash) {}
+  /** The hash and the size of the former value in the value column at {@code index}. */
+  record ColumnHash(int index, int hash, long byteCount) {}
 
   private final TriggerStack stack;
   private int mode;
@@ -171,8 +172,10 @@ public final class ChangeRecorder {
       int start = value_int(0);
       int argumentCount = args();
       for (int index = 1; index < argumentCount; index++) {
+        Object value = readStoredValue(index);
         previousHashes.add(
-            new ColumnHash(start + index - 1, RowChecksums.hashValue(readStoredValue(index))));
+            new ColumnHash(
+                start + index - 1, RowChecksums.hashValue(value), Values.estimateValueSize(value)));
       }
     }
 

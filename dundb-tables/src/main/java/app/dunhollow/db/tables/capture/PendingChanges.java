@@ -77,6 +77,7 @@ final class PendingChanges {
             + ROW_OVERHEAD_BYTES);
     if (size > Limits.MAX_ROW_BYTES) {
       rowEvent.checkWrittenValues();
+      rowEvent.checkGrowth(event.previousHashes());
     }
     // An edit of an oversized merged row must fit a transaction.
     stagedByteCount += Math.min(size, Limits.MAX_ROW_BYTES);

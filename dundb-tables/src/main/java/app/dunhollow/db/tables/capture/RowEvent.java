@@ -127,4 +127,18 @@ record RowEvent(
       }
     }
   }
+
+  /** Throws if this update of an oversized row enlarges it, which every device must then merge. */
+  void checkGrowth(List<ChangeRecorder.ColumnHash> formerValues) {
+    if (operation == ChangeRecorder.UPDATED) {
+      long growthBytes = 0;
+      for (ChangeRecorder.ColumnHash former : formerValues) {
+        growthBytes += Values.estimateValueSize(values.get(former.index())) - former.byteCount();
+      }
+      Limits.checkLimit(
+          "Growth in bytes of a row above " + Limits.MAX_ROW_BYTES + " bytes",
+          growthBytes,
+          Limits.MAX_OVERSIZED_GROWTH_BYTES);
+    }
+  }
 }

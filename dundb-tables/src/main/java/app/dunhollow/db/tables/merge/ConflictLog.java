@@ -88,6 +88,8 @@ public final class ConflictLog {
         }
       }
       keys.forEach(key -> addCondition(conflicts, TableConflict.Kind.DUPLICATE, table, key));
+      CounterChecks.listKeys(connection, catalog, table, MAX_LISTED_COUNT)
+          .forEach(key -> addCondition(conflicts, TableConflict.Kind.CHECK_FAILED, table, key));
     }
     return conflicts;
   }

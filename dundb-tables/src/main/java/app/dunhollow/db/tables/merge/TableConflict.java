@@ -32,6 +32,8 @@ public record TableConflict(
     DUPLICATE,
     /** The row is its own ancestor, through other rows of its table. */
     CYCLE,
+    /** Concurrent changes of a counter have together violated a CHECK. */
+    CHECK_FAILED,
     /** The table has a suffixed name, because a concurrent one has the same name. */
     TABLE_RENAMED,
     /** The table was dropped, and shows the rows that were written concurrently. */

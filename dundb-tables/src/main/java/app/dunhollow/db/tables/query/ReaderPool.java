@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Read-only connections, opened on demand. A reader never waits for a writer or another reader. */
@@ -33,16 +34,26 @@ public final class ReaderPool implements AutoCloseable {
     this.environment = environment;
   }
 
-  /** Starts a query on the committed state. */
+  /**
+   * Starts a query on the committed state. {@code getSchema} takes a connection that has pinned it.
+   */
   public RowCursor openCursor(
-      ParsedStatement statement, List<? extends @Nullable Object> parameters, Catalog schema) {
+      ParsedStatement statement,
+      List<? extends @Nullable Object> parameters,
+      Function<SqlConnection, Catalog> getSchema) {
     if (!statement.isQuery()) {
       throw new InvalidSqlException("A query must be read-only; use execute for a write");
     }
     SqlConnection connection = borrowConnection();
     try {
-      RowCursor cursor =
-          UserExecution.startStatement(connection, statement, parameters, schema, () -> {});
+      connection.setLengthLimit(Integer.MAX_VALUE);
+      RowCursor pin = connection.pinReadTransaction();
+      RowCursor cursor;
+      try (pin) {
+        cursor =
+            UserExecution.startStatement(
+                connection, statement, parameters, getSchema.apply(connection), () -> {});
+      }
       cursor.setCloseAction(() -> returnConnection(connection));
       return cursor;
     } catch (RuntimeException e) {

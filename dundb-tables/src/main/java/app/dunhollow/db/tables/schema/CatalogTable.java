@@ -5,6 +5,7 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.sql.Names;
+import app.dunhollow.db.tables.sql.Operands;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -77,7 +78,11 @@ public final class CatalogTable {
     }
 
     generatedColumns = GeneratedColumn.expandColumns(definition);
-    checks.forEach(check -> connectColumns(check.columnIds()));
+    for (TableConstraint check : checks) {
+      List<String> readIds = new ArrayList<>(check.columnIds());
+      readIds.retainAll(Operands.listNames(check.body()));
+      connectColumns(readIds);
+    }
     for (Column column : definition.columns()) {
       if (column.isGenerated() && !column.checks().isEmpty()) {
         connectColumns(List.of(column.id()));

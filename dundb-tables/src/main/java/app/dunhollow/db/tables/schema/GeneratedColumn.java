@@ -129,9 +129,51 @@ public final class GeneratedColumn {
             : "(CASE WHEN "
                 + Names.IN_APP_STATEMENT_FUNCTION
                 + "() THEN "
-                + SearchPatterns.addSizeChecks(declaredSql)
+                + SearchPatterns.addSizeChecks(addJsonChecks(declaredSql))
                 + " END)";
     return column.withGenerator(new Generator(sql, false, List.of()));
+  }
+
+  /**
+   * Makes a query read NULL for each column that {@code sql} parses as JSON, if it is malformed.
+   */
+  private String addJsonChecks(String sql) {
+    TokenStream stream = new TokenStream(sql);
+    stream.skipUntil();
+    List<Token> tokens = stream.getTokensFrom(0);
+    StringBuilder text = new StringBuilder();
+    int offset = 0;
+    for (int index = 1; index + 1 < tokens.size(); index++) {
+      Token token = tokens.get(index);
+      Token previous = tokens.get(index - 1);
+      Token next = tokens.get(index + 1);
+      boolean isOperand =
+          sql.startsWith("->", next.start())
+              && !previous.matchesAny("|", "||", ".", "COLLATE")
+              && !sql.substring(0, previous.end()).matches("(?s).*->>?");
+      boolean isArgument =
+          index > 1
+              && previous.matches("(")
+              && next.matchesAny(",", ")")
+              && tokens
+                  .get(index - 2)
+                  .matchesAny(
+                      "JSON", "JSON_EXTRACT", "JSONB_EXTRACT", "JSON_TYPE", "JSON_ARRAY_LENGTH");
+      if ((isOperand || isArgument)
+          && token.isIdentifier()
+          && table.findColumn(Names.normalize(token.value())) != null) {
+        // The flags of json_valid accept JSON5 and JSONB, as the other functions do.
+        text.append(sql, offset, token.start())
+            .append(
+                String.format(
+                    " iif(%1$s() = %2$s AND NOT json_valid(%3$s, 6), NULL, %3$s)",
+                    Names.IN_APP_STATEMENT_FUNCTION,
+                    Names.IN_APP_QUERY,
+                    sql.substring(token.start(), token.end())));
+        offset = token.end();
+      }
+    }
+    return text + sql.substring(offset);
   }
 
   private UnsupportedSchemaException createRefusal(String reason) {

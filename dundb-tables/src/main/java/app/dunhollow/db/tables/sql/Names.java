@@ -20,6 +20,9 @@ public final class Names {
   /** The SQL function that returns whether the running statement is the application's. */
   public static final String IN_APP_STATEMENT_FUNCTION = INTERNAL_PREFIX + "in_app_statement";
 
+  /** The result of {@link #IN_APP_STATEMENT_FUNCTION} in a query; in a write it is 1. */
+  public static final int IN_APP_QUERY = 2;
+
   /** The SQL function that returns a new assigned key. */
   public static final String NEXT_KEY_FUNCTION = INTERNAL_PREFIX + "next_key";
 

@@ -551,7 +551,7 @@ public final class SqlConnection implements AutoCloseable {
         new org.sqlite.Function() {
           @Override
           protected void xFunc() throws SQLException {
-            result(timedExecution == null ? 0 : 1);
+            result(timedExecution == null ? 0 : timedExecution.isQuery() ? Names.IN_APP_QUERY : 1);
           }
         },
         org.sqlite.Function.FLAG_DETERMINISTIC);

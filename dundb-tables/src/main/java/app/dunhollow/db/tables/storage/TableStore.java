@@ -55,7 +55,7 @@ public final class TableStore {
   private boolean checksIgnored;
   private boolean hasDeclaredSchema;
   private IdDictionary ids;
-  private Catalog catalog;
+  private volatile Catalog catalog;
   private Set<ByteString> voidDropIds = Set.of();
 
   /** Replaces {@link #voidDropIds} at the next {@link #activateDrops}. */

@@ -105,6 +105,10 @@ public final class UserExecution {
     return new RowCursor(connection, execution.sql, values, execution);
   }
 
+  boolean isQuery() {
+    return parsed.isQuery();
+  }
+
   Catalog getSchema() {
     return schema;
   }

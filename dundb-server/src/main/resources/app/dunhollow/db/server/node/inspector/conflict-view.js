@@ -13,6 +13,7 @@ const EXPLANATIONS = {
   ORPHAN: "The row references a parent that no longer exists.",
   DUPLICATE: "Another row has the same values in a UNIQUE key.",
   CYCLE: "The row references itself through other rows.",
+  CHECK_FAILED: "Concurrent changes of a counter violate a CHECK.",
   TABLE_RENAMED: "Another table has this table's name.",
   TABLE_DROPPED: "Rows were added while the table was dropped.",
 };
