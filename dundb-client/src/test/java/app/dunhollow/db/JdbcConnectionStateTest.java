@@ -19,7 +19,6 @@ import org.jdbi.v3.core.Jdbi;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a JDBC connection remembers between its statements. */
 class JdbcConnectionStateTest {
@@ -109,7 +108,6 @@ class JdbcConnectionStateTest {
   }
 
   @Test
-  @ExpectedToFail("Change capture drops an update that assigns only the key")
   void upsertThatChangesNothingReportsItsKey() throws SQLException {
     Group group = devices.foundGroup();
     group.execute("CREATE TABLE tags (id INTEGER PRIMARY KEY, name TEXT UNIQUE)");

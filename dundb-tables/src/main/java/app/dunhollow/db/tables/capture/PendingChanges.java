@@ -64,7 +64,8 @@ final class PendingChanges {
    */
   void stageEvent(ParsedStatement statement, CatalogTable table, ChangeRecorder.Event event) {
     RowEvent rowEvent = RowEvent.parse(statement, table, event);
-    if (event.operation() == ChangeRecorder.UPDATED && rowEvent.listUpdatedColumns().isEmpty()) {
+    // An upsert reports the key of such a row too.
+    if (statement.kind() != ParsedStatement.Kind.INSERT && isEmptyUpdate(rowEvent)) {
       return;
     }
     stagedEvents.add(rowEvent);
@@ -138,6 +139,7 @@ final class PendingChanges {
 
   /** Adds the staged events, now that their statement has succeeded. */
   void addStagedEvents() {
+    stagedEvents.removeIf(PendingChanges::isEmptyUpdate);
     rowCount += stagedEvents.size();
     byteCount += stagedByteCount;
     valueCount += stagedValueCount;
@@ -271,5 +273,9 @@ final class PendingChanges {
       row.recordInsert(event);
     }
     row.recordValues(event, columns);
+  }
+
+  private static boolean isEmptyUpdate(RowEvent event) {
+    return event.operation() == ChangeRecorder.UPDATED && event.listUpdatedColumns().isEmpty();
   }
 }
