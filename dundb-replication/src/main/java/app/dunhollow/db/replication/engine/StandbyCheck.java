@@ -38,9 +38,7 @@ final class StandbyCheck {
         || sessions.stream()
             .anyMatch(
                 session ->
-                    !session.isActive()
-                        && session.isResponsive()
-                        && session.hasNamedMissingEntry());
+                    !session.isActive() && session.isUsable() && session.hasNamedMissingEntry());
   }
 
   /** A host that reaches no majority may lack replicated writes, which another host then holds. */
