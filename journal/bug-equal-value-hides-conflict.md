@@ -10,5 +10,5 @@
   `changeAfterEqualValuesHaveMergedIsNoConflict`, `LostValuePropertyTest`.
 - **Cost:** About 70 bytes per such row until its next change, up to 1 MiB in a snapshot, and one lookup per written row
   of a table that has any.
-- **Alternatives:** If only the author kept its versions, no later write could name them, and each would be a false
-  conflict.
+- **Alternatives:** If only the author kept its versions, no later write could name them, and each would be a false conflict. At first, the upgrade of a file of version 3 omitted the new
+  table; `LostValueTest.fileOfFormatVersion3GetsTheTableOfEqualWrites` covers that.

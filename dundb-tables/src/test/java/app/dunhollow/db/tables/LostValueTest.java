@@ -3,6 +3,7 @@ package app.dunhollow.db.tables;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.tables.snapshot.TestSnapshot;
+import app.dunhollow.db.tables.storage.SqlConnection;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -146,6 +147,17 @@ class LostValueTest extends TwoDeviceFixture {
     write(second, "INSERT INTO tags VALUES ('home')");
     installSnapshot(second, first);
     assertThat(listLosses(first)).isEmpty();
+  }
+
+  @Test
+  void fileOfFormatVersion3GetsTheTableOfEqualWrites() {
+    SqlConnection connection = first.database.getTableStore().getConnection();
+    connection.execute("DROP TABLE _dundb_equal_writes");
+    connection.execute("PRAGMA user_version = 3");
+    connection.commit();
+    first = first.reopen();
+    write(first, "UPDATE flags SET done = 1");
+    assertSyncedRows("SELECT done FROM flags", "[[1]]");
   }
 
   private void writeIncrementsAroundADelete() {

@@ -26,9 +26,9 @@ public final class DatabaseFormat {
           "_dundb_conflicts (id INTEGER PRIMARY KEY AUTOINCREMENT, kind, table_name, key, lost_values, detected_at)",
           "_dundb_properties (name TEXT PRIMARY KEY, value)");
 
-  /** Earlier files of this version lack it. */
+  /** A file of {@link #PREVIOUS_VERSION} lacks it. */
   private static final String CREATE_EQUAL_WRITES =
-      "CREATE TABLE _dundb_equal_writes (table_id BLOB, key BLOB, versions BLOB NOT NULL, PRIMARY KEY (table_id, key)) WITHOUT ROWID";
+      "CREATE TABLE IF NOT EXISTS _dundb_equal_writes (table_id BLOB, key BLOB, versions BLOB NOT NULL, PRIMARY KEY (table_id, key)) WITHOUT ROWID";
 
   private DatabaseFormat() {}
 
@@ -45,6 +45,7 @@ public final class DatabaseFormat {
       connection.execute("PRAGMA user_version = " + VERSION);
       connection.commit();
     } else if (version == PREVIOUS_VERSION) {
+      connection.execute(CREATE_EQUAL_WRITES);
       connection.execute("PRAGMA user_version = " + VERSION);
       connection.commit();
     } else if (version == VERSION_WITHOUT_CHECKSUMS) {
@@ -56,11 +57,6 @@ public final class DatabaseFormat {
               + ", but this release reads version "
               + VERSION,
           null);
-    } else if (connection.queryValue(
-            "SELECT 1 FROM sqlite_master WHERE name = '_dundb_equal_writes'")
-        == null) {
-      connection.execute(CREATE_EQUAL_WRITES);
-      connection.commit();
     }
   }
 }
