@@ -316,6 +316,7 @@ class AppVersionTest extends TwoDeviceFixture {
     store.writeProperty(
         TableStore.OVERRIDE_PROPERTY,
         new SchemaOverride(declared.definitions(), true).toByteString());
+    store.getConnection().execute("DROP TABLE _dundb_equal_writes");
     store.getConnection().execute("PRAGMA user_version = 3");
     store.getConnection().commit();
     second = second.reopen();

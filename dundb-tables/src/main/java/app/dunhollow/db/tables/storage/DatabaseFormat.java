@@ -10,7 +10,7 @@ import java.util.Objects;
 public final class DatabaseFormat {
   private static final long VERSION = 4;
 
-  /** Has the same tables. Its release would misread the schema that this one stores. */
+  /** Its release would misread the schema that this one stores. */
   private static final long PREVIOUS_VERSION = 3;
 
   private static final long VERSION_WITHOUT_CHECKSUMS = 2;
