@@ -102,8 +102,7 @@ final class JdbcConnection extends JdbcObject<Connection> {
   }
 
   public void setAutoCommit(boolean autoCommit) throws SQLException {
-    if (autoCommit
-        && (transaction != null || readTransaction != null || !pendingSavepoints.isEmpty())) {
+    if (autoCommit && !this.autoCommit && !hasFailedCommit) {
       commit();
     }
     this.autoCommit = autoCommit;

@@ -3,51 +3,28 @@ package app.dunhollow.db.tables.sql;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.sql.DecimalCasts.Reason;
 import app.dunhollow.db.tables.sql.DecimalComparisons.Form;
 import app.dunhollow.db.tables.sql.DecimalComparisons.Operand;
+import app.dunhollow.db.tables.sql.DecimalTerms.Content;
+import app.dunhollow.db.tables.sql.DecimalTerms.Term;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes decimal parameters compare as numbers. A decimal is bound as text, so that a TEXT column
  * keeps all of its digits, but SQLite orders text after every number. So this class follows each
  * decimal through the expressions and queries that return it unchanged, and replaces the
- * comparisons that it reaches by {@link DecimalComparisons}. It leaves invalid SQL to SQLite. See
- * journal/bound-values.md.
+ * comparisons that it reaches by {@link DecimalComparisons}. Where it cannot follow one, {@link
+ * DecimalCasts} makes it a number. It leaves invalid SQL to SQLite. See journal/bound-values.md.
  */
 public final class DecimalPlaceholders {
-  /**
-   * An expression.
-   *
-   * @param end the index after its last token
-   * @param decimal whether its value, or one in its row, can be a decimal parameter
-   * @param content what is in its parentheses, if it is a call, a row, a list or a query
-   */
-  private record Term(int start, int end, boolean decimal, Form form, @Nullable Content content) {}
-
-  /** The terms of the statement, or of one pair of parentheses. */
-  private static final class Content {
-    final List<Term> terms = new ArrayList<>();
-
-    /** The result columns of a query that can be a decimal. */
-    final BitSet decimalColumns = new BitSet();
-
-    final Map<Integer, String> columnNames = new HashMap<>();
-    int columnCount;
-    boolean isQuery;
-    boolean isCompound;
-  }
-
   /** The collation that orders the texts of numbers by their exact values. */
   public static final String COLLATION = "exact_decimal";
 
@@ -70,6 +47,12 @@ public final class DecimalPlaceholders {
     "ALL", "AND", "AS", "DISTINCT", "ELSE", "JOIN", "MATERIALIZED", "NOT", "OR", "THEN", "WHEN"
   };
 
+  /** The functions that read or return an argument's text as it is. */
+  private static final Set<String> TEXT_FUNCTIONS =
+      Set.of(
+          "coalesce ifnull iif if concat concat_ws format printf group_concat string_agg hex instr length lower upper ltrim rtrim trim quote replace substr substring like glob"
+              .split(" ", -1));
+
   /** A query can precede or follow the uses of its columns, so each pass follows one more. */
   private static final int MAX_PASS_COUNT = 10;
 
@@ -79,14 +62,18 @@ public final class DecimalPlaceholders {
   private final StatementEditor editor;
   private final List<? extends @Nullable Object> parameters;
 
-  /** The names of the result columns that can be a decimal, in any query of the statement. */
-  private final Set<String> decimalNames = new HashSet<>();
+  private final DecimalTerms terms;
+  private final DecimalScopes scopes;
+  private final DecimalCasts casts;
 
   private int index;
   private int depth;
 
   private DecimalPlaceholders(String sql, List<? extends @Nullable Object> parameters) {
     editor = new StatementEditor(sql);
+    terms = new DecimalTerms(editor);
+    scopes = new DecimalScopes(editor);
+    casts = new DecimalCasts(editor);
     this.parameters = parameters;
   }
 
@@ -101,9 +88,11 @@ public final class DecimalPlaceholders {
   }
 
   private String rewriteStatement() {
-    int nameCount = -1;
-    for (int pass = 0; pass < MAX_PASS_COUNT && nameCount < decimalNames.size(); pass++) {
-      nameCount = decimalNames.size();
+    int findingCount = -1;
+    for (int pass = 0;
+        pass < MAX_PASS_COUNT && findingCount < scopes.countFindings() + casts.countFindings();
+        pass++) {
+      findingCount = scopes.countFindings() + casts.countFindings();
       index = 0;
       editor.clearReplacements();
       readContent();
@@ -114,6 +103,8 @@ public final class DecimalPlaceholders {
   /** Reads up to the closing parenthesis, or the end. */
   private Content readContent() {
     Content content = new Content();
+    Token opener = peek(-2);
+    scopes.openScope(index);
     String clause = "";
     int column = 0;
     while (peek(0).type() != Token.Type.END && !peek(0).matches(")")) {
@@ -121,6 +112,10 @@ public final class DecimalPlaceholders {
       if (peek(0).matchesAny(CLAUSE_KEYWORDS)) {
         clause = peek(0).value().toUpperCase(Locale.ROOT);
         content.isCompound |= peek(0).matchesAny("UNION", "EXCEPT", "INTERSECT");
+        content.comparesRows |=
+            depth > 0
+                && peek(0).matchesAny("UNION", "EXCEPT", "INTERSECT")
+                && !peek(1).matches("ALL");
         content.isQuery |= peek(0).matchesAny("SELECT", "VALUES");
         column = 0;
       }
@@ -139,49 +134,87 @@ public final class DecimalPlaceholders {
     content.columnNames.forEach(
         (position, name) -> {
           if (content.decimalColumns.get(position)) {
-            decimalNames.add(name);
+            scopes.addColumn(name);
           }
         });
+    for (Term result : content.decimalResults) {
+      if (content.comparesRows) {
+        casts.addTerm(result, Reason.ROW_COMPARISON);
+      } else if (opener.matchesAny("FROM", "JOIN", "AS", "MATERIALIZED")) {
+        casts.addTerm(result, Reason.DERIVED_TABLE);
+      }
+    }
+    scopes.closeScope();
     return content;
   }
 
   private void addTerm(Content content, String clause, int column, Term term) {
     Token previous = editor.getToken(term.start() - 1);
-    if (clause.equals("SELECT")) {
+    if (previous.matches("DISTINCT")) {
+      content.comparesRows |= depth > 0;
+      if (!content.isQuery) {
+        casts.addTerm(term, Reason.ROW_COMPARISON);
+      }
+    }
+    if (previous.matches("JOIN") || (clause.equals("FROM") && previous.matchesAny("FROM", ","))) {
+      scopes.addSource(term.start(), term.end());
+      casts.addTerm(term, Reason.DERIVED_TABLE);
+    } else if (clause.equals("SELECT")) {
       content.columnCount = column + 1;
       if (term.decimal()) {
+        content.decimalResults.add(term);
         content.decimalColumns.set(column);
       }
       if (term.form() == Form.COLUMN && !content.isCompound) {
         content.columnNames.put(column, getName(term));
       }
     } else if (clause.equals("VALUES") && previous.matchesAny("VALUES", ",")) {
-      List<Term> row = listElements(term);
+      List<Term> row = terms.listElements(term);
       content.columnCount = row.size();
       for (int position = 0; position < row.size(); position++) {
         content.columnNames.putIfAbsent(position, "column" + (position + 1));
         if (row.get(position).decimal()) {
+          content.decimalResults.add(row.get(position));
           content.decimalColumns.set(position);
         }
       }
-    } else if (clause.equals("BY") && term.decimal()) {
+    } else if (clause.equals("BY") && term.form() != Form.COLUMN) {
+      casts.addTerm(term, Reason.NUMERIC_USE);
+      // A literal is the position of a result.
+      String position = editor.getToken(term.start()).value();
+      content.comparesRows |=
+          position.matches("[1-9][0-9]{0,4}")
+              && previous.matchesAny("BY", ",")
+              && content.decimalColumns.get(Integer.parseInt(position) - 1);
+    } else if (clause.equals("BY")
+        && content.isQuery
+        && (term.decimal() || isDecimalResult(content, term))) {
+      content.comparesRows |= content.isCompound;
       // The ORDER BY of a compound query must name its columns.
       replaceTerm(
           term,
           content.isCompound
-              ? toSql(term) + DecimalComparisons.EXACT_COLLATION_SQL
-              : DecimalComparisons.toExactTextSql(toOperand(term)));
+              ? terms.toSql(term) + DecimalComparisons.EXACT_COLLATION_SQL
+              : DecimalComparisons.toExactTextSql(terms.toOperand(term)));
     } else if (previous.matchesAny("AS", "MATERIALIZED")
         && term.content() != null
         && !content.terms.isEmpty()) {
       // A common table expression, which can have a column list.
-      Content header = content.terms.get(content.terms.size() - 1).content();
+      Term name = content.terms.get(content.terms.size() - 1);
+      scopes.addCommonTable(name.start());
+      Content header = name.content();
       for (int position = 0; header != null && position < header.terms.size(); position++) {
         if (term.content().decimalColumns.get(position)) {
-          decimalNames.add(getName(header.terms.get(position)));
+          scopes.addColumn(getName(header.terms.get(position)));
         }
       }
     }
+  }
+
+  private boolean isDecimalResult(Content query, Term name) {
+    return name.end() == name.start() + 1
+        && query.decimalColumns.stream()
+            .anyMatch(column -> getName(name).equals(query.columnNames.get(column)));
   }
 
   private Term readEquality() {
@@ -191,9 +224,13 @@ public final class DecimalPlaceholders {
       String prefix = negated ? "(NOT " : "(";
       if (accept("IN")) {
         Term right = readPrimary();
-        left = endComparison(left, prefix, toMembershipSql(left, right));
+        left = endComparison(left, prefix, terms.toMembershipSql(left, right));
       } else if (accept("BETWEEN")) {
         Term low = readOrdering();
+        if (peek(0).matchesAny("PRECEDING", "FOLLOWING", "ROW")) {
+          // The frame of a window.
+          return createTerm(left.start(), false);
+        }
         accept("AND");
         Term high = readOrdering();
         String lowSql = toComparisonSql(left, ">=", low);
@@ -205,9 +242,11 @@ public final class DecimalPlaceholders {
                 lowSql == null && highSql == null
                     ? null
                     : "("
-                        + (lowSql == null ? toSql(left) + " >= " + toSql(low) : lowSql)
+                        + (lowSql == null ? terms.toSql(left) + " >= " + terms.toSql(low) : lowSql)
                         + " AND "
-                        + (highSql == null ? toSql(left) + " <= " + toSql(high) : highSql)
+                        + (highSql == null
+                            ? terms.toSql(left) + " <= " + terms.toSql(high)
+                            : highSql)
                         + ")");
       } else if (accept("IS")) {
         negated = accept("NOT") != (accept("DISTINCT") && accept("FROM"));
@@ -275,6 +314,9 @@ public final class DecimalPlaceholders {
             ? readParentheses()
             : peek(0).matches("CASE") ? readCase() : readAtom();
     depth--;
+    if (editor.getToken(start).matches("+") || peek(0).matchesAny("PRECEDING", "FOLLOWING")) {
+      casts.addTerm(term, Reason.NUMERIC_USE);
+    }
     return hasSign ? createTerm(start, false) : term;
   }
 
@@ -287,9 +329,9 @@ public final class DecimalPlaceholders {
     }
     boolean decimal = false;
     for (Term term : content.terms) {
-      decimal |= term.decimal() && isElement(term);
+      decimal |= term.decimal() && terms.isElement(term);
     }
-    boolean isSingle = content.terms.size() == 1 && isElement(content.terms.get(0));
+    boolean isSingle = content.terms.size() == 1 && terms.isElement(content.terms.get(0));
     return new Term(
         start, index, decimal, isSingle ? content.terms.get(0).form() : Form.OTHER, content);
   }
@@ -301,6 +343,9 @@ public final class DecimalPlaceholders {
       int number = editor.getParameterNumber(start);
       boolean decimal =
           number > 0 && number <= parameters.size() && isDecimal(parameters.get(number - 1));
+      if (decimal && casts.needsCast(start, requireNonNull(parameters.get(number - 1)))) {
+        editor.replaceRange(start, index, "CAST(?" + number + " AS NUMERIC)");
+      }
       return new Term(start, index, decimal, Form.PLACEHOLDER, null);
     }
     if (!token.isIdentifier()) {
@@ -312,15 +357,14 @@ public final class DecimalPlaceholders {
     while (peek(1).isIdentifier() && accept(".")) {
       index++;
     }
-    return new Term(
-        start, index, decimalNames.contains(Names.normalize(peek(-1).value())), Form.COLUMN, null);
+    return new Term(start, index, scopes.isDecimalColumn(index - 1), Form.COLUMN, null);
   }
 
   private Term readCall(int start) {
     String name = Names.normalize(editor.getToken(start).value());
     Content content = requireNonNull(readParentheses().content());
     List<Term> arguments = new ArrayList<>(content.terms);
-    arguments.removeIf(term -> !isElement(term));
+    arguments.removeIf(term -> !terms.isElement(term));
     boolean decimal = arguments.stream().anyMatch(Term::decimal);
     boolean compares = decimal && convertArguments(name, arguments);
     while (peek(0).matchesAny("FILTER", "OVER")
@@ -349,31 +393,39 @@ public final class DecimalPlaceholders {
       return true;
     }
     if (name.equals("min") || name.equals("max")) {
-      Operand variable =
+      Term variable =
           arguments.stream()
-              .filter(term -> !term.decimal() && !isConstant(term))
-              .findFirst()
-              .map(this::toOperand)
+              .filter(term -> !terms.isConstant(term))
+              .min(Comparator.comparing(Term::decimal))
               .orElse(null);
+      if (variable != null && arguments.size() == 1) {
+        casts.addTerm(variable, Reason.ROW_COMPARISON);
+      }
+      Operand other = variable == null ? null : terms.toOperand(variable);
       for (Term term : arguments) {
-        Operand operand = toOperand(term);
+        Operand operand = terms.toOperand(term);
         replaceTerm(
             term,
-            variable == null
+            other == null
                 ? DecimalComparisons.toExactTextSql(operand)
-                : (term.decimal()
-                        ? DecimalComparisons.toConvertedSql(operand, variable)
+                : (term.decimal() && !term.equals(variable)
+                        ? DecimalComparisons.toConvertedSql(operand, other)
                         : operand.sql())
                     + DecimalComparisons.EXACT_COLLATION_SQL);
       }
       return true;
     }
     for (Term term : arguments) {
-      // For text, abs returns a REAL, and the JSON functions make a string.
-      if (term.decimal() && term.form() == Form.PLACEHOLDER && name.equals("abs")) {
-        replaceTerm(term, DecimalComparisons.toNumberSql(toOperand(term)));
-      } else if (term.decimal() && term.form() == Form.PLACEHOLDER && name.startsWith("json")) {
-        replaceTerm(term, "json" + toSql(term));
+      if (!term.decimal() || TEXT_FUNCTIONS.contains(name)) {
+        continue;
+      }
+      if (term.form() == Form.PLACEHOLDER && name.startsWith("json")) {
+        // A JSON number keeps every digit.
+        replaceTerm(term, "json" + terms.toSql(term));
+      } else if (term.form() == Form.COLUMN && name.startsWith("json")) {
+        replaceTerm(term, DecimalComparisons.toNumberSql(terms.toOperand(term)));
+      } else {
+        casts.addTerm(term, Reason.NUMERIC_USE);
       }
     }
     return false;
@@ -395,7 +447,7 @@ public final class DecimalPlaceholders {
       }
     }
     if (base != null
-        && listElements(base).size() == 1
+        && terms.listElements(base).size() == 1
         && (base.decimal() || candidates.stream().anyMatch(Term::decimal))) {
       convertOperands(base, candidates);
       editor.replaceRange(
@@ -408,118 +460,14 @@ public final class DecimalPlaceholders {
 
   /** Prepares the comparisons of {@code base} with each of {@code candidates}. */
   private void convertOperands(Term base, List<Term> candidates) {
-    Operand operand = toOperand(base);
+    Operand operand = terms.toOperand(base);
     for (Term candidate : candidates) {
       if (base.decimal() || candidate.decimal()) {
-        replaceTerm(candidate, DecimalComparisons.toConvertedSql(toOperand(candidate), operand));
+        replaceTerm(
+            candidate, DecimalComparisons.toConvertedSql(terms.toOperand(candidate), operand));
       }
     }
     replaceTerm(base, operand.sql() + DecimalComparisons.EXACT_COLLATION_SQL);
-  }
-
-  /** Returns null if the comparison needs no change. */
-  private @Nullable String toComparisonSql(Term left, String operator, Term right) {
-    if ((!left.decimal() && !right.decimal()) || right.start() == right.end()) {
-      return null;
-    }
-    List<Operand> leftRow = toRow(left);
-    List<Operand> rightRow = toRow(right);
-    return leftRow.size() == rightRow.size()
-        ? DecimalComparisons.toComparisonSql(leftRow, operator, rightRow)
-        : null;
-  }
-
-  /** Returns null if the IN needs no change. */
-  private @Nullable String toMembershipSql(Term left, Term right) {
-    Content content = right.content();
-    if ((!left.decimal() && !right.decimal())
-        || content == null
-        || content.terms.isEmpty()
-        || !editor.getToken(right.start()).matches("(")) {
-      return null;
-    }
-    BitSet decimalColumns = new BitSet();
-    StringBuilder sql = new StringBuilder();
-    if (content.isQuery) {
-      decimalColumns.or(content.decimalColumns);
-      sql.append(editor.toMovableSql(right.start() + 1, right.end() - 1));
-    } else if (!content.terms.stream().allMatch(this::isElement)) {
-      return null;
-    } else if (isConstant(right)) {
-      for (Term term : content.terms) {
-        List<Operand> row = toRow(term);
-        IntStream.range(0, row.size())
-            .filter(position -> row.get(position).decimal())
-            .forEach(decimalColumns::set);
-        sql.append(sql.length() == 0 ? "VALUES (" : ", (")
-            .append(Names.joinSql(row, ", ", Operand::sql))
-            .append(')');
-      }
-    } else {
-      // An aggregate would change its meaning in a subquery.
-      for (Term term : content.terms) {
-        String equality = toComparisonSql(left, "=", term);
-        sql.append(sql.length() == 0 ? "(" : " OR ")
-            .append(equality == null ? toSql(left) + " = " + toSql(term) : equality);
-        StatementEditor.checkLength(sql.length());
-      }
-      return sql + ")";
-    }
-    List<Operand> row = toRow(left);
-    for (int position = 0; position < row.size(); position++) {
-      if (decimalColumns.get(position)) {
-        row.set(position, new Operand(row.get(position).sql(), true, row.get(position).form()));
-      }
-    }
-    return DecimalComparisons.toMembershipSql(row, sql.toString());
-  }
-
-  /** Returns the scalars of a row value or of a query's first row, or else {@code term} itself. */
-  private List<Operand> toRow(Term term) {
-    List<Operand> row = new ArrayList<>();
-    Content query = term.content();
-    if (query == null || query.columnCount < 2 || !editor.getToken(term.start()).matches("(")) {
-      listElements(term).forEach(element -> row.add(toOperand(element)));
-      return row;
-    }
-    String querySql = editor.toMovableSql(term.start() + 1, term.end() - 1);
-    for (int position = 0; position < query.columnCount; position++) {
-      String sql =
-          "(" + DecimalComparisons.toColumnSql(querySql, query.columnCount, position) + ")";
-      StatementEditor.checkLength((long) query.columnCount * sql.length());
-      row.add(new Operand(sql, query.decimalColumns.get(position), Form.OTHER));
-    }
-    return row;
-  }
-
-  /** Returns the elements of a row value, or else {@code term} itself. */
-  private List<Term> listElements(Term term) {
-    Content content = term.content();
-    if (content == null || content.isQuery || !editor.getToken(term.start()).matches("(")) {
-      return List.of(term);
-    }
-    List<Term> elements = new ArrayList<>();
-    int start = term.start() + 1;
-    for (Term part : content.terms) {
-      if (editor.getToken(part.end()).matches(",") || part.end() == term.end() - 1) {
-        elements.add(
-            part.start() == start ? part : new Term(start, part.end(), false, Form.OTHER, null));
-        start = part.end() + 1;
-      }
-    }
-    return elements.size() > 1 ? elements : List.of(term);
-  }
-
-  /** Returns whether {@code term} is a whole element of a list, instead of a part of one. */
-  private boolean isElement(Term term) {
-    return editor.getToken(term.start() - 1).matchesAny("(", ",")
-        && editor.getToken(term.end()).matchesAny(",", ")");
-  }
-
-  private boolean isConstant(Term term) {
-    return IntStream.range(term.start(), term.end())
-        .mapToObj(editor::getToken)
-        .noneMatch(token -> token.isIdentifier() && !token.matches("NULL"));
   }
 
   private boolean startsTerm() {
@@ -575,15 +523,13 @@ public final class DecimalPlaceholders {
     return Names.normalize(editor.getToken(term.end() - 1).value());
   }
 
-  private Operand toOperand(Term term) {
-    return new Operand(toSql(term), term.decimal(), term.form());
-  }
-
-  private String toSql(Term term) {
-    return "(" + editor.toMovableSql(term.start(), term.end()) + ")";
-  }
-
   private static boolean isDecimal(@Nullable Object parameter) {
     return parameter instanceof BigDecimal || parameter instanceof BigInteger;
+  }
+
+  private @Nullable String toComparisonSql(Term left, String operator, Term right) {
+    casts.addComparedTerm(left);
+    casts.addComparedTerm(right);
+    return terms.toComparisonSql(left, operator, right);
   }
 }
