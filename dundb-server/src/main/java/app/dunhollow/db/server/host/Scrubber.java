@@ -75,11 +75,14 @@ final class Scrubber {
       new GroupScan(
               groupId,
               corruptKeys -> {
-                repairRecords(groupId, corruptKeys);
-                if (corruptKeys.isEmpty()) {
-                  finishDeletion(groupId);
+                try {
+                  repairRecords(groupId, corruptKeys);
+                  if (corruptKeys.isEmpty()) {
+                    finishDeletion(groupId);
+                  }
+                } finally {
+                  afterScan.run();
                 }
-                afterScan.run();
               })
           .run();
     } else {
@@ -97,7 +100,14 @@ final class Scrubber {
   }
 
   private void scrubNextGroup(ByteString afterGroupId) {
-    List<GroupSummary> next = context.storage().listSummaries(afterGroupId, 1);
+    List<GroupSummary> next;
+    try {
+      next = context.storage().listSummaries(afterGroupId, 1);
+    } catch (StorageException e) {
+      LOG.error("Cannot list the groups to scrub: cause={}", e.getMessage());
+      context.executor().schedule(FIRST_PASS_DELAY_MILLIS, () -> scrubNextGroup(afterGroupId));
+      return;
+    }
     if (next.isEmpty()) {
       context.executor().schedule(PASS_INTERVAL_MILLIS, () -> scrubNextGroup(ByteString.EMPTY));
     } else {

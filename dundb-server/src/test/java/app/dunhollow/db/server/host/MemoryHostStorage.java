@@ -25,6 +25,9 @@ final class MemoryHostStorage implements HostStorage {
   boolean full;
   boolean flushFailing;
 
+  /** Fails the next listing of a single group, as the scrubber requests it. */
+  boolean listingFailing;
+
   @Override
   public GroupStore getStore(GroupId groupId) {
     return stores.computeIfAbsent(groupId.bytes(), id -> new FillableStore());
@@ -37,6 +40,10 @@ final class MemoryHostStorage implements HostStorage {
 
   @Override
   public List<GroupSummary> listSummaries(ByteString afterGroupId, int limit) {
+    if (listingFailing && limit == 1) {
+      listingFailing = false;
+      throw StorageException.forFailure("The test disk fails a read", null);
+    }
     return stores.tailMap(afterGroupId, false).entrySet().stream()
         .filter(entry -> entry.getValue().get(DIGEST_KEY) != null)
         .limit(limit)

@@ -165,6 +165,20 @@ class RepairTest {
   }
 
   @Test
+  void scrubberContinuesAfterAFailedRead() {
+    VirtualDevice founder = fleet.foundOfflineGroups(1).get(0);
+    fleet.scheduler.advanceTime(30_000);
+    ByteString entryKey = RecordType.LOG.createKey(1);
+    ByteString entry = corruptRecord(founder, entryKey);
+    host.storage.listingFailing = true;
+
+    fleet.scheduler.advanceTime(2 * Scrubber.FIRST_PASS_DELAY_MILLIS + 10_000);
+
+    assertThat(host.storage.listingFailing).isFalse();
+    assertThat(host.storage.getStore(founder.groupId).get(entryKey)).isEqualTo(entry);
+  }
+
+  @Test
   void scrubberFetchesACorruptEntryAndRebuildsAnUnrepairableGroup() {
     List<VirtualDevice> founders = fleet.foundOfflineGroups(2);
     fleet.scheduler.advanceTime(30_000);
