@@ -6,4 +6,5 @@
 - **Fix:** Functions other than those for text get a number. So does a derived table, unless that would round the value,
   or drop a scale that the statement may store.
 - **Test:** `DecimalAsNumberTest`.
-- **Cost:** A value that stays text for that reason still compares as text through `*`, USING or `IN table`.
+- **Cost:** A value that stays text for that reason still compares as text through USING, `IN table`, or a `*`
+  other than `SELECT * FROM` a common table expression.

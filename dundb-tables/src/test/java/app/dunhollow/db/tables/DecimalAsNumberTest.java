@@ -53,9 +53,21 @@ class DecimalAsNumberTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail("A decimal that stays text in a derived table is followed only by its name")
   void longDecimalComparesAsANumberThroughAStar() {
     String sql = "WITH v(p) AS (VALUES (?)) SELECT 2 > (SELECT * FROM v)";
     assertThat(query(sql, List.of(new BigDecimal("1.00000000000000000001")))).isEqualTo("[[1]]");
+  }
+
+  @Test
+  @ExpectedToFail("A decimal that stays text in a derived table is not followed through USING")
+  void decimalWithAScaleJoinsAnUntypedNumberInAWrite() {
+    first.execute(
+        "CREATE TABLE items (id INTEGER PRIMARY KEY, price)", "INSERT INTO items VALUES (1, 19.9)");
+    String sql = "INSERT INTO items SELECT 2, 0 FROM items JOIN (SELECT ? AS price) USING (price)";
+    List<BigDecimal> parameters = List.of(new BigDecimal("19.90"));
+    first.runTransaction(
+        transaction ->
+            transaction.execute(first.database.parseStatement(sql, parameters), parameters));
+    assertThat(first.query("SELECT count(*) FROM items")).isEqualTo("[[2]]");
   }
 }

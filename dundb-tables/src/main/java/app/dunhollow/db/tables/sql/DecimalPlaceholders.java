@@ -119,6 +119,9 @@ public final class DecimalPlaceholders {
         content.isQuery |= peek(0).matchesAny("SELECT", "VALUES");
         column = 0;
       }
+      if (previous.matches("SELECT") && peek(0).matches("*") && peek(1).matches("FROM")) {
+        content.decimalColumns.or(scopes.getDecimalColumns(index + 2));
+      }
       column += peek(0).matches(",") ? 1 : 0;
       if (!startsTerm()) {
         index++;
@@ -201,7 +204,7 @@ public final class DecimalPlaceholders {
         && !content.terms.isEmpty()) {
       // A common table expression, which can have a column list.
       Term name = content.terms.get(content.terms.size() - 1);
-      scopes.addCommonTable(name.start());
+      scopes.addCommonTable(name.start(), term.content().decimalColumns);
       Content header = name.content();
       for (int position = 0; header != null && position < header.terms.size(); position++) {
         if (term.content().decimalColumns.get(position)) {

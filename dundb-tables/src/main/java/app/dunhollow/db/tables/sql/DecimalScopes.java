@@ -1,9 +1,12 @@
 package app.dunhollow.db.tables.sql;
 
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /** Decides which column references of a statement can be a decimal that a subquery returns. */
@@ -17,6 +20,7 @@ final class DecimalScopes {
   /** The first token index of each query that selects from one of those. */
   private final Set<Integer> derivedScopes = new HashSet<>();
 
+  private final Map<String, BitSet> commonTables = new HashMap<>();
   private final Deque<Integer> openScopes = new ArrayDeque<>();
 
   DecimalScopes(StatementEditor editor) {
@@ -40,8 +44,14 @@ final class DecimalScopes {
     columnNames.add(name);
   }
 
-  void addCommonTable(int nameIndex) {
+  void addCommonTable(int nameIndex, BitSet decimalColumns) {
     queryNames.add(getName(nameIndex));
+    commonTables.put(getName(nameIndex), decimalColumns);
+  }
+
+  /** Returns the decimal columns of the common table expression at {@code nameIndex}, if any. */
+  BitSet getDecimalColumns(int nameIndex) {
+    return commonTables.getOrDefault(getName(nameIndex), new BitSet());
   }
 
   /** Takes a row source of the open scope, whose tokens end before {@code endIndex}. */
