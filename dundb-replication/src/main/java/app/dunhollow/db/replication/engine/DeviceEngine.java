@@ -72,6 +72,10 @@ final class DeviceEngine extends SyncEngine {
     if (keySwitch != null) {
       keySwitch.update();
     }
+    Invitation unusedInvitation = state.hasSwitchedKey() ? null : redemption.takeUnusedInvitation();
+    if (unusedInvitation != null) {
+      beginJoin(unusedInvitation);
+    }
     expiryClock.correctNewInvitations();
     applyLogChanges();
     maintenance.appendDueRecords();
@@ -123,6 +127,10 @@ final class DeviceEngine extends SyncEngine {
   @Override
   void handleMembershipChange() {
     if (state.getGate().isSynced()) {
+      if (state.getMembership().getRole(state.getSelf()) != null) {
+        state.getGate().clearRejoinRejection();
+      }
+      redemption.discardObsoleteInvitation();
       progress.reviewConfirmations();
       maintenance.update();
     }

@@ -210,9 +210,11 @@ final class StatusReporter {
   }
 
   private JoinState getJoinState(@Nullable Joiner joiner) {
+    if (state.getGate().isRejected()) {
+      return JoinState.REJECTED;
+    }
     return switch (state.getGate().getPhase()) {
       case SYNCED -> getSyncedState(state.getMembership().getRole(state.getSelf()));
-      case REJECTED -> JoinState.REJECTED;
       case REMOVED -> JoinState.REMOVED;
       default -> {
         if (state.hasFounding()) {

@@ -119,14 +119,23 @@ public final class Invitation {
 
   /** Returns a proof that admits {@code joiner} and no other device. */
   public ByteString createJoinProof(MachineId joiner) {
-    return JoinProofs.createProof(groupId, getInviter(), key, joiner, 0);
+    return createJoinProof(joiner, 0);
   }
 
-  /** Returns the proof of a {@code joiner} that already has the records in {@code membership}. */
-  public ByteString createJoinProof(MachineId joiner, Membership membership) {
+  /** A {@code generation} above 0 is for a device that has used this recovery key before. */
+  public ByteString createJoinProof(MachineId joiner, int generation) {
+    return JoinProofs.createProof(groupId, getInviter(), key, joiner, generation);
+  }
+
+  /**
+   * Returns the proof of a {@code joiner} that already has the records in {@code membership}.
+   *
+   * @param hasLeft whether a departure that {@code membership} lacks has ended the joiner's grants
+   */
+  public ByteString createJoinProof(MachineId joiner, Membership membership, int minGeneration, boolean hasLeft) {
     int generation = JoinProofs.selectGeneration(membership, getId(), joiner);
     return AdmissionRequest.addEndedGrants(
-        JoinProofs.createProof(groupId, getInviter(), key, joiner, generation), membership, joiner);
+        createJoinProof(joiner, Math.max(generation, minGeneration)), membership, joiner, hasLeft);
   }
 
   /** See {@link RecoveryEditor#createRecovery}. */

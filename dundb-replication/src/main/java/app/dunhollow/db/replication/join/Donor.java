@@ -172,6 +172,7 @@ public final class Donor {
         Refusal.newBuilder()
             .setCode(reject.code())
             .setMessage(reject.message())
+            .setUnusedGeneration(admission.findUnusedGeneration())
             .setJoinRejected(true);
     if (reject.dependsOnClock()) {
       // An old invitation may name too few of the present hosts for a majority.

@@ -63,7 +63,7 @@ public final class Joiner {
   private final ReliefPeriod relief;
   private final LocalSharing sharing;
   private final Invitation invitation;
-  private final ByteString proof;
+  private ByteString proof;
 
   /** The donors that the invitation names, or that one of those has named. */
   private final List<Endpoint> candidates = new ArrayList<>();
@@ -109,10 +109,7 @@ public final class Joiner {
     List<Invitation> invitations = state.getGate().getInvitations();
     invitation = invitations.get(invitations.size() - 1);
 
-    proof =
-        state.hasFounding()
-            ? invitation.createJoinProof(state.getSelf(), state.getMembership())
-            : invitation.createJoinProof(state.getSelf());
+    proof = createProof(state, invitation, 0);
     invitation.getDonors().forEach(this::addCandidate);
     candidates.removeAll(invitation.getStandbyWriters());
     search = new WriterSearch(state, loop, invitation);
@@ -289,6 +286,8 @@ public final class Joiner {
     }
     if (!isCandidate(channel.getPeer())) {
       backoff.postponeDial(channel.getPeer(), Channel.REFUSAL_RETRY_MILLIS);
+    } else if (refusal.getUnusedGeneration() > 0) {
+      proof = createProof(state, invitation, refusal.getUnusedGeneration());
     } else if (refusal.hasExpiry()) {
       ReplicaError error =
           ExpiryReports.describeReport(
@@ -367,6 +366,13 @@ public final class Joiner {
     candidates.forEach(candidate -> donors.put(candidate.id(), candidate));
     search.listWriters().forEach(writer -> donors.putIfAbsent(writer.id(), writer));
     return donors;
+  }
+
+  private static ByteString createProof(ReplicaState state, Invitation invitation, int minGeneration) {
+    return state.hasFounding()
+        ? invitation.createJoinProof(
+            state.getSelf(), state.getMembership(), minGeneration, state.lacksOwnDeparture())
+        : invitation.createJoinProof(state.getSelf(), minGeneration);
   }
 
   private boolean isCandidate(MachineId donor) {

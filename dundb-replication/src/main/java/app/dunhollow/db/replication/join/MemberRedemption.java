@@ -1,5 +1,8 @@
 package app.dunhollow.db.replication.join;
 
+import app.dunhollow.db.replication.proto.GateRecord;
+import app.dunhollow.db.replication.state.Gate;
+import app.dunhollow.db.replication.membership.KeyAccess;
 import app.dunhollow.db.error.ErrorCode;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.replication.ReplicaError;
@@ -27,23 +30,58 @@ public final class MemberRedemption {
   public MemberRedemption(ReplicaState state, EventLoop loop) {
     this.state = state;
     this.loop = loop;
+    earlyInvitation = state.getGate().findDeferredInvitation();
   }
 
   public void redeemInvitation(Invitation invitation) {
-    earlyInvitation = null;
-
     String refusal = findRefusal(invitation);
     if (refusal != null) {
       throw new InvalidRequestException(refusal);
     }
-    if (!invitation.isRecordedIn(state.getMembership())) {
-      earlyInvitation = invitation;
+    earlyInvitation = invitation.isRecordedIn(state.getMembership()) ? null : invitation;
+    state.getGate().setDeferredInvitation(earlyInvitation);
+    if (earlyInvitation != null) {
       InvitationDonors.saveDonors(state, invitation);
       loop.markTopologyChanged();
     }
   }
 
-  /** Runs in the commit that opens the gate. Only now does the joiner know whom to outrank. */
+    /**
+   * Returns the invitation that this device redeemed as a member although it was none, or null.
+   * Either it had yet to learn of its removal, or its donor lacked its departure.
+   */
+  public @Nullable Invitation takeUnusedInvitation() {
+    Gate gate = state.getGate();
+    if (gate.getPhase() != GateRecord.Phase.REMOVED || gate.isRejected()) {
+      return null;
+    }
+    Invitation invitation = gate.findDeferredInvitation();
+    earlyInvitation = null;
+    List<Invitation> invitations =
+        invitation == null && state.lacksOwnDeparture() ? gate.getInvitations() : List.of();
+    if (invitations.isEmpty()) {
+      return invitation;
+    }
+    Invitation latest = invitations.get(invitations.size() - 1);
+    return MemberInvitations.isUnusedBy(state.getMembership(), state.getSelf(), latest.getId())
+        ? latest
+        : null;
+  }
+
+  /** Runs after each change of the membership. A later departure cancels the invitation. */
+  public void discardObsoleteInvitation() {
+    if (earlyInvitation == null) {
+      return;
+    }
+    if (new KeyAccess(state.getMembership()).hasLeft(state.getSelf())) {
+      earlyInvitation = null;
+    }
+    if (earlyInvitation == null || earlyInvitation.isRecordedIn(state.getMembership())) {
+      state.getGate().setDeferredInvitation(null);
+    }
+  }
+
+/** Runs in the commit that opens the gate. Only now does the joiner know whom to outrank. */
   public void completeJoin() {
     List<Invitation> invitations = state.getGate().getInvitations();
     applyIfRecoveryKey(invitations.get(invitations.size() - 1));

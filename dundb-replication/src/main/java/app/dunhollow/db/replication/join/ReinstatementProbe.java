@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * author is no longer an admin, can answer.
  *
  * <p>A device whose admission is valid again resumes. One that was removed by name stays removed:
- * it leaves, so that the other machines agree.
+ * it leaves, so that the other machines agree, and receives nothing meanwhile.
  */
 public final class ReinstatementProbe implements ChannelHandler {
   private static final Logger LOG = LoggerFactory.getLogger(ReinstatementProbe.class);
@@ -87,6 +87,9 @@ public final class ReinstatementProbe implements ChannelHandler {
       gate.markReinstated();
       if (gate.isRemovedByOther()) {
         appendDeparture();
+        if (state.getMembership().getRole(state.getSelf()) == null) {
+          gate.markSendOnly();
+        }
       }
       probes.forEach(Channel::close);
     }

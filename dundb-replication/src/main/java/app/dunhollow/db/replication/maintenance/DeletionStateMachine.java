@@ -27,6 +27,16 @@ public final class DeletionStateMachine {
   /** Runs before each commit, so that a control record and its effect on the tables are atomic. */
   public void updateStage() {
     DeletionState.Stage stage = state.getDeletion().getStage();
+    if (state.hasFounding() && state.getGate().isRejectedForDeletion()) {
+      // A rejected joiner receives no further record, so it cannot wait for acknowledgements.
+      if (stage == DeletionState.Stage.NONE) {
+        state.getEraser().beginDeletion();
+      }
+      if (stage != DeletionState.Stage.ERASED && state.getLastOwnPosition(false) == 0) {
+        state.getEraser().requestErasure();
+      }
+      return;
+    }
     if (!state.hasFounding() || !state.getMembership().isDeleted()) {
       if (stage != DeletionState.Stage.NONE) {
         state.getEraser().reverseDeletion();

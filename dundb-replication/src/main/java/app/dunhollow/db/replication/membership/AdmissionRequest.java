@@ -44,9 +44,8 @@ public final class AdmissionRequest {
    * entries, so a donor may not know of its departure, and would then write no new admission.
    */
   public static ByteString addEndedGrants(
-      ByteString joinProof, Membership membership, MachineId joiner) {
-    JoinProof.Builder proof = parseProof(joinProof).toBuilder();
-    if (membership.isRemoved(joiner)) {
+      ByteString joinProof, Membership membership, MachineId joiner, boolean hasLeft) { JoinProof.Builder proof = parseProof(joinProof).toBuilder();
+    if (hasLeft || membership.isRemoved(joiner)) {
       for (DeviceGrant grant : membership.getGraph().getGrants(joiner)) {
         boolean renewable =
             grant.invitation != null
@@ -87,6 +86,16 @@ public final class AdmissionRequest {
             membership.getGraph().limitedInvitations.lastIndexOf(invitation),
             invitation.getAdmitters().size() == 1)
         : null;
+  }
+
+  /** Returns the generation with which a joiner must present a recovery key again, or 0. */
+  public int findUnusedGeneration() {
+    InvitationGrant invitation = findInvitation();
+    if (invitation == null || !invitation.isRecovery() || !verifyProof(invitation)) {
+      return 0;
+    }
+    int generation = JoinProofs.selectGeneration(membership, proof.getInvitationId(), joiner.id());
+    return generation > getGeneration(invitation) ? generation : 0;
   }
 
   public boolean isDonorInviter() {

@@ -10,6 +10,13 @@ import org.jspecify.annotations.Nullable;
 public final class MemberInvitations {
   private MemberInvitations() {}
 
+  /** Returns whether the invitation has a record, and has not admitted {@code device}. */
+  public static boolean isUnusedBy(Membership membership, MachineId device, ByteString invitationId) {
+    InvitationGrant invitation = membership.findInvitation(invitationId);
+    return invitation != null
+        && invitation.admitted.stream().noneMatch(grant -> grant.device.equals(device));
+  }
+
   /**
    * Returns what the user must do instead, or null if {@code device} has used the invitation or has
    * all that it grants. An invitation without a record counts as a writer's, which is the default.

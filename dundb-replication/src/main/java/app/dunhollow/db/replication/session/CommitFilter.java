@@ -130,7 +130,7 @@ public final class CommitFilter {
     // A joiner relies on its donor, whose own admission may come later in the stream.
     boolean fromDonor = state.getGate().getPhase() == GateRecord.Phase.JOINING;
     if (firstRefusedHashes.containsKey(author)
-        || (!fromDonor && !membership.acceptsCommit(author, needsAdmin, channel.getPeer()))) {
+        || (!fromDonor && (!membership.acceptsCommit(author, needsAdmin, channel.getPeer()) || isRemovedCopy(membership)))) {
       reportOwed |= firstRefusedHashes.putIfAbsent(author, hash) == null;
       loop.markTopologyChangedIf(
           positionsAtRefusal.putIfAbsent(author, getLastCommitPosition(author)) == null);
@@ -223,6 +223,13 @@ public final class CommitFilter {
       }
       channel.sendMessage(SyncMessage.newBuilder().setCommitsRefused(report));
     }
+  }
+
+  /** A peer that dials an earlier key of a restored device takes it for the original. */
+  private boolean isRemovedCopy(Membership membership) {
+    return !state.getMachine().keys().isEmpty()
+        && membership.isRemoved(state.getSelf())
+        && membership.isRemovedByOther(state.getSelf());
   }
 
   private long getLastCommitPosition(MachineId author) {

@@ -401,7 +401,11 @@ public final class Session implements ChannelHandler {
       case STATE -> exchange.handleState(message.getState());
       case FRONTIER_REQUEST -> exchange.sendFrontier(/* restart= */ false);
       case OBJECT_REQUEST -> server.handleRequest(message.getObjectRequest());
-      default -> orderedMessages.addMessage(message);
+      default -> {
+        if (!state.getGate().isSendOnly() || message.hasCommitsRefused()) {
+          orderedMessages.addMessage(message);
+        }
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.state;
 
+import org.jspecify.annotations.Nullable;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.Machine;
@@ -98,16 +99,70 @@ public final class Gate {
   }
 
   public void markJoined() {
-    saveRecord(prepareTransition(GateTransition.COMPLETE_JOIN));
+    saveRecord(prepareTransition(GateTransition.COMPLETE_JOIN).clearSendOnly());
   }
 
   public void markReinstated() {
-    saveRecord(prepareTransition(GateTransition.REINSTATE_DEVICE));
+    saveRecord(prepareTransition(GateTransition.REINSTATE_DEVICE).clearRejoinRejected().clearSendOnly());
+  }
+
+  public void markSendOnly() {
+    saveRecord(record.toBuilder().setSendOnly(true));
+  }
+
+  /** Returns whether this device syncs only to deliver its departure, and must store no entry. */
+  public boolean isSendOnly() {
+    return isSynced() && record.getSendOnly();
+  }
+
+  /** Returns whether the latest join was rejected, whichever phase followed. */
+  public boolean isRejected() {
+    return getPhase() == GateRecord.Phase.REJECTED || record.getRejoinRejected();
+  }
+
+  /** Returns whether a donor has reported the group's deletion, whose record may be missing. */
+  public boolean isRejectedForDeletion() {
+    return getPhase() == GateRecord.Phase.REJECTED
+        && record.getRejectionCode().equals(ReplicaError.GROUP_DELETED.code());
+  }
+
+  public void clearRejoinRejection() {
+    if (record.getRejoinRejected()) {
+      saveRecord(record.toBuilder().clearRejoinRejected());
+    }
+  }
+
+  /** Returns the invitation that this device redeemed as a member without its record, or null. */
+  public @Nullable Invitation findDeferredInvitation() {
+    return record.getDeferredInvitation().isEmpty()
+        ? null
+        : cipher.decryptInvitations(List.of(record.getDeferredInvitation())).get(0);
+  }
+
+  public void setDeferredInvitation(@Nullable Invitation invitation) {
+    if (invitation != null) {
+      saveRecord(
+          record.toBuilder().setDeferredInvitation(cipher.encryptInvitation(invitation.encode())));
+    } else if (!record.getDeferredInvitation().isEmpty()) {
+      saveRecord(record.toBuilder().clearDeferredInvitation());
+    }
+  }
+
+  /** Returns whether the present or next join follows a removal notice. */
+  boolean wasRemoved() {
+    return (isJoining() ? record.getPhaseBeforeJoin() : getPhase()) == GateRecord.Phase.REMOVED;
   }
 
   public void markRejected(ReplicaError reason) {
+    GateTransition transition =
+        switch (record.getPhaseBeforeJoin()) {
+          case SYNCED -> GateTransition.RESUME_SYNC;
+          case REMOVED -> GateTransition.RESUME_REMOVAL;
+          default -> GateTransition.REJECT_JOIN;
+        };
     saveRecord(
-        prepareTransition(GateTransition.REJECT_JOIN)
+        prepareTransition(isJoining() ? transition : GateTransition.REJECT_JOIN)
+            .setRejoinRejected(transition != GateTransition.REJECT_JOIN)
             .setRejectionCode(reason.code())
             .setRejectionMessage(reason.message()));
   }
@@ -221,12 +276,17 @@ public final class Gate {
     }
   }
 
-  void markJoining(Invitation invitation) {
+  /** A rejection returns to the present phase if {@code keepsKey}, and the device has joined. */
+  void markJoining(Invitation invitation, boolean keepsKey) {
+    GateRecord.Phase previousPhase = isJoining() ? record.getPhaseBeforeJoin() : getPhase();
     List<Invitation> invitations = getInvitations();
     invitations.remove(invitation);
     invitations.add(invitation);
     saveRecord(
         replaceInvitations(invitations)
+            .setPhaseBeforeJoin(keepsKey ? previousPhase : GateRecord.Phase.NONE)
+            .clearRejoinRejected()
+            .clearDeferredInvitation()
             .setPhase(GateTransition.BEGIN_JOIN.getNextPhase(getPhase())));
   }
 

@@ -17,6 +17,12 @@ enum GateTransition {
   /** A donor refused the invitation. */
   REJECT_JOIN(Phase.REJECTED, Phase.JOINING),
 
+  /** A donor refused a device that has left, and may still have to deliver its entries. */
+  RESUME_SYNC(Phase.SYNCED, Phase.JOINING),
+
+  /** A donor refused a removed device, which an admin may still confirm. */
+  RESUME_REMOVAL(Phase.REMOVED, Phase.JOINING),
+
   /** A peer proved the removal of this device. Several peers may do so before one commit. */
   REMOVE_DEVICE(Phase.REMOVED, Phase.SYNCED, Phase.REMOVED),
 

@@ -85,7 +85,7 @@ public final class LogEraser {
     if (applier != null) {
       applier.clearTables();
     }
-    if (state.getMembership().isDeleted()) {
+    if (state.getMembership().isDeleted() || state.getGate().isRejectedForDeletion()) {
       deletion.markErased();
     }
     state.getGate().setRebuilding(false);

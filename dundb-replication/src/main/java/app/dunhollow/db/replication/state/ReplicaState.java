@@ -331,8 +331,17 @@ public final class ReplicaState {
     membershipVersion++;
   }
 
+  /** Returns whether a peer has reported a departure of this device that its own log lacks. */
+  public boolean lacksOwnDeparture() {
+    if (!gate.wasRemoved() || gate.isRemovedByOther()) {
+      return false;
+    }
+    EntryId removal = EntryId.fromMessage(gate.getRemoval());
+    return removal.chain().author().equals(getSelf()) && !getAncestry().containsEntry(removal);
+  }
+
   public void beginJoin(Invitation invitation) {
-    gate.markJoining(invitation);
+    gate.markJoining(invitation, !hasSwitchedKey());
     keyRing = null;
     membershipVersion++;
   }

@@ -20,19 +20,18 @@ class FormerMemberTest {
   private final TestMachine founder = group.founder;
 
   @Test
-  @ExpectedToFail("The invitation is discarded, and the device stays REMOVED")
   void invitationRedeemedBeforeTheRemovalNoticeStartsAJoin() {
     TestMachine member = group.addMember();
     group.network.isolateMachine(member.transport);
     founder.removeDevice(member);
     member.replica.join(founder.createInvitation());
-    group.healAfterQuietPeriod();
+ member.restartWith(member.disk.copy());
+ group.healAfterQuietPeriod();
 
     assertThat(member.getStatus().state()).isEqualTo(JoinState.WRITABLE);
   }
 
   @Test
-  @ExpectedToFail("A REJECTED device sends neither its writes nor its departure")
   void rejectedRejoinStillDeliversEarlierWrites() {
     Invitation invitation = founder.createInvitation();
     TestMachine member = group.startJoin(invitation);
@@ -46,10 +45,11 @@ class FormerMemberTest {
     group.healAfterQuietPeriod();
 
     assertThat(founder.disk.getRows()).contains("unsent");
+    assertThat(founder.replica.getMembership().isRemoved(member.identity.getId())).isTrue();
+    assertThat(member.getStatus().state()).isEqualTo(JoinState.REJECTED);
   }
 
   @Test
-  @ExpectedToFail("The device receives the log while it delivers its departure")
   void notifiedDeviceReadsNothingAfterItsRemoversDemotion() {
     TestMachine admin = group.addMember(founder, Role.ADMIN);
     TestMachine member = group.addMember();
@@ -67,6 +67,7 @@ class FormerMemberTest {
     group.waitUntilQuiet();
 
     assertThat(member.disk.getRows()).doesNotContain("secret");
+    assertThat(founder.replica.getMembership().isRemoved(member.identity.getId())).isTrue();
   }
 
   @Test
@@ -83,7 +84,6 @@ class FormerMemberTest {
   }
 
   @Test
-  @ExpectedToFail("A REJECTED device does not ask for its confirmation")
   void confirmedDeviceResumesAfterARejectedJoin() {
     Invitation invitation = founder.createInvitation();
     TestMachine lost = group.startJoin(invitation);
@@ -101,7 +101,6 @@ class FormerMemberTest {
   }
 
   @Test
-  @ExpectedToFail("The donor writes no new admission, so the departure ends the later join")
   void earlierDepartureDoesNotEndALaterJoin() {
     List<TestMachine> members = group.addMembers(2);
     TestMachine member = members.get(0);
@@ -155,15 +154,51 @@ class FormerMemberTest {
     assertThat(records.founder.getRoleOf(member)).isEqualTo(Role.WRITER);
   }
 
-  @Test
-  @ExpectedToFail("Without local records, the join proof names a generation whose grant has ended")
-  void recoveryKeyAdmitsADeviceThatUsedItBefore() {
-    ControlGroup records = new ControlGroup(1);
-    ControlReplica device = records.admitDevice(records.recoveryInvitation, records.founder);
-    device.removeDevice(device);
-    records.founder.syncFrom(device);
 
-    assertThat(device.redeemInvitation(records.recoveryInvitation, records.founder))
-        .isNotInstanceOf(AdmissionDecision.Reject.class);
+  @Test
+  void departureCancelsAnInvitationThatTheMemberRedeemedBefore() {
+    TestMachine member = group.addMember();
+    group.network.isolateMachine(member.transport);
+    member.replica.join(founder.createInvitation());
+    member.applyEdit(MembershipEditor::createLeave);
+    group.healAfterQuietPeriod();
+
+    assertThat(member.getStatus().state()).isEqualTo(JoinState.REMOVED);
+  }
+
+  @Test
+  void removedCopyStoresNoRowFromAPeerThatDialsTheOriginalsKey() {
+    TestMachine partner = group.addMember();
+    TestMachine copy = group.startRestored(founder, founder.disk);
+    group.waitUntilQuiet();
+    copy.powerOff();
+    founder.replica.removeDevice(copy.restoredKey.identity.getId());
+    founder.writeRow("secret");
+    group.waitUntilQuiet();
+    founder.powerOff();
+    // The copy answers at the original's address, and its own key gets no removal notice.
+    founder.restoredKey = copy.restoredKey;
+    founder.disk = copy.disk;
+    group.network.isolateMachine(copy.restoredKey.transport);
+    founder.start();
+    partner.restartWith(partner.disk.copy());
+    group.waitUntilQuiet();
+
+    assertThat(founder.getStatus().state()).isEqualTo(JoinState.REMOVED);
+    assertThat(founder.disk.getRows()).doesNotContain("secret");
+  }
+
+  @Test
+  void joinerErasesItsRowsWhenADonorReportsTheDeletion() {
+    TestMachine joiner = group.startJoin(founder.createInvitation());
+    founder.writeRows("row", 100, 50_000);
+    group.assertWithin(60_000, () -> !joiner.disk.getRows().isEmpty());
+    joiner.powerOff();
+    founder.applyEdit(MembershipEditor::createDeletion);
+    joiner.start();
+    group.waitUntilQuiet();
+
+    assertThat(joiner.getStatus().state()).isEqualTo(JoinState.REJECTED);
+    assertThat(joiner.disk.getRows()).isEmpty();
   }
 }

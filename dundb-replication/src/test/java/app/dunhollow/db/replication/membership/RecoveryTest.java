@@ -258,6 +258,23 @@ class RecoveryTest {
     assertThat(member.disk.getRows()).contains("row");
   }
 
+  @Test
+  void recoveryKeyAdmitsADeviceThatUsedItAndForgotTheGroup() {
+    Invitation key = createKey(group.founder, null);
+    group.waitUntilQuiet();
+    TestMachine device = joinAndWait(key);
+    device.removeDevice(device);
+    group.waitUntilQuiet();
+    device.restartWith(new TestDisk());
+
+    device.replica.join(key);
+    group.waitUntilQuiet();
+
+    assertThat(device.isWritable()).isTrue();
+    assertThat(group.founder.replica.getMembership().getRole(device.identity.getId()))
+        .isEqualTo(Role.ADMIN);
+  }
+
   private Invitation createKey(TestMachine device, Invitation presentKey) {
     IssuedInvitation issued =
         IssuedInvitation.createRecoveryKey(

@@ -73,9 +73,9 @@ class GateTest {
         new EntryId(new ChainId(machine.identity().getId(), true), 1, group.groupId.bytes());
     switch (transition) {
       case FOUND_GROUP -> gate.markFounded();
-      case BEGIN_JOIN -> gate.markJoining(invitation);
+      case BEGIN_JOIN -> gate.markJoining(invitation, true);
       case COMPLETE_JOIN -> gate.markJoined();
-      case REJECT_JOIN -> gate.markRejected(ReplicaError.GROUP_DELETED);
+      case REJECT_JOIN, RESUME_SYNC, RESUME_REMOVAL -> gate.markRejected(ReplicaError.GROUP_DELETED);
       case REMOVE_DEVICE -> gate.markRemoved(removal, true, false);
       case REINSTATE_DEVICE -> gate.markReinstated();
     }
