@@ -77,13 +77,16 @@ final class InvitationGrant {
   }
 
   private long correctTime(long wallMillis, Predicate<RecordNode> isApplied) {
-    long correctedMillis =
-        wallMillis
-            + clockCorrections.stream()
-                .filter(isApplied)
-                .mapToLong(record -> record.content.getClockCorrection().getOffsetMillis())
-                .max()
-                .orElse(0);
+    long offsetMillis =
+        clockCorrections.stream()
+            .filter(isApplied)
+            .mapToLong(record -> record.content.getClockCorrection().getOffsetMillis())
+            .max()
+            .orElse(0);
+    long correctedMillis = wallMillis + offsetMillis;
+    if (offsetMillis < 0) {
+      return correctedMillis > wallMillis ? 0 : Math.max(0, correctedMillis);
+    }
     return correctedMillis < wallMillis ? Long.MAX_VALUE : correctedMillis;
   }
 

@@ -57,15 +57,35 @@ public final class MembershipEditor {
    */
   public @Nullable ByteString createClockCorrection(
       ByteString entryHash, long wallMillis, long offsetMillis) {
+    InvitationGrant invitation = findUncorrectedInvitation(entryHash);
+    return invitation == null || invitation.getCreatedAtMillis() > wallMillis
+        ? null
+        : buildClockCorrection(invitation, offsetMillis);
+  }
+
+  /**
+   * Moves the creation of the caller's invitation in the entry {@code entryHash} back to {@code
+   * latestMillis}, an upper bound of the present time. Returns null unless it is dated later.
+   */
+  public @Nullable ByteString createBackdating(ByteString entryHash, long latestMillis) {
+    InvitationGrant invitation = findUncorrectedInvitation(entryHash);
+    return invitation == null || invitation.getCreatedAtMillis() <= latestMillis
+        ? null
+        : buildClockCorrection(invitation, latestMillis - invitation.getCreatedAtMillis());
+  }
+
+  private @Nullable InvitationGrant findUncorrectedInvitation(ByteString entryHash) {
     InvitationGrant invitation = graph.invitationsByRecord.get(RecordOrder.toId(entryHash));
-    if (invitation == null
-        || !invitation.source.author.equals(self)
-        || invitation.terms.getExpiresAtMillis() == Long.MAX_VALUE
-        || invitation.terms.getCreatedAtMillis() == 0
-        || invitation.getCreatedAtMillis() > wallMillis
-        || !invitation.clockCorrections.isEmpty()) {
-      return null;
-    }
+    return invitation != null
+            && invitation.source.author.equals(self)
+            && invitation.terms.getExpiresAtMillis() != Long.MAX_VALUE
+            && invitation.terms.getCreatedAtMillis() != 0
+            && invitation.clockCorrections.isEmpty()
+        ? invitation
+        : null;
+  }
+
+  private ByteString buildClockCorrection(InvitationGrant invitation, long offsetMillis) {
     return membership
         .createRecordBuilder(invitation.source.authority)
         .setClockCorrection(

@@ -209,7 +209,7 @@ final class RecordLinker {
         findById(graph.invitationsByRecord, correction.getInvitationRecord());
     Authority authority = findAuthority(record, Role.READER);
     checkRule(authority.equals(invitation.source.authority), "invitation of another device");
-    checkRule(correction.getOffsetMillis() > 0, "offset out of range");
+    checkRule(correction.getOffsetMillis() != 0, "offset out of range");
     attachRecord(record, authority);
     invitation.clockCorrections.add(record);
   }

@@ -31,6 +31,9 @@ public final class ExpiryClock {
    */
   private @Nullable Long monotonicOffsetMillis;
 
+  /** The wall time minus the monotonic time at the latest announcement. */
+  private long wallOffsetMillis;
+
   /** The invitations up to this log position have been compared with the fleet's time. */
   private long checkedPosition;
 
@@ -47,8 +50,16 @@ public final class ExpiryClock {
     return hostPolicy == null ? null : hostPolicy.findClockOffsetMillis();
   }
 
+  /** Each reading is a lower bound, so one that lags only by a plausible delay is ignored. */
   public void recordFleetTime(long fleetMillis) {
-    monotonicOffsetMillis = fleetMillis - loop.getNowMillis();
+    long offsetMillis = fleetMillis - loop.getNowMillis();
+    if (monotonicOffsetMillis == null
+        || offsetMillis > monotonicOffsetMillis
+        || offsetMillis < monotonicOffsetMillis - MAX_READING_DELAY_MILLIS) {
+      monotonicOffsetMillis = offsetMillis;
+    }
+    wallOffsetMillis = getWallMillis() - loop.getNowMillis();
+    checkedPosition = 0;
   }
 
   /**
@@ -67,7 +78,12 @@ public final class ExpiryClock {
   public long getAdmissionMillis() {
     if (hostPolicy == null) {
       Long fleetMillis = findFleetMillis();
-      return fleetMillis == null ? getWallMillis() : Math.max(fleetMillis, getWallMillis());
+      if (fleetMillis == null) {
+        return getWallMillis();
+      }
+      return isClockFast(fleetMillis)
+          ? fleetMillis + MAX_READING_DELAY_MILLIS
+          : Math.max(fleetMillis, getWallMillis());
     }
     Long offsetMillis = hostPolicy.findClockOffsetMillis();
     // An early refusal only sends the joiner to another host, but a late admission is final.
@@ -76,7 +92,7 @@ public final class ExpiryClock {
   }
 
   /**
-   * On a device whose clock is slow: postpones its invitations that the hosts have yet to store.
+   * On a device whose clock is wrong: corrects its invitations that the hosts have yet to store.
    */
   public void correctNewInvitations() {
     Long fleetMillis = findFleetMillis();
@@ -89,20 +105,28 @@ public final class ExpiryClock {
       return;
     }
     long wallMillis = getWallMillis();
-    if (fleetMillis - wallMillis >= MIN_CORRECTION_MILLIS) {
+    boolean fast = isClockFast(fleetMillis);
+    if (fast || fleetMillis - wallMillis >= MIN_CORRECTION_MILLIS) {
       MembershipEditor editor = new MembershipEditor(state.getMembership(), state.getSelf());
       for (long position = state.getLog().getEnd(); position > startPosition; position--) {
         ByteString hash = findControlHash(position);
         ByteString record =
             hash == null
                 ? null
-                : editor.createClockCorrection(hash, wallMillis, fleetMillis - wallMillis);
+                : fast ? editor.createBackdating(hash, fleetMillis + MAX_READING_DELAY_MILLIS) : editor.createClockCorrection(hash, wallMillis, fleetMillis - wallMillis);
         if (record != null) {
           state.appendControl(record);
         }
       }
     }
     checkedPosition = state.getLog().getEnd();
+  }
+
+  /** False after a suspension or a clock change, which {@code fleetMillis} does not include. */
+  private boolean isClockFast(long fleetMillis) {
+    long wallMillis = getWallMillis();
+    return Math.abs(wallMillis - loop.getNowMillis() - wallOffsetMillis) < MAX_READING_DELAY_MILLIS
+        && wallMillis - fleetMillis >= MIN_CORRECTION_MILLIS + MAX_READING_DELAY_MILLIS;
   }
 
   /** Unlike a scan of the control records, this also finds one that has yet to be committed. */

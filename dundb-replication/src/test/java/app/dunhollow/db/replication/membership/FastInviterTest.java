@@ -1,5 +1,9 @@
 package app.dunhollow.db.replication.membership;
 
+import app.dunhollow.db.core.storage.MemoryGroupStore;
+import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.session.ExpiryClock;
+import app.dunhollow.db.replication.state.ReplicaState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.replication.JoinState;
@@ -17,10 +21,8 @@ class FastInviterTest {
   private final TestGroup group = new TestGroup(3, 50);
 
   @Test
-  @ExpectedToFail("Only a slow inviter corrects its invitations")
   void invitationExpiresByTheHostsClocks() {
-    group.founder.clockErrorMillis = 86_400_000;
-    group.waitUntilQuiet();
+    setClockError(86_400_000);
     Invitation invitation = createInvitation(new InvitationOptions(Role.WRITER, 5_000, 0, false));
     group.waitUntilQuiet();
     TestMachine joiner = group.startJoin(invitation);
@@ -30,10 +32,8 @@ class FastInviterTest {
   }
 
   @Test
-  @ExpectedToFail("Votes before the invitation's creation time need every host")
   void limitedInvitationAdmitsWithOneHostDown() {
-    group.founder.clockErrorMillis = 300_000;
-    group.waitUntilQuiet();
+    setClockError(300_000);
     Invitation invitation = createInvitation(OwnDeviceRemovalTest.LINK);
     group.waitUntilQuiet();
     group.hosts.get(2).powerOff();
@@ -41,6 +41,53 @@ class FastInviterTest {
     group.waitUntilQuiet();
 
     assertThat(joiner.getStatus().state()).isEqualTo(JoinState.WRITABLE);
+  }
+
+  @Test
+  void correctedInvitationAdmitsThroughItsInviter() {
+    setClockError(86_400_000);
+    Invitation invitation = createInvitation(new InvitationOptions(Role.WRITER, 600_000, 0, false));
+    group.waitUntilQuiet();
+    group.hosts.forEach(TestMachine::powerOff);
+    TestMachine joiner = group.startJoin(invitation);
+    group.waitUntilQuiet();
+
+    assertThat(joiner.getStatus().state()).isEqualTo(JoinState.WRITABLE);
+  }
+
+  @Test
+  void suspensionSinceTheLatestReadingShortensNoInvitation() {
+    group.waitUntilQuiet();
+    group.network.isolateMachine(group.founder.transport);
+    // The wall clock advances during a suspension, and the monotonic clock does not.
+    group.founder.clockErrorMillis = 3_600_000;
+    createInvitation(new InvitationOptions(Role.WRITER, 60_000, 0, false));
+    long expectedMillis = group.scheduler.getWallMillis() + 3_660_000;
+    group.waitUntilQuiet();
+
+    assertThat(group.founder.replica.getMembership().getInvitations())
+        .map(InvitationView::expiresAtMillis)
+        .containsExactly(expectedMillis);
+  }
+
+  @Test
+  void delayedReadingDoesNotTurnTheFleetTimeBack() {
+    ReplicaState state =
+        new ReplicaState(
+            group.founder.replica.getMachine(), group.groupId, new MemoryGroupStore(), null);
+    ExpiryClock clock =
+        new ExpiryClock(state, new EventLoop(group.environment, Runnable::run), null, null);
+
+    clock.recordFleetTime(1_000_000);
+    clock.recordFleetTime(999_100);
+
+    assertThat(clock.findFleetMillis()).isEqualTo(1_000_000);
+  }
+
+  private void setClockError(long errorMillis) {
+    group.founder.clockErrorMillis = errorMillis;
+    group.founder.restartWith(group.founder.disk);
+    group.waitUntilQuiet();
   }
 
   private Invitation createInvitation(InvitationOptions options) {

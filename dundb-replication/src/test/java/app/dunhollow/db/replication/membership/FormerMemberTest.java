@@ -176,16 +176,14 @@ class FormerMemberTest {
     founder.writeRow("secret");
     group.waitUntilQuiet();
     founder.powerOff();
-    // The copy answers at the original's address, and its own key gets no removal notice.
-    founder.restoredKey = copy.restoredKey;
-    founder.disk = copy.disk;
+    // The copy has published its address for the original's key. Its own key gets no notice.
     group.network.isolateMachine(copy.restoredKey.transport);
-    founder.start();
+    copy.start();
     partner.restartWith(partner.disk.copy());
     group.waitUntilQuiet();
 
-    assertThat(founder.getStatus().state()).isEqualTo(JoinState.REMOVED);
-    assertThat(founder.disk.getRows()).doesNotContain("secret");
+    assertThat(copy.getStatus().state()).isEqualTo(JoinState.REMOVED);
+    assertThat(copy.disk.getRows()).doesNotContain("secret");
   }
 
   @Test
