@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Entries and snapshots that a later release wrote. */
 class UnknownFormatTest {
@@ -299,6 +300,22 @@ class UnknownFormatTest {
     group.founder.removeDevice(author);
 
     assertThat(group.addMember().disk.getRows()).isEqualTo(group.founder.disk.getRows());
+  }
+
+  @Test
+  @ExpectedToFail("A reader's record of a later format stops all admissions until its removal")
+  void readersUnknownRecordStopsNoJoin() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine reader = group.addMember(group.founder, Role.READER);
+    Invitation invitation = group.founder.createInvitation();
+    reader.replica.appendControl(LATER_CONTROL_RECORD);
+    reader.replica.flush();
+    group.waitUntilQuiet();
+
+    TestMachine joiner = group.startJoin(invitation);
+    group.waitUntilQuiet();
+
+    assertThat(joiner.isWritable()).isTrue();
   }
 
   private static void upgradeDevice(TestMachine device) {

@@ -132,7 +132,8 @@ public final class Invitation {
    *
    * @param hasLeft whether a departure that {@code membership} lacks has ended the joiner's grants
    */
-  public ByteString createJoinProof(MachineId joiner, Membership membership, int minGeneration, boolean hasLeft) {
+  public ByteString createJoinProof(
+      MachineId joiner, Membership membership, int minGeneration, boolean hasLeft) {
     int generation = JoinProofs.selectGeneration(membership, getId(), joiner);
     return AdmissionRequest.addEndedGrants(
         createJoinProof(joiner, Math.max(generation, minGeneration)), membership, joiner, hasLeft);

@@ -9,12 +9,14 @@ import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.replication.membership.ContentKey;
+import app.dunhollow.db.replication.membership.KeyLinks;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.membership.RecoveryEditor;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.membership.wire.KeyShares;
 import com.google.protobuf.ByteString;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Predicate;
@@ -127,6 +129,7 @@ public record IssuedInvitation(
                 .noneMatch(selfAddresses::contains));
   }
 
+  /** An old key comes last, because a restored device answers for it but cannot admit under it. */
   private static List<Endpoint> selectWriters(
       Membership membership, MachineId self, Predicate<Endpoint> filter) {
     return membership.getMembers().stream()
@@ -135,6 +138,7 @@ public record IssuedInvitation(
                 member.devices().stream()
                     .filter(device -> !member.unconfirmedDevices().contains(device)))
         .filter(device -> !device.equals(self) && membership.isTrustedForwarder(device))
+        .sorted(Comparator.comparing(new KeyLinks(membership)::hasSuccessor))
         .map(device -> requireNonNull(membership.getDevice(device)))
         .filter(writer -> !writer.addresses().isEmpty() && filter.test(writer))
         .limit(MAX_FALLBACK_COUNT)

@@ -368,7 +368,8 @@ public final class Joiner {
     return donors;
   }
 
-  private static ByteString createProof(ReplicaState state, Invitation invitation, int minGeneration) {
+  private static ByteString createProof(
+      ReplicaState state, Invitation invitation, int minGeneration) {
     return state.hasFounding()
         ? invitation.createJoinProof(
             state.getSelf(), state.getMembership(), minGeneration, state.lacksOwnDeparture())

@@ -1,16 +1,16 @@
 package app.dunhollow.db.replication.join;
 
-import app.dunhollow.db.replication.proto.GateRecord;
-import app.dunhollow.db.replication.state.Gate;
-import app.dunhollow.db.replication.membership.KeyAccess;
 import app.dunhollow.db.error.ErrorCode;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.keys.KeyRing;
+import app.dunhollow.db.replication.membership.KeyAccess;
 import app.dunhollow.db.replication.membership.MemberInvitations;
 import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.proto.GateRecord;
+import app.dunhollow.db.replication.state.Gate;
 import app.dunhollow.db.replication.state.InvitationDonors;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.List;
@@ -46,7 +46,7 @@ public final class MemberRedemption {
     }
   }
 
-    /**
+  /**
    * Returns the invitation that this device redeemed as a member although it was none, or null.
    * Either it had yet to learn of its removal, or its donor lacked its departure.
    */
@@ -81,7 +81,7 @@ public final class MemberRedemption {
     }
   }
 
-/** Runs in the commit that opens the gate. Only now does the joiner know whom to outrank. */
+  /** Runs in the commit that opens the gate. Only now does the joiner know whom to outrank. */
   public void completeJoin() {
     List<Invitation> invitations = state.getGate().getInvitations();
     applyIfRecoveryKey(invitations.get(invitations.size() - 1));

@@ -44,7 +44,8 @@ public final class AdmissionRequest {
    * entries, so a donor may not know of its departure, and would then write no new admission.
    */
   public static ByteString addEndedGrants(
-      ByteString joinProof, Membership membership, MachineId joiner, boolean hasLeft) { JoinProof.Builder proof = parseProof(joinProof).toBuilder();
+      ByteString joinProof, Membership membership, MachineId joiner, boolean hasLeft) {
+    JoinProof.Builder proof = parseProof(joinProof).toBuilder();
     if (hasLeft || membership.isRemoved(joiner)) {
       for (DeviceGrant grant : membership.getGraph().getGrants(joiner)) {
         boolean renewable =

@@ -78,6 +78,15 @@ public final class KeyLinks {
     return graph.grantsByDevice.containsKey(device);
   }
 
+  /** Returns whether a restored copy of {@code device} is a member under its own key. */
+  public boolean hasSuccessor(MachineId device) {
+    return graph.oldGrantsByLinkedGrant.entrySet().stream()
+        .anyMatch(
+            link ->
+                link.getValue().device.equals(device)
+                    && membership.getResolution().isActive(link.getKey()));
+  }
+
   public boolean isUnconfirmed(MachineId device) {
     return findUnconfirmedGrant(device) != null;
   }

@@ -11,7 +11,8 @@ public final class MemberInvitations {
   private MemberInvitations() {}
 
   /** Returns whether the invitation has a record, and has not admitted {@code device}. */
-  public static boolean isUnusedBy(Membership membership, MachineId device, ByteString invitationId) {
+  public static boolean isUnusedBy(
+      Membership membership, MachineId device, ByteString invitationId) {
     InvitationGrant invitation = membership.findInvitation(invitationId);
     return invitation != null
         && invitation.admitted.stream().noneMatch(grant -> grant.device.equals(device));

@@ -130,7 +130,9 @@ public final class CommitFilter {
     // A joiner relies on its donor, whose own admission may come later in the stream.
     boolean fromDonor = state.getGate().getPhase() == GateRecord.Phase.JOINING;
     if (firstRefusedHashes.containsKey(author)
-        || (!fromDonor && (!membership.acceptsCommit(author, needsAdmin, channel.getPeer()) || isRemovedCopy(membership)))) {
+        || (!fromDonor
+            && (!membership.acceptsCommit(author, needsAdmin, channel.getPeer())
+                || isRemovedCopy(membership)))) {
       reportOwed |= firstRefusedHashes.putIfAbsent(author, hash) == null;
       loop.markTopologyChangedIf(
           positionsAtRefusal.putIfAbsent(author, getLastCommitPosition(author)) == null);

@@ -113,7 +113,9 @@ public final class ExpiryClock {
         ByteString record =
             hash == null
                 ? null
-                : fast ? editor.createBackdating(hash, fleetMillis + MAX_READING_DELAY_MILLIS) : editor.createClockCorrection(hash, wallMillis, fleetMillis - wallMillis);
+                : fast
+                    ? editor.createBackdating(hash, fleetMillis + MAX_READING_DELAY_MILLIS)
+                    : editor.createClockCorrection(hash, wallMillis, fleetMillis - wallMillis);
         if (record != null) {
           state.appendControl(record);
         }

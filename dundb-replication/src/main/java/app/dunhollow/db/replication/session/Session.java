@@ -76,6 +76,10 @@ public final class Session implements ChannelHandler {
 
   private boolean trusted;
   private long trustVersion;
+
+  /** The peer's own log has ended its membership, so a new admission may follow in that log. */
+  private boolean removedByOwnLog;
+
   private boolean peerIsHost;
   private long peerSnapshotWeight;
   private final Set<ByteString> offeredRequiredIds = new HashSet<>(0);
@@ -309,9 +313,11 @@ public final class Session implements ChannelHandler {
     // A peer that proved its membership may push until its admission has arrived in order.
     if (!trusted
         && state.canSync()
-        && (wasTrusted || (isCaughtUp() && sessions.getDeliveryPosition(peer) == 0))) {
+        && ((wasTrusted && (!removedByOwnLog || isCaughtUp()))
+            || (isCaughtUp() && sessions.getDeliveryPosition(peer) == 0))) {
       channel.close();
     }
+    removedByOwnLog &= !trusted;
   }
 
   void recordPeerSnapshot(long weight) {
@@ -453,7 +459,9 @@ public final class Session implements ChannelHandler {
     boolean restartRequested = receiver.isAwaitingRestart() && !batch.getRestarted();
     boolean wasCaughtUp = isCaughtUp();
 
+    boolean wasMember = batch.getEntriesCount() > 0 && state.isTrusted(peer);
     receiver.handleBatch(batch);
+    removedByOwnLog |= wasMember && !state.isTrusted(peer);
     if (receiver.isCaughtUp()) {
       confirmations.recordCaughtUp(batch);
     }

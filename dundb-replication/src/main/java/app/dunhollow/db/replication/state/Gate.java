@@ -1,6 +1,5 @@
 package app.dunhollow.db.replication.state;
 
-import org.jspecify.annotations.Nullable;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.Machine;
@@ -15,6 +14,7 @@ import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The durable write gate of a device, and the founding record of any machine. The phase changes
@@ -103,7 +103,8 @@ public final class Gate {
   }
 
   public void markReinstated() {
-    saveRecord(prepareTransition(GateTransition.REINSTATE_DEVICE).clearRejoinRejected().clearSendOnly());
+    saveRecord(
+        prepareTransition(GateTransition.REINSTATE_DEVICE).clearRejoinRejected().clearSendOnly());
   }
 
   public void markSendOnly() {

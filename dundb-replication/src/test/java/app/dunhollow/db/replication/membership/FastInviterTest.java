@@ -1,20 +1,19 @@
 package app.dunhollow.db.replication.membership;
 
-import app.dunhollow.db.core.storage.MemoryGroupStore;
-import app.dunhollow.db.replication.channel.EventLoop;
-import app.dunhollow.db.replication.session.ExpiryClock;
-import app.dunhollow.db.replication.state.ReplicaState;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.core.storage.MemoryGroupStore;
 import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.TestGroup;
 import app.dunhollow.db.replication.TestMachine;
+import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.engine.Replica;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.invitation.IssuedInvitation;
+import app.dunhollow.db.replication.session.ExpiryClock;
+import app.dunhollow.db.replication.state.ReplicaState;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The hosts' clocks are right, and the inviter's is fast. */
 class FastInviterTest {

@@ -25,8 +25,8 @@ class FormerMemberTest {
     group.network.isolateMachine(member.transport);
     founder.removeDevice(member);
     member.replica.join(founder.createInvitation());
- member.restartWith(member.disk.copy());
- group.healAfterQuietPeriod();
+    member.restartWith(member.disk.copy());
+    group.healAfterQuietPeriod();
 
     assertThat(member.getStatus().state()).isEqualTo(JoinState.WRITABLE);
   }
@@ -154,7 +154,6 @@ class FormerMemberTest {
     assertThat(records.founder.getRoleOf(member)).isEqualTo(Role.WRITER);
   }
 
-
   @Test
   void departureCancelsAnInvitationThatTheMemberRedeemedBefore() {
     TestMachine member = group.addMember();
@@ -198,5 +197,39 @@ class FormerMemberTest {
 
     assertThat(joiner.getStatus().state()).isEqualTo(JoinState.REJECTED);
     assertThat(joiner.disk.getRows()).isEmpty();
+  }
+
+  @Test
+  void memberReadsPastThePeersRemovalToItsNewAdmission() {
+    TestMachine laptop = group.addMember();
+    TestMachine phone = group.addMember();
+    phone.powerOff();
+    founder.disk.buildsNoSnapshots = true;
+    laptop.disk.buildsNoSnapshots = true;
+    founder.removeDevice(laptop);
+    group.assertWithin(60_000, () -> laptop.getStatus().state() == JoinState.REMOVED);
+    founder.writeRows("row", 40, 50_000);
+    laptop.replica.join(founder.createInvitation());
+    group.assertWithin(60_000, laptop::isWritable);
+    laptop.writeRow("laptop");
+    group.waitUntilQuiet();
+    founder.powerOff();
+    phone.transport.setAddresses(List.of());
+
+    phone.start();
+
+    group.assertWithin(45_000, () -> phone.disk.getRows().contains("laptop"));
+  }
+
+  @Test
+  void readerLinksADeviceAfterTheFoundersRestore() {
+    TestMachine reader = group.addMember(founder, Role.READER);
+    founder.powerOff();
+    group.startRestored(founder, founder.disk);
+    group.waitUntilQuiet();
+
+    TestMachine linked = group.startJoin(reader.createInvitation(OwnDeviceRemovalTest.LINK));
+
+    group.assertWithin(30_000, () -> linked.getStatus().state() == JoinState.READ_ONLY);
   }
 }

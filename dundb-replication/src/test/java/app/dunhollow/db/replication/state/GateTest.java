@@ -75,7 +75,8 @@ class GateTest {
       case FOUND_GROUP -> gate.markFounded();
       case BEGIN_JOIN -> gate.markJoining(invitation, true);
       case COMPLETE_JOIN -> gate.markJoined();
-      case REJECT_JOIN, RESUME_SYNC, RESUME_REMOVAL -> gate.markRejected(ReplicaError.GROUP_DELETED);
+      case REJECT_JOIN, RESUME_SYNC, RESUME_REMOVAL ->
+          gate.markRejected(ReplicaError.GROUP_DELETED);
       case REMOVE_DEVICE -> gate.markRemoved(removal, true, false);
       case REINSTATE_DEVICE -> gate.markReinstated();
     }
