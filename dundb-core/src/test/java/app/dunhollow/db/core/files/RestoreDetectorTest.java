@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestoreDetectorTest {
   private static final long INITIAL_MILLIS = 1;
@@ -60,6 +61,22 @@ class RestoreDetectorTest {
 
     assertThat(readLossMillis(original, 20)).isEqualTo(INITIAL_MILLIS);
     assertThat(readLossMillis(original, 30)).isEqualTo(INITIAL_MILLIS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "A change of the owner alters the marker's change time, as a restore in place does")
+  void changeOfOwnerIsNoRestore() throws Exception {
+    Path marker = original.resolve("restore-marker-1");
+    Object changeTime = Files.getAttribute(marker, "unix:ctime");
+    for (int attempt = 0;
+        attempt < 500 && changeTime.equals(Files.getAttribute(marker, "unix:ctime"));
+        attempt++) {
+      Thread.sleep(10);
+      Files.setOwner(marker, Files.getOwner(marker));
+    }
+
+    assertThat(readLossMillis(original, 20)).isEqualTo(INITIAL_MILLIS);
   }
 
   private static long readLossMillis(Path directory, long wallMillis) {
