@@ -42,6 +42,9 @@ final class CongestionController {
   private static final long SHORT_TRANSFER_BYTES = 2_000_000;
 
   private static final long LONG_TRANSFER_QUEUE_THRESHOLD_MICROS = 10_000;
+  /** A queue of this sender drains within this time once the rate is half of the capacity. */
+  private static final long QUEUE_DRAIN_MICROS = 5_000_000;
+
   private static final double DECREASE_FACTOR = 0.7;
   private static final double MIN_GROWTH = 1.0 / 32;
 
@@ -89,6 +92,9 @@ final class CongestionController {
   private long limitedMicros = Long.MIN_VALUE;
   private long sentBytes;
 
+  /** Since when the delay is high although the rate is low, or {@link Long#MAX_VALUE}. */
+  private long unexplainedDelayMicros = Long.MAX_VALUE;
+
   /** See {@link UplinkPacer#recordSent}. */
   private long uplinkTurnMicros = Long.MIN_VALUE;
 
@@ -117,6 +123,11 @@ final class CongestionController {
 
   boolean hasHeavyLoss() {
     return lossRate > HEAVY_LOSS_RATE;
+  }
+
+  /** Returns whether the path's delay has risen, so that the minimum round trip is outdated. */
+  boolean hasDelayRisen(long nowMicros) {
+    return nowMicros - QUEUE_DRAIN_MICROS > unexplainedDelayMicros;
   }
 
   double getWindowBytes() {
@@ -227,6 +238,12 @@ final class CongestionController {
     acceptsReports = false;
     deliveredWindowBytes = shareCount * (acknowledgedBytes - packet.acknowledgedBytes());
     lossRate -= LOSS_SAMPLE_WEIGHT * lossRate;
+    boolean unexplained =
+        rtt.getQueueDelayMicros() > Math.max(4 * QUEUE_THRESHOLD_MICROS, rtt.getMinMicros() / 2)
+            && windowBytes * 1e6 / rtt.getSmoothedMicros()
+                < Math.min(trainBytesPerSecond, MAX_START_BYTES_PER_SECOND) / 2;
+    unexplainedDelayMicros =
+        unexplained ? Math.min(unexplainedDelayMicros, nowMicros) : Long.MAX_VALUE;
     if (limitedMicros < packet.sentMicros() || packet.sentMicros() <= decreaseMicros) {
       return;
     }

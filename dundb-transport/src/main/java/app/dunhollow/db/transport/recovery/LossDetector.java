@@ -16,7 +16,14 @@ final class LossDetector {
   private static final long MIN_REORDERING_MICROS = 1_000;
   private static final long MAX_REORDERING_MICROS = 25_000;
 
+  private static final int MAX_LOST_PACKETS = 1_024;
+
   private final NavigableMap<Long, SentPacket> packets = new TreeMap<>();
+
+  /** The latest overtaken packets. An acknowledgement shows that one was only reordered. */
+  private final NavigableMap<Long, SentPacket> lostPackets = new TreeMap<>();
+
+  private long observedReorderingMicros;
   private final RttEstimator rtt;
   private long bytesInFlight;
   private long largestAcknowledged = -1;
@@ -27,6 +34,12 @@ final class LossDetector {
 
   LossDetector(RttEstimator rtt) {
     this.rtt = rtt;
+  }
+
+  /** Forgets how far the path has reordered packets. */
+  void resetReordering() {
+    observedReorderingMicros = 0;
+    lostPackets.clear();
   }
 
   long getBytesInFlight() {
@@ -64,6 +77,13 @@ final class LossDetector {
       }
       end = start + length;
       packets.subMap(start, end).values().forEach(acknowledged::add);
+      Map<Long, SentPacket> reordered = lostPackets.subMap(start, end);
+      for (SentPacket packet : reordered.values()) {
+        observedReorderingMicros =
+            Math.max(
+                observedReorderingMicros, nowMicros - packet.sentMicros() - rtt.getMinMicros());
+      }
+      reordered.clear();
     }
     for (SentPacket packet : acknowledged) {
       removePacket(packet);
@@ -100,7 +120,9 @@ final class LossDetector {
   List<SentPacket> removeLost(boolean checkAll, long nowMicros) {
     long delayMicros =
         rtt.getExpectedMicros()
-            + Math.min(rtt.getSmoothedMicros() / 8 + MIN_REORDERING_MICROS, MAX_REORDERING_MICROS);
+            + Math.max(
+                Math.min(observedReorderingMicros, rtt.getSmoothedMicros()),
+                Math.min(rtt.getSmoothedMicros() / 8 + MIN_REORDERING_MICROS, MAX_REORDERING_MICROS));
     List<SentPacket> lost = new ArrayList<>();
     boolean pending = lossDueMicros != Long.MAX_VALUE;
     lossDueMicros = Long.MAX_VALUE;
@@ -115,6 +137,12 @@ final class LossDetector {
         break;
       }
       lost.add(packet);
+      if (path.isActive() && !path.isReliable()) {
+        lostPackets.put(packet.number(), packet);
+      }
+    }
+    while (lostPackets.size() > MAX_LOST_PACKETS) {
+      lostPackets.pollFirstEntry();
     }
     lost.forEach(this::removePacket);
     return lost;

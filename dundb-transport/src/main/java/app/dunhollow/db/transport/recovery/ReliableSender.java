@@ -149,6 +149,7 @@ public final class ReliableSender {
   public boolean canSend(NetworkPath path, long nowMicros) {
     boolean moved = dataPath != null && !path.isSameRoute(dataPath);
     if (moved
+        || congestion.hasDelayRisen(nowMicros)
         || nowMicros - lastDataMicros
             > Math.max(RATE_LIFETIME_MICROS, RATE_LIFETIME_ROUND_TRIPS * rtt.getMinMicros())) {
       restart(nowMicros);
@@ -298,6 +299,7 @@ public final class ReliableSender {
   /** Forgets the rate and the delay, as after an outage. */
   public void restart(long nowMicros) {
     rtt.restart();
+    losses.resetReordering();
     congestion = new CongestionController(peer, rtt, bottlenecks, nowMicros);
     pacer = new ConnectionPacer(rtt);
     lastDataMicros = nowMicros;

@@ -16,7 +16,6 @@ class DegradedPathTest {
   private final VirtualLink uplink = fixture.getLink(fixture.client, fixture.server);
 
   @Test
-  @ExpectedToFail("Reordering by over 25 ms counts as loss")
   void reorderingDoesNotCollapseTheRate() {
     for (VirtualLink link : List.of(downlink, uplink)) {
       link.setImpairments(new Impairments(0, 1, 0, 0.5));
@@ -27,7 +26,6 @@ class DegradedPathTest {
   }
 
   @Test
-  @ExpectedToFail("The minimum round-trip time never rises, so the new delay counts as a queue")
   void rateRecoversAfterTheDelayHasRisen() {
     downlink.setImpairments(new Impairments(0.01, 1, 0, 0));
     RecordedStream receiver = fixture.client.open(fixture.server);
