@@ -74,6 +74,7 @@ public final class NettyTransport implements AutoCloseable {
             localId,
             server.getSocketAddress(),
             sessions::getPeerIds,
+            sessions::hasForegroundDial,
             sessions::addDiscoveredAddress);
   }
 

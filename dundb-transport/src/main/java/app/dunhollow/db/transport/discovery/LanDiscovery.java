@@ -20,6 +20,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import javax.jmdns.JmDNS;
 import javax.jmdns.ServiceEvent;
@@ -36,6 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class LanDiscovery implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LanDiscovery.class);
   private static final String SERVICE_TYPE = "_dundb._tcp.local.";
+  private static final int QUERY_INTERVAL_SECONDS = 4;
   private static final ThreadFactory CLOSE_THREADS =
       new DefaultThreadFactory("dundb-discovery-close", true);
 
@@ -51,18 +53,23 @@ public final class LanDiscovery implements AutoCloseable {
   private final MachineId localId;
   private final InetSocketAddress listenAddress;
   private final Future<?> matching;
+  private int unansweredSeconds;
 
-  /** Starts discovery. {@code peers} and {@code onDiscovered} are called once a second. */
+  /** Starts discovery. Each function is called about once a second. */
   public LanDiscovery(
       MachineId localId,
       InetSocketAddress listenAddress,
       Supplier<Set<MachineId>> peers,
+      BooleanSupplier hasUnansweredDial,
       BiConsumer<MachineId, Address> onDiscovered) {
     this.localId = localId;
     this.listenAddress = listenAddress;
     matching =
         executor.scheduleWithFixedDelay(
-            () -> announcements.reportMatches(Set.copyOf(peers.get()), onDiscovered),
+            () -> {
+              announcements.reportMatches(Set.copyOf(peers.get()), onDiscovered);
+              repeatQueryIfDue(hasUnansweredDial.getAsBoolean());
+            },
             1,
             1,
             TimeUnit.SECONDS);
@@ -84,6 +91,18 @@ public final class LanDiscovery implements AutoCloseable {
     matching.cancel(false);
     executor.execute(this::closeResponders);
     executor.shutdown();
+  }
+
+  /** The network may have lost the earlier queries. JmDNS queries only for a new listener. */
+  private void repeatQueryIfDue(boolean hasUnansweredDial) {
+    unansweredSeconds = hasUnansweredDial ? unansweredSeconds + 1 : 0;
+    if (unansweredSeconds == QUERY_INTERVAL_SECONDS) {
+      unansweredSeconds = 0;
+      for (JmDNS responder : responders) {
+        responder.removeServiceListener(SERVICE_TYPE, listener);
+responder.addServiceListener(SERVICE_TYPE, listener);
+      }
+    }
   }
 
   private void startResponder(InetAddress interfaceAddress) {

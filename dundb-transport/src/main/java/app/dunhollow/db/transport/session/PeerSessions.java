@@ -96,6 +96,12 @@ final class PeerSessions {
         });
   }
 
+  boolean isDialing() {
+    synchronized (peer) {
+      return dial != null;
+    }
+  }
+
   void addDiscoveredAddress(Address address) {
     boolean known = discoveredAddresses.remove(address);
     discoveredAddresses.addFirst(address);

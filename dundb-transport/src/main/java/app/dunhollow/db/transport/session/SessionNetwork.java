@@ -164,6 +164,11 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
     return Set.copyOf(Collections.list(peers.keys()));
   }
 
+  /** Returns whether this machine is in the foreground, and a peer has yet to answer its dial. */
+  public boolean hasForegroundDial() {
+    return context.policy().isForeground() && peers.values().stream().anyMatch(PeerSessions::isDialing);
+  }
+
   public int countSessions() {
     return peers.values().stream().mapToInt(sessions -> sessions.getSessions().size()).sum();
   }
