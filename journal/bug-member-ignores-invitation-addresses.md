@@ -7,4 +7,5 @@
   secret is not stored.
 - **Test:** `AddressChangeTest.newInvitationReconnectsMembersThatMovedAtOnce` and
   `MemberSearchTest.newInvitationLeadsAMemberToTheHostsThatReplacedItsOwn`.
-- **Cost:** One record, and one lookup per topology update.
+- **Cost:** One record.
+- **Failed attempt:** Reading the record at each topology update left a read transaction open on the writer's connection.

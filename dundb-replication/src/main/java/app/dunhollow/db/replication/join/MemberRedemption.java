@@ -11,7 +11,6 @@ import app.dunhollow.db.replication.membership.MemberInvitations;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.state.Gate;
-import app.dunhollow.db.replication.state.InvitationDonors;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +40,7 @@ public final class MemberRedemption {
     earlyInvitation = invitation.isRecordedIn(state.getMembership()) ? null : invitation;
     state.getGate().setDeferredInvitation(earlyInvitation);
     if (earlyInvitation != null) {
-      InvitationDonors.saveDonors(state, invitation);
+      state.getInvitationDonors().saveDonors(invitation, state.getSelf());
       loop.markTopologyChanged();
     }
   }

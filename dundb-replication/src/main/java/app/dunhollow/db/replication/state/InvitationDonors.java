@@ -4,7 +4,9 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.InvitationDonorsRecord;
+import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -17,32 +19,37 @@ import java.util.List;
 public final class InvitationDonors {
   private static final ByteString KEY = RecordType.INVITATION_DONORS.createKey();
 
-  private InvitationDonors() {}
+  private final RecordStore store;
+  private InvitationDonorsRecord stored;
 
-  public static void saveDonors(ReplicaState state, Invitation invitation) {
+  InvitationDonors(RecordStore store) {
+    this.store = store;
+    stored =
+        store.isReadable(KEY)
+            ? store.getMessage(KEY, InvitationDonorsRecord.parser())
+            : InvitationDonorsRecord.getDefaultInstance();
+  }
+
+  public void saveDonors(Invitation invitation, MachineId self) {
     InvitationDonorsRecord.Builder record =
         InvitationDonorsRecord.newBuilder().setInvitationId(invitation.getId());
     for (Endpoint donor : invitation.getDonors()) {
       InvitationDonorsRecord.Donor.Builder message =
           InvitationDonorsRecord.Donor.newBuilder().setId(donor.id().bytes());
       donor.addresses().forEach(address -> message.addAddresses(address.uri()));
-      if (!donor.id().equals(state.getSelf()) && !donor.addresses().isEmpty()) {
+      if (!donor.id().equals(self) && !donor.addresses().isEmpty()) {
         record.addDonors(message);
       }
     }
-    state.getStore().putMessage(KEY, record.build());
+    stored = record.build();
+    store.putMessage(KEY, stored);
   }
 
   /** Returns no donor once the log holds their invitation. */
-  public static List<Endpoint> listDonors(ReplicaState state) {
+  public List<Endpoint> listDonors(Membership membership) {
     List<Endpoint> donors = new ArrayList<>();
-    if (!state.getStore().isReadable(KEY)) {
-      return donors;
-    }
-    InvitationDonorsRecord record =
-        state.getStore().getMessageOrEmpty(KEY, InvitationDonorsRecord.parser());
-    if (!state.getMembership().hasInvitation(record.getInvitationId())) {
-      for (InvitationDonorsRecord.Donor donor : record.getDonorsList()) {
+    if (!membership.hasInvitation(stored.getInvitationId())) {
+      for (InvitationDonorsRecord.Donor donor : stored.getDonorsList()) {
         List<Address> addresses = new ArrayList<>();
         donor.getAddressesList().forEach(uri -> addresses.add(new Address(uri)));
         donors.add(new Endpoint(new MachineId(donor.getId()), addresses));

@@ -48,6 +48,7 @@ public final class ReplicaState {
   private final Machine machine;
   private final GroupId groupId;
   private final RecordStore store;
+  private final InvitationDonors invitationDonors;
   private final Gate gate;
   private final DeletionProgress deletion;
   private final RollbackDetector rollbacks;
@@ -74,6 +75,7 @@ public final class ReplicaState {
     this.groupId = groupId;
     this.tables = tables;
     store = new RecordStore(groupStore);
+    invitationDonors = new InvitationDonors(store);
     gate = new Gate(store, process, tables != null);
     machine = gate.selectKey(process);
     if (tables != null) {
@@ -191,6 +193,10 @@ public final class ReplicaState {
 
   public RecordStore getStore() {
     return store;
+  }
+
+  public InvitationDonors getInvitationDonors() {
+    return invitationDonors;
   }
 
   public Gate getGate() {

@@ -10,7 +10,6 @@ import app.dunhollow.db.replication.fleet.GroupHosting;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.session.Session;
 import app.dunhollow.db.replication.session.SessionTable;
-import app.dunhollow.db.replication.state.InvitationDonors;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -48,7 +47,9 @@ final class AddressHints {
   List<Candidate> extendCandidates(List<Candidate> candidates) {
     List<Candidate> all = new ArrayList<>(candidates);
     all.addAll(Candidate.listOf(listSuccessors(), DialPriority.LOW));
-    all.addAll(Candidate.listOf(InvitationDonors.listDonors(state), DialPriority.LOW));
+    all.addAll(
+        Candidate.listOf(
+            state.getInvitationDonors().listDonors(state.getMembership()), DialPriority.LOW));
     Map<MachineId, Candidate> candidatesById = new LinkedHashMap<>();
     for (Candidate candidate : all) {
       candidatesById.merge(

@@ -100,7 +100,7 @@ public final class LanDiscovery implements AutoCloseable {
       unansweredSeconds = 0;
       for (JmDNS responder : responders) {
         responder.removeServiceListener(SERVICE_TYPE, listener);
-responder.addServiceListener(SERVICE_TYPE, listener);
+        responder.addServiceListener(SERVICE_TYPE, listener);
       }
     }
   }

@@ -42,6 +42,7 @@ final class CongestionController {
   private static final long SHORT_TRANSFER_BYTES = 2_000_000;
 
   private static final long LONG_TRANSFER_QUEUE_THRESHOLD_MICROS = 10_000;
+
   /** A queue of this sender drains within this time once the rate is half of the capacity. */
   private static final long QUEUE_DRAIN_MICROS = 5_000_000;
 

@@ -122,7 +122,8 @@ final class LossDetector {
         rtt.getExpectedMicros()
             + Math.max(
                 Math.min(observedReorderingMicros, rtt.getSmoothedMicros()),
-                Math.min(rtt.getSmoothedMicros() / 8 + MIN_REORDERING_MICROS, MAX_REORDERING_MICROS));
+                Math.min(
+                    rtt.getSmoothedMicros() / 8 + MIN_REORDERING_MICROS, MAX_REORDERING_MICROS));
     List<SentPacket> lost = new ArrayList<>();
     boolean pending = lossDueMicros != Long.MAX_VALUE;
     lossDueMicros = Long.MAX_VALUE;

@@ -166,7 +166,8 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
 
   /** Returns whether this machine is in the foreground, and a peer has yet to answer its dial. */
   public boolean hasForegroundDial() {
-    return context.policy().isForeground() && peers.values().stream().anyMatch(PeerSessions::isDialing);
+    return context.policy().isForeground()
+        && peers.values().stream().anyMatch(PeerSessions::isDialing);
   }
 
   public int countSessions() {

@@ -43,7 +43,8 @@ class LanDiscoveryTest {
               () -> true,
               (peer, address) -> {});
       try (discovery) {
-        assertThat(countQueries(socket, 3 * INITIAL_QUERY_COUNT)).isEqualTo(3 * INITIAL_QUERY_COUNT);
+        assertThat(countQueries(socket, 3 * INITIAL_QUERY_COUNT))
+            .isEqualTo(3 * INITIAL_QUERY_COUNT);
       }
     }
   }

@@ -7,7 +7,6 @@ import app.dunhollow.db.transport.virtual.Impairments;
 import app.dunhollow.db.transport.virtual.VirtualLink;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Paths that answer every ping, but drop large datagrams, reorder or change their delay. */
 class DegradedPathTest {
