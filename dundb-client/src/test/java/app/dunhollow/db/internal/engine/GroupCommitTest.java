@@ -87,7 +87,7 @@ class GroupCommitTest {
   void queuedBatchesShareOneStoreCommitAndFailSeparately() {
     List<CompletableFuture<CommitReceipt>> receipts = queueBatches("Second", null, "Third");
     assertThat(receipts).map(CompletableFuture::isDone).containsExactly(false, false, false, true);
-    storeCommitCount.set(0);
+    assertThat(storeCommitCount.getAndSet(0)).isOne();
 
     scheduler.advanceTime(1);
 
