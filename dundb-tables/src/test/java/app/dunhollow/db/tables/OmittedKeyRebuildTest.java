@@ -1,0 +1,79 @@
+package app.dunhollow.db.tables;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import app.dunhollow.db.error.UnsupportedSchemaException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A rebuild that omits the assigned key is refused exactly if it has used the temporary keys. */
+class OmittedKeyRebuildTest extends TwoDeviceFixture {
+  private static final String COLUMNS = " (id INTEGER PRIMARY KEY, name TEXT, parent_id INTEGER)";
+  private static final String COPY_NAMES = "INSERT INTO copy (name) SELECT name FROM items;";
+
+  @BeforeEach
+  void createItems() {
+    first.execute(
+        "CREATE TABLE items" + COLUMNS,
+        "CREATE TABLE log (item_id INTEGER)",
+        "INSERT INTO items (id, name) VALUES (1, 'a'), (2, 'b')");
+  }
+
+  @Test
+  @ExpectedToFail("The use of a temporary key in a trigger is not detected")
+  void keyReadByATriggerIsRefused() {
+    assertRebuildIsRefused(
+        "CREATE TRIGGER audit AFTER INSERT ON copy BEGIN INSERT INTO log VALUES (new.id); END;"
+            + COPY_NAMES);
+  }
+
+  @Test
+  @ExpectedToFail("Every INSERT into the copy is exempt from the check")
+  void keyReadByAnInsertIntoTheCopyIsRefused() {
+    assertRebuildIsRefused(
+        COPY_NAMES + "INSERT INTO copy (name, parent_id) SELECT 'child', id FROM copy;");
+  }
+
+  @Test
+  @ExpectedToFail("The use of a temporary key in a view is not detected")
+  void keyReadThroughAViewIsRefused() {
+    assertRebuildIsRefused(
+        COPY_NAMES
+            + "CREATE VIEW ids AS SELECT id FROM copy; INSERT INTO log SELECT id FROM ids; DROP VIEW ids;");
+  }
+
+  @Test
+  @ExpectedToFail("last_insert_rowid() returns a temporary key without being detected")
+  void keyReadByLastInsertRowidIsRefused() {
+    assertRebuildIsRefused(COPY_NAMES + "INSERT INTO log VALUES (last_insert_rowid());");
+  }
+
+  @Test
+  @ExpectedToFail("Another table's id counts as a use of the temporary keys")
+  void keyOfAnotherTableIsAccepted() {
+    first.execute("CREATE TABLE parents" + COLUMNS, "INSERT INTO parents VALUES (5, 'a', NULL)");
+    rebuildItems(
+        COPY_NAMES
+            + "UPDATE copy SET parent_id = (SELECT p.id FROM parents p WHERE p.name = copy.name);");
+    assertSyncedRows("SELECT * FROM items ORDER BY id", "[[1, a, 5], [2, b, null]]");
+  }
+
+  private void assertRebuildIsRefused(String script) {
+    assertThatThrownBy(() -> rebuildItems(script))
+        .isInstanceOf(UnsupportedSchemaException.class)
+        .hasMessageContaining("has used the new keys of copy");
+    assertSyncedRows("SELECT id, name FROM items ORDER BY id", "[[1, a], [2, b]]");
+    assertSyncedRows("SELECT * FROM log", "[]");
+  }
+
+  private void rebuildItems(String script) {
+    executeScript(
+        first,
+        "CREATE TABLE copy"
+            + COLUMNS
+            + ";"
+            + script
+            + "DROP TABLE items; ALTER TABLE copy RENAME TO items");
+  }
+}
