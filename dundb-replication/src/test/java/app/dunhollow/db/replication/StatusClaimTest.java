@@ -196,6 +196,68 @@ class StatusClaimTest {
     assertThat(group.founder.disk.getRows()).contains("insert", "update");
   }
 
+  @Test
+  @ExpectedToFail("A removed device does not learn that the last other holder of its key has left")
+  void removedAuthorCannotForgetAfterTheLastKeyHolderLeaves() {
+    TestGroup group = new TestGroup(3, 50);
+    TestMachine author = group.addMember();
+    // This departure makes the author's next write create a key.
+    group.addMember().applyEdit(MembershipEditor::createLeave);
+    group.waitUntilQuiet();
+    List<TestMachine> minority = List.of(author, group.hosts.get(0));
+    group.partition(minority, List.of(group.founder, group.hosts.get(1), group.hosts.get(2)));
+    TestMachine admin =
+        group.startJoin(
+            group.founder.createInvitation(new InvitationOptions(Role.ADMIN, 600_000, 0, false)));
+    group.partition(minority, List.of(admin));
+    group.waitUntilQuiet();
+    group.founder.powerOff();
+    admin.removeDevice(author);
+    author.writeRow("row");
+    group.waitUntilQuiet();
+    group.network.healAllLinks();
+    // The founder leaves through a host that lacks the key record, so it grants the key to nobody.
+    List<TestMachine> majority = List.of(author, admin, group.hosts.get(0), group.hosts.get(1));
+    group.partition(majority, List.of(group.founder, group.hosts.get(2)));
+    group.waitUntilQuiet();
+    assertThat(author.getStatus().state()).isEqualTo(JoinState.REMOVED);
+
+    group.founder.start();
+    group.founder.applyEdit(MembershipEditor::createLeave);
+    group.waitUntilQuiet();
+    group.founder.powerOff();
+    group.network.healAllLinks();
+    group.scheduler.advanceTime(600_000);
+    assertThat(admin.replica.getMembership().getRole(group.founder.identity.getId())).isNull();
+
+    if (author.replica.findForgetRefusal() == null) {
+      assertThat(admin.disk.getRows())
+          .as("rows with last error %s", admin.getStatus().lastError())
+          .contains("row");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A standby peer names its commits only at the start of its session")
+  void caughtUpDeviceHasAStandbyPeersLaterWrite() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine writer = group.addMember();
+    TestMachine member = group.addMember();
+    member.powerOff();
+    member.start();
+    group.assertWithin(TIMEOUT_MILLIS, () -> member.getStatus().connectedPeerCount() == 2);
+    group.scheduler.advanceTime(1_000);
+    writer.transport.getUplink().setBytesPerSecond(125_000);
+    writer.writeRows("large", 1, 1_000_000);
+    group.scheduler.advanceTime(1_000);
+
+    long exchange = member.replica.requestExchange();
+    group.assertWithin(TIMEOUT_MILLIS, () -> member.getStatus().isCaughtUpSince(exchange));
+
+    assertThat(member.getStatus().connectedPeerCount()).as("connected peer count").isEqualTo(2);
+    assertThat(member.disk.getRows().size()).as("row count").isEqualTo(2);
+  }
+
   private static void writeReplicatedRow(TestGroup group, TestMachine author) {
     author.writeRow("row");
     group.assertWithin(TIMEOUT_MILLIS, () -> author.getStatus().replicated());

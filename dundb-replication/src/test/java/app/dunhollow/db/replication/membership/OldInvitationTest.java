@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An invitation that precedes a removal does not bring the removed member back. */
 class OldInvitationTest {
@@ -110,6 +111,31 @@ class OldInvitationTest {
 
     assertThat(founder.getRoleOf(joiner)).isEqualTo(Role.WRITER);
     assertThat(founder.membership.isUnconfirmed(joiner.getId())).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("An unconfirmed admin's non-link invitation is excluded, and so are its joiners")
+  void writeOfAnUnconfirmedAdminsInviteeIsDelivered() {
+    TestGroup machines = new TestGroup(1, 50);
+    TestMachine guest = machines.addMember();
+    Invitation invitation =
+        machines.founder.createInvitation(new InvitationOptions(Role.ADMIN, 600_000, 0, false));
+    machines.waitUntilQuiet();
+    machines.founder.powerOff();
+    TestMachine admin = machines.startJoin(invitation);
+    machines.assertWithin(60_000, admin::isWritable);
+    TestMachine joiner = machines.addMember(admin, Role.WRITER);
+    machines.network.isolateMachine(joiner.transport);
+    joiner.writeRow("row");
+    machines.founder.start();
+    machines.founder.removeDevice(guest);
+    machines.healAfterQuietPeriod();
+    assertThat(machines.founder.replica.getMembership().isUnconfirmed(admin.identity.getId()))
+        .isTrue();
+
+    assertThat(machines.founder.disk.getRows())
+        .as("founder's rows with the joiner in state %s", joiner.getStatus().state())
+        .contains("row");
   }
 
   @Test
