@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The files of a killed writer whose WAL holds three unsent commits. */
 class DamagedWalTest extends VirtualGroupFixture {
@@ -58,6 +59,23 @@ class DamagedWalTest extends VirtualGroupFixture {
     restartWithWal(walBytes);
 
     assertAllDevicesHave("a=1", "b=1", "c=1", "rent=amount-10");
+  }
+
+  @Test
+  void commitsAfterAZeroedHeaderAreDelivered() throws IOException {
+    Arrays.fill(walBytes, 0, 32, (byte) 0);
+
+    restartWithWal(walBytes);
+
+    assertAllDevicesHave("a=1", "b=1", "c=1", "rent=amount-10");
+  }
+
+  @Test
+  @ExpectedToFail("An empty WAL counts as checkpointed, although its index counts frames")
+  void emptiedWalIsReported() throws IOException {
+    restartWithWal(new byte[0]);
+
+    assertThat(directory).isDirectoryContaining(DAMAGED_COPY);
   }
 
   @Test

@@ -93,8 +93,10 @@ record WalDamage(Path wal, long frameCount, long salt) {
               ? ByteOrder.BIG_ENDIAN
               : ByteOrder.LITTLE_ENDIAN;
       long checksum = header.getLong(HEADER_CHECKSUM_OFFSET);
+      // The checksum of zeros is zero.
       boolean isHeaderValid =
-          checksum == addToChecksum(0, header, 0, HEADER_CHECKSUM_OFFSET, order);
+          (header.getInt(0) & ~1) == LITTLE_ENDIAN_MAGIC
+              && checksum == addToChecksum(0, header, 0, HEADER_CHECKSUM_OFFSET, order);
       // Null until a frame gives the salt of a damaged header.
       Long salt = isHeaderValid ? header.getLong(HEADER_SALT_OFFSET) : null;
       if (!isHeaderValid) {
