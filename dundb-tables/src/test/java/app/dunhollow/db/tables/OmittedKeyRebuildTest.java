@@ -21,7 +21,6 @@ class OmittedKeyRebuildTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail("The use of a temporary key in a trigger is not detected")
   void keyReadByATriggerIsRefused() {
     assertRebuildIsRefused(
         "CREATE TRIGGER audit AFTER INSERT ON copy BEGIN INSERT INTO log VALUES (new.id); END;"
@@ -29,14 +28,12 @@ class OmittedKeyRebuildTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail("Every INSERT into the copy is exempt from the check")
   void keyReadByAnInsertIntoTheCopyIsRefused() {
     assertRebuildIsRefused(
         COPY_NAMES + "INSERT INTO copy (name, parent_id) SELECT 'child', id FROM copy;");
   }
 
   @Test
-  @ExpectedToFail("The use of a temporary key in a view is not detected")
   void keyReadThroughAViewIsRefused() {
     assertRebuildIsRefused(
         COPY_NAMES
@@ -44,9 +41,40 @@ class OmittedKeyRebuildTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail("last_insert_rowid() returns a temporary key without being detected")
   void keyReadByLastInsertRowidIsRefused() {
     assertRebuildIsRefused(COPY_NAMES + "INSERT INTO log VALUES (last_insert_rowid());");
+  }
+
+  @Test
+  void keyReadByANestedTriggerIsRefused() {
+    assertRebuildIsRefused(
+        COPY_NAMES
+            + "CREATE TRIGGER outer_write AFTER UPDATE ON copy BEGIN INSERT INTO log VALUES (NULL); END;"
+            + "CREATE TRIGGER inner_write AFTER INSERT ON log BEGIN UPDATE log SET item_id = (SELECT max(id) FROM copy); END;"
+            + "UPDATE copy SET name = upper(name);");
+  }
+
+  @Test
+  void keyReturnedByTheCopyIsRefused() {
+    assertRebuildIsRefused("INSERT INTO copy (name) SELECT name FROM items RETURNING id;");
+  }
+
+  @Test
+  void triggersThatReadNoTemporaryKeyAreAccepted() {
+    rebuildItems(
+        "CREATE TRIGGER on_insert AFTER INSERT ON copy BEGIN INSERT INTO log VALUES (0); END;"
+            + "CREATE TRIGGER on_delete AFTER DELETE ON copy BEGIN INSERT INTO log VALUES (old.id); END;"
+            + COPY_NAMES);
+    assertSyncedRows("SELECT id, name FROM items ORDER BY id", "[[1, a], [2, b]]");
+  }
+
+  @Test
+  void lastInsertRowidOfAnotherTableIsAccepted() {
+    first.execute("CREATE TABLE parents" + COLUMNS);
+    rebuildItems(
+        COPY_NAMES
+            + "INSERT INTO parents VALUES (5, 'a', NULL); INSERT INTO log VALUES (last_insert_rowid());");
+    assertSyncedRows("SELECT * FROM log", "[[5]]");
   }
 
   @Test

@@ -2,15 +2,19 @@ package app.dunhollow.db.tables.capture;
 
 import app.dunhollow.db.error.UnsupportedSchemaException;
 import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.schema.Definition;
 import app.dunhollow.db.tables.schema.TableCopy;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.sql.StatementNames;
+import app.dunhollow.db.tables.sql.TokenStream;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -55,21 +59,76 @@ final class OmittedKeys {
       }
     }
     parts.add(new Part(copy.sourceId(), copy.targetId(), sourceKeys));
+    // The copy's own triggers have run before its part existed.
+    recordDefinitions(copy.statement());
+    if (copy.statement().returnsRows()) {
+      TokenStream tokens = new TokenStream(copy.statement().sql());
+      tokens.skipUntil("RETURNING");
+      String resultSql = copy.statement().sql().substring(tokens.next().end());
+      recordSql("SELECT " + resultSql + " FROM " + Names.quote(target.getName()), "");
+    }
   }
 
   /** Call before each query and row change. */
   void recordStatement(ParsedStatement statement) {
-    Set<String> names = parts.isEmpty() ? Set.of() : StatementNames.listNames(statement.sql());
+    if (!parts.isEmpty()) {
+      recordSql(
+          statement.sql(),
+          statement.kind() == ParsedStatement.Kind.INSERT ? statement.table() : "");
+      recordDefinitions(statement);
+    }
+  }
+
+  /** Records the views and triggers that {@code statement} can run, directly or through others. */
+  private void recordDefinitions(ParsedStatement statement) {
+    Set<Definition> visited = new HashSet<>();
+    Deque<ParsedStatement> pending = new ArrayDeque<>(List.of(statement));
+    while (!pending.isEmpty()) {
+      ParsedStatement current = pending.remove();
+      recordViews(current.sql(), visited);
+      for (Definition.Trigger trigger : store.getCatalog().getTriggers()) {
+        if (trigger.table().equals(current.table())
+            && (trigger.event() == current.kind()
+                || (trigger.event() == ParsedStatement.Kind.UPDATE
+                    && !current.assignedColumns().isEmpty()))
+            && visited.add(trigger)) {
+          recordSql(trigger.toSql(), "");
+          recordViews(trigger.condition(), visited);
+          trigger.statements().forEach(sql -> pending.add(ParsedStatement.parse(sql)));
+        }
+      }
+    }
+  }
+
+  private void recordViews(String sql, Set<Definition> visited) {
+    for (String name : StatementNames.listNames(sql)) {
+      if (store.getCatalog().findDefinition(name) instanceof Definition.View view
+          && visited.add(view)) {
+        recordSql(view.body(), "");
+        recordViews(view.body(), visited);
+      }
+    }
+  }
+
+  /** One occurrence of {@code insertedTable} in {@code sql} is the target of an INSERT, no read. */
+  private void recordSql(String sql, String insertedTable) {
+    Set<String> names = StatementNames.listNames(sql);
+    Long lastInsertKey = store.getConnection().getLastInsert().getKey();
     for (Part part : parts) {
       CatalogTable target = store.getCatalog().findTableById(part.targetId());
-      if (target != null
-          && names.contains(Names.normalize(target.getName()))
-          && !(statement.kind() == ParsedStatement.Kind.INSERT
-              && store.getCatalog().findTable(statement.table()) == target)
-          && (!Collections.disjoint(names, Names.ROWID_NAMES)
-              || !Collections.disjoint(names, target.getDefinition().keyIds())
-              || (!target.getDefinition().hasHiddenKey()
-                  && StatementNames.selectsAllColumns(statement.sql())))) {
+      if (target == null) {
+        continue;
+      }
+      String name = Names.normalize(target.getName());
+      boolean readsKey =
+          StatementNames.countOccurrences(sql, name) > (name.equals(insertedTable) ? 1 : 0)
+              && (!Collections.disjoint(names, Names.ROWID_NAMES)
+                  || !Collections.disjoint(names, target.getDefinition().keyIds())
+                  || (!target.getDefinition().hasHiddenKey()
+                      && StatementNames.selectsAllColumns(sql)));
+      if (readsKey
+          || (names.contains("last_insert_rowid")
+              && part.sourceKeys().containsKey(lastInsertKey))) {
         exposedIds.add(part.targetId());
       }
     }

@@ -1,7 +1,9 @@
 package app.dunhollow.db.tables.sql;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -12,7 +14,16 @@ public final class StatementNames {
 
   /** Returns the lower-case identifiers of {@code sql}, and its strings, which can be names too. */
   public static Set<String> listNames(String sql) {
-    Set<String> names = new HashSet<>();
+    return new HashSet<>(listOccurrences(sql));
+  }
+
+  /** Returns how often the lower-case {@code name} is an identifier or a string of {@code sql}. */
+  public static int countOccurrences(String sql, String name) {
+    return Collections.frequency(listOccurrences(sql), name);
+  }
+
+  private static List<String> listOccurrences(String sql) {
+    List<String> names = new ArrayList<>();
     visitTokens(
         sql,
         token -> {
