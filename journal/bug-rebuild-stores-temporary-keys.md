@@ -8,6 +8,7 @@
   the target of an INSERT, and compares `last_insert_rowid()` with the new keys. The DROP is then refused.
 - **Test:** `OmittedKeyRebuildTest`.
 - **Cost:** Such a rebuild must copy the key. The check compares names, so another table's column with the key's name
-  also causes a refusal (`#keyOfAnotherTableIsAccepted`). JDBC's generated keys, and triggers that a foreign key action
-  fires, are not checked.
+  also causes a refusal (`#keyOfAnotherTableIsAccepted`). Keys that pass through JDBC (generated keys, and its
+  substitution of `last_insert_rowid()`), and triggers that a foreign key action fires, are not checked
+  (`#generatedKeyStoredByTheApplicationIsRefused`).
 - **Rejected:** Copying the source's keys at once makes [concurrent copies collide](bug-concurrent-copies-share-keys.md).

@@ -3,6 +3,8 @@ package app.dunhollow.db.tables;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import app.dunhollow.db.error.UnsupportedSchemaException;
+import app.dunhollow.db.tables.capture.LocalTransaction;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -85,6 +87,26 @@ class OmittedKeyRebuildTest extends TwoDeviceFixture {
         COPY_NAMES
             + "UPDATE copy SET parent_id = (SELECT p.id FROM parents p WHERE p.name = copy.name);");
     assertSyncedRows("SELECT * FROM items ORDER BY id", "[[1, a, 5], [2, b, null]]");
+  }
+
+  @Test
+  @ExpectedToFail("A temporary key that the application binds as a parameter is not detected")
+  void generatedKeyStoredByTheApplicationIsRefused() {
+    assertThatThrownBy(() -> first.runTransaction(this::rebuildWithGeneratedKey))
+        .isInstanceOf(UnsupportedSchemaException.class);
+  }
+
+  private void rebuildWithGeneratedKey(LocalTransaction transaction) {
+    executeSql(transaction, "CREATE TABLE copy" + COLUMNS);
+    executeSql(transaction, "INSERT INTO copy (name) SELECT name FROM items");
+    executeSql(
+        transaction, "INSERT INTO log VALUES (?)", transaction.getInsertedKeys().rows().get(0));
+    executeSql(transaction, "DROP TABLE items");
+    executeSql(transaction, "ALTER TABLE copy RENAME TO items");
+  }
+
+  private void executeSql(LocalTransaction transaction, String sql, Object... parameters) {
+    transaction.execute(first.database.parseStatement(sql), List.of(parameters));
   }
 
   private void assertRebuildIsRefused(String script) {
