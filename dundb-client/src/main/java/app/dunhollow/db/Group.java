@@ -264,7 +264,7 @@ public interface Group {
   /**
    * Erases this group from this device only. This object is unusable afterward.
    *
-   * @param discardUnreplicated whether to proceed although no other machine has some of its writes
+   * @param discardUnreplicated whether to proceed although other members could lose changes or keys
    * @throws app.dunhollow.db.error.InvalidRequestException if writes would be lost and {@code
    *     discardUnreplicated} is false
    */

@@ -62,7 +62,7 @@ class ConfirmationValidityTest {
     author.powerOff();
     author.start();
 
-    assertThat(author.replica.findForgetRefusal()).isNotNull();
+    assertThat(author.requestForgetRefusal()).isNotNull();
     assertThat(author.getStatus().replicated()).isFalse();
     assertThat(author.getStatus().unreplicatedCommitCount()).isOne();
     group.founder.start();
@@ -148,7 +148,7 @@ class ConfirmationValidityTest {
     group.waitUntilQuiet();
     author.restartWith(author.disk.copy());
 
-    assertThat(author.replica.findForgetRefusal()).contains("No member has the key");
+    assertThat(author.requestForgetRefusal()).contains("A member lacks the key");
     assertThat(author.getStatus().unreplicatedCommitCount()).isOne();
     assertThat(author.getStatus().delivered()).isFalse();
     assertThat(survivor.getStatus().lastError()).isEqualTo(ReplicaError.KEY_UNAVAILABLE);
@@ -156,7 +156,7 @@ class ConfirmationValidityTest {
     author.replica.join(survivor.createInvitation());
     group.assertWithin(TIMEOUT_MILLIS, () -> survivor.disk.getRows().contains("row"));
     group.waitUntilQuiet();
-    assertThat(author.replica.findForgetRefusal()).isNull();
+    assertThat(author.requestForgetRefusal()).isNull();
     assertThat(survivor.getStatus().lastError()).isNull();
   }
 

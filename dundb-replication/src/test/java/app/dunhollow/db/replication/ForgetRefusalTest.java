@@ -6,8 +6,10 @@ import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.membership.Role;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Without hosts, a device may forget a group exactly if the other members lose nothing. */
 class ForgetRefusalTest {
@@ -22,7 +24,6 @@ class ForgetRefusalTest {
   }
 
   @Test
-  @ExpectedToFail("A peer closes the channel before it confirms a departure, and never redials")
   void departureThatAPeerWithoutAnAddressStoredIsDelivered() {
     leaveAfterAddingAdmin(false);
 
@@ -35,11 +36,10 @@ class ForgetRefusalTest {
     founder.applyEdit(MembershipEditor::createDeletion);
     group.waitUntilQuiet();
 
-    assertThat(founder.replica.findForgetRefusal()).isNull();
+    assertThat(founder.requestForgetRefusal()).isNull();
   }
 
   @Test
-  @ExpectedToFail("Commits whose only holder has left count as unreplicated after the deletion")
   void lastMemberMayForgetADeletedGroup() {
     founder.writeRow("row");
     group.addMember().applyEdit(MembershipEditor::createLeave);
@@ -47,26 +47,85 @@ class ForgetRefusalTest {
     founder.applyEdit(MembershipEditor::createDeletion);
     group.waitUntilQuiet();
 
-    assertThat(founder.replica.findForgetRefusal()).isNull();
+    assertThat(founder.requestForgetRefusal()).isNull();
   }
 
   @Test
-  @ExpectedToFail("Two connected writers that forget concurrently count each other as holders")
   void writeSurvivesConcurrentForgetCallsOfItsOnlyHolders() {
     List<TestMachine> writers = group.addMembers(2);
     founder.powerOff();
     writers.get(0).writeRow("row");
     group.waitUntilQuiet();
 
-    for (TestMachine writer : writers) {
-      if (writer.replica.findForgetRefusal() == null) {
-        writer.powerOff();
-      }
-    }
+    List<CompletableFuture<Void>> replies =
+        writers.stream().map(writer -> writer.replica.prepareForget()).toList();
+    group.assertWithin(1_000, () -> replies.stream().allMatch(CompletableFuture::isDone));
+    List<TestMachine> erased =
+        writers.stream().filter(writer -> writer.replica.findForgetRefusal() == null).toList();
+    assertThat(erased).hasSize(1);
+    erased.forEach(TestMachine::powerOff);
     founder.start();
     group.waitUntilQuiet();
 
     assertThat(founder.disk.getRows()).contains("row");
+  }
+
+  @Test
+  void writerWhoseSessionOutlivesItsErasureIsNoHolder() {
+    List<TestMachine> writers = group.addMembers(2);
+    founder.powerOff();
+    writers.get(0).writeRow("row");
+    group.waitUntilQuiet();
+
+    assertThat(writers.get(0).requestForgetRefusal()).isNull();
+    writers.get(0).powerOff();
+
+    assertThat(writers.get(1).requestForgetRefusal()).contains("last copy");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void holderThatLeftThroughAReaderMayForgetOnceAWriterHasTheCommit(boolean authorRemoved) {
+    TestMachine author = group.addMember();
+    TestMachine holder = group.addMember();
+    TestMachine reader = group.addMember(founder, Role.READER);
+    group.separateFromFounderAndHosts(List.of(author, holder, reader));
+    author.writeRow("row");
+    group.waitUntilQuiet();
+    assertThat(author.getStatus().replicated()).isTrue();
+    author.powerOff();
+
+    holder.applyEdit(MembershipEditor::createLeave);
+    group.waitUntilQuiet();
+    assertThat(holder.requestForgetRefusal()).contains("last copy");
+
+    if (authorRemoved) {
+      founder.removeDevice(author);
+    }
+    group.healAfterQuietPeriod();
+    assertThat(founder.disk.getRows().contains("row")).isEqualTo(!authorRemoved);
+    assertThat(holder.requestForgetRefusal() == null).isEqualTo(!authorRemoved);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void formerMemberMayForgetOfflineAfterAWriterHasSeenItsMembershipEnd(boolean removed) {
+    TestMachine member = group.addMember();
+    group.addMember().powerOff();
+    founder.writeRow("founder");
+    member.writeRow("member");
+    group.waitUntilQuiet();
+
+    if (removed) {
+      founder.removeDevice(member);
+    } else {
+      member.applyEdit(MembershipEditor::createLeave);
+    }
+    group.waitUntilQuiet();
+    founder.powerOff();
+    member.restartWith(member.disk.copy());
+
+    assertThat(member.requestForgetRefusal()).isNull();
   }
 
   private void leaveAfterAddingAdmin(boolean adminHasAddress) {

@@ -37,11 +37,11 @@ class ReplicatedStatusTest {
 
     assertThat(reader.disk.getRows()).contains("row");
     assertThat(author.getStatus().replicated()).isFalse();
-    assertThat(author.replica.findForgetRefusal()).contains("Only readers");
+    assertThat(author.requestForgetRefusal()).contains("Only readers");
 
     author.changeRole(reader, Role.WRITER);
     group.assertWithin(5_000, () -> author.getStatus().replicated());
-    assertThat(author.replica.findForgetRefusal()).isNull();
+    assertThat(author.requestForgetRefusal()).isNull();
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A confirmed write reaches the remaining members, and a caught-up device lacks none. */
@@ -29,7 +30,7 @@ class StatusClaimTest {
     group.founder.changeRole(holder, Role.READER);
     group.healAfterQuietPeriod();
     assertThat(holder.getStatus().lastError().code()).isEqualTo("WRITES_REFUSED");
-    assertThat(holder.replica.findForgetRefusal()).contains("last copy");
+    assertThat(holder.requestForgetRefusal()).contains("last copy");
     group.founder.changeRole(holder, Role.WRITER);
     group.waitUntilQuiet();
 
@@ -88,7 +89,7 @@ class StatusClaimTest {
     group.waitUntilQuiet();
 
     assertThat(admin.disk.getRows()).contains("row");
-    assertThat(author.replica.findForgetRefusal()).isNull();
+    assertThat(author.requestForgetRefusal()).isNull();
   }
 
   @Test
@@ -163,14 +164,15 @@ class StatusClaimTest {
     group.founder.powerOff();
     writeReplicatedRow(group, author);
     group.waitUntilQuiet();
-    assertThat(author.replica.findForgetRefusal()).isNull();
-    assertThat(holder.replica.findForgetRefusal()).isNull();
+    assertThat(author.requestForgetRefusal()).isNull();
+    assertThat(holder.requestForgetRefusal()).isNull();
     holder.powerOff();
     group.waitUntilQuiet();
 
-    assertThat(author.replica.findForgetRefusal()).contains("last copy");
+    assertThat(author.requestForgetRefusal()).contains("last copy");
     group.founder.start();
-    group.assertWithin(TIMEOUT_MILLIS, () -> author.replica.findForgetRefusal() == null);
+    group.waitUntilQuiet();
+    assertThat(author.requestForgetRefusal()).isNull();
     assertThat(group.founder.disk.getRows()).contains("row");
   }
 
@@ -196,9 +198,9 @@ class StatusClaimTest {
     assertThat(group.founder.disk.getRows()).contains("insert", "update");
   }
 
-  @Test
-  @ExpectedToFail("A removed device does not learn that the last other holder of its key has left")
-  void removedAuthorCannotForgetAfterTheLastKeyHolderLeaves() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void removedAuthorMayForgetOnlyOnceEveryMemberHasItsKey(boolean keyHolderLeaves) {
     TestGroup group = new TestGroup(3, 50);
     TestMachine author = group.addMember();
     // This departure makes the author's next write create a key.
@@ -222,19 +224,23 @@ class StatusClaimTest {
     group.waitUntilQuiet();
     assertThat(author.getStatus().state()).isEqualTo(JoinState.REMOVED);
 
+    assertThat(author.requestForgetRefusal()).contains("lacks the key");
     group.founder.start();
-    group.founder.applyEdit(MembershipEditor::createLeave);
-    group.waitUntilQuiet();
-    group.founder.powerOff();
+    if (keyHolderLeaves) {
+      group.founder.applyEdit(MembershipEditor::createLeave);
+      group.waitUntilQuiet();
+      group.founder.powerOff();
+    }
     group.network.healAllLinks();
     group.scheduler.advanceTime(600_000);
-    assertThat(admin.replica.getMembership().getRole(group.founder.identity.getId())).isNull();
 
-    if (author.replica.findForgetRefusal() == null) {
-      assertThat(admin.disk.getRows())
-          .as("rows with last error %s", admin.getStatus().lastError())
-          .contains("row");
+    if (keyHolderLeaves) {
+      assertThat(author.requestForgetRefusal()).contains("lacks the key");
+      author.replica.join(admin.createInvitation());
+      group.waitUntilQuiet();
     }
+    assertThat(author.requestForgetRefusal()).isNull();
+    assertThat(admin.disk.getRows()).contains("row");
   }
 
   @Test

@@ -150,6 +150,16 @@ public final class TestMachine {
     applyEdit(editor -> editor.createRoleChange(device.getStatus().memberId(), role));
   }
 
+  /**
+   * Returns why {@code forget(false)} would be refused now, or null. The device keeps the group.
+   */
+  public String requestForgetRefusal() {
+    group.assertWithin(10_000, replica.prepareForget()::isDone);
+    String refusal = replica.findForgetRefusal();
+    replica.cancelForget();
+    return refusal;
+  }
+
   public ReplicaStatus getStatus() {
     return replica.getStatus();
   }

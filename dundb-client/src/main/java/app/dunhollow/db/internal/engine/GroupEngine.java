@@ -49,6 +49,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupEngine {
   private static final long REVOCATION_TIMEOUT_SECONDS = 10;
+  private static final int FORGET_REPLY_TIMEOUT_SECONDS = 6;
   private static final long WRITE_LOCK_TIMEOUT_MILLIS = 30_000;
 
   private final GroupId groupId;
@@ -364,12 +365,14 @@ public final class GroupEngine {
   /** Closes the group, unless its erasure could lose changes that other members need. */
   public void closeIfReplicated() {
     awaitRevocationsSent();
+    awaitForgetReplies();
     lock.runExclusively(
         () -> {
           replica.flush();
 
           String refusal = replica.findForgetRefusal();
           if (refusal != null) {
+            replica.cancelForget();
             throw new InvalidRequestException(refusal + ", or set discardUnreplicated");
           }
 
@@ -431,6 +434,17 @@ public final class GroupEngine {
   /**
    * A caller has no status to wait for after it leaves or deletes the group, so this method waits.
    */
+  private void awaitForgetReplies() {
+    try {
+      lock.callExclusively(replica::prepareForget)
+          .get(FORGET_REPLY_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException | TimeoutException e) {
+      // findForgetRefusal counts only the peers that have replied.
+    }
+  }
+
   private void awaitRevocationsSent() {
     try {
       lock.callExclusively(replica::whenRevocationsSent)

@@ -14,10 +14,12 @@ import app.dunhollow.db.replication.maintenance.MemberMaintenance;
 import app.dunhollow.db.replication.maintenance.OwnCommitVerifier;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.ObjectRequest;
+import app.dunhollow.db.replication.session.ForgetCheck;
 import app.dunhollow.db.replication.state.OverwriteTracker;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.topology.DeviceTopology;
 import app.dunhollow.db.replication.topology.ReliefPeriod;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,7 @@ final class DeviceEngine extends SyncEngine {
   private @Nullable Joiner joiner;
   private @Nullable DeviceTopology topology;
   private @Nullable ReinstatementProbe reinstatementProbe;
+  private @Nullable CompletableFuture<Void> forgetReplies;
 
   DeviceEngine(ReplicaState state, Executor executor) {
     super(state, null, executor);
@@ -65,6 +68,22 @@ final class DeviceEngine extends SyncEngine {
   /** See {@link Replica#rotateKey}. */
   void rotateKey() {
     maintenance.rotateKey();
+  }
+
+  /** See {@link Replica#prepareForget}. */
+  CompletableFuture<Void> prepareForget() {
+    forgetAttempt.start();
+    if (reinstatementProbe != null && findForgetRefusal() != null) {
+      reinstatementProbe.restart();
+    }
+    if (forgetReplies == null) {
+      forgetReplies = new CompletableFuture<>();
+    }
+    return forgetReplies;
+  }
+
+  @Nullable String findForgetRefusal() {
+    return new ForgetCheck(state, progress, forgetAttempt.getRemainingWriters()).findRefusal();
   }
 
   @Override
@@ -116,7 +135,23 @@ final class DeviceEngine extends SyncEngine {
       sendLog(progress.getUnreplicatedEnd());
       snapshotScheduler.update();
     }
+    completeForgetIfDecided();
     return finishPass(joiner, retryParked);
+  }
+
+  private void completeForgetIfDecided() {
+    CompletableFuture<Void> replies = forgetReplies;
+    if (replies == null) {
+      return;
+    }
+
+    boolean awaitingReply =
+        forgetAttempt.isAwaitingReply()
+            || (reinstatementProbe != null && reinstatementProbe.isAwaitingReply());
+    if (!awaitingReply || findForgetRefusal() == null) {
+      forgetReplies = null;
+      replies.complete(null);
+    }
   }
 
   @Override
@@ -177,7 +212,9 @@ final class DeviceEngine extends SyncEngine {
                 sharing)
             : null;
     reinstatementProbe =
-        newPhase == GateRecord.Phase.REMOVED ? new ReinstatementProbe(state, loop, channels) : null;
+        newPhase == GateRecord.Phase.REMOVED
+            ? new ReinstatementProbe(state, loop, channels, progress)
+            : null;
     topology =
         newPhase == GateRecord.Phase.SYNCED
             ? new DeviceTopology(

@@ -305,11 +305,29 @@ public final class Replica {
     return loop.whenRevocationsSent();
   }
 
-  /** See {@link ForgetCheck#findRefusal}. */
+  /**
+   * Asks the peers which copies outlast this one, and completes when {@link #findForgetRefusal} has
+   * the replies that it needs. Peers do not count this copy until {@link #cancelForget}.
+   */
+  public CompletableFuture<Void> prepareForget() {
+    flush();
+    CompletableFuture<Void> replies = getDeviceEngine().prepareForget();
+    flush();
+    return replies;
+  }
+
+  /**
+   * See {@link ForgetCheck#findRefusal}. It counts other writers only after {@link #prepareForget}.
+   */
   public @Nullable String findForgetRefusal() {
-    SyncEngine engine = loop.getEngine();
-    return new ForgetCheck(engine.state, engine.progress, engine.sessions.findResponsivePeers())
-        .findRefusal();
+    return getDeviceEngine().findForgetRefusal();
+  }
+
+  /** Ends the effect of {@link #prepareForget} on a device that keeps the group. */
+  public void cancelForget() {
+    if (loop.isLoaded()) {
+      loop.getEngine().forgetAttempt.cancel();
+    }
   }
 
   /** Closes the replica if it has no stream and no pending work. */

@@ -37,6 +37,7 @@ import app.dunhollow.db.replication.session.CommitFilter;
 import app.dunhollow.db.replication.session.Confirmations;
 import app.dunhollow.db.replication.session.DialTable;
 import app.dunhollow.db.replication.session.ExpiryClock;
+import app.dunhollow.db.replication.session.ForgetAttempt;
 import app.dunhollow.db.replication.session.HiddenAncestors;
 import app.dunhollow.db.replication.session.HostQuota;
 import app.dunhollow.db.replication.session.LogReceiver;
@@ -94,6 +95,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
   final MemberRedemption redemption;
   final SnapshotScheduler snapshotScheduler;
   final StatusReporter statusReporter;
+  final ForgetAttempt forgetAttempt;
 
   /** Null on a device. */
   final @Nullable HostCatchUp catchUp;
@@ -123,6 +125,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
     channels = new ChannelTable(state, loop, backoff, lastError, this);
     sessions = new SessionTable(state, hostPolicy);
     progress = new Progress(state.getSelf(), state);
+    forgetAttempt = new ForgetAttempt(state, sessions);
     summarizer = new LogSummarizer(state, progress, state.getMachine().environment().clock());
     dialer =
         new Dialer(
@@ -437,6 +440,8 @@ abstract class SyncEngine implements ChannelTable.Listener {
       case ANCESTOR_QUERY -> hiddenAncestors.handleQuery(session, message.getAncestorQuery());
       case LOCAL_REPORT ->
           introductions.handleReport(session.getChannel(), message.getLocalReport());
+      case FORGET_QUERY -> forgetAttempt.handleQuery(session, message.getForgetQuery());
+      case FORGET_REPLY -> forgetAttempt.handleReply(session, message.getForgetReply());
       case DIGESTS -> digests.handleAnnouncement(session, message.getDigests());
       case HISTORY_REQUEST -> history.answerRequest(session, message.getHistoryRequest());
       case HISTORY_REPLY -> history.handleReply(session, message.getHistoryReply());

@@ -18,6 +18,7 @@ import app.dunhollow.db.replication.proto.ProofRequest;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.proto.SessionState;
 import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.session.DeliveryCheck;
 import app.dunhollow.db.replication.session.HostQuota;
 import app.dunhollow.db.replication.session.RemovalNotice;
 import app.dunhollow.db.replication.session.Session;
@@ -94,6 +95,9 @@ public final class IncomingHandshake implements ChannelHandler {
       serveLocalPeer.accept(channel, message.getObjectRequest());
     } else if (message.hasReinstatement() && firstRequest) {
       if (canAnswer()) {
+        if (message.hasDeliveryQuery()) {
+          DeliveryCheck.answerQuery(state, channel, message.getDeliveryQuery());
+        }
         ReinstatementProbe.answerProbe(state, channel, message.getReinstatement());
       } else {
         channel.close();

@@ -18,6 +18,8 @@ import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.EntryReference;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.session.DeliveryCheck;
+import app.dunhollow.db.replication.session.Progress;
 import app.dunhollow.db.replication.state.Gate;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.ArrayList;
@@ -34,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * <p>A device whose admission is valid again resumes. One that was removed by name stays removed:
  * it leaves, so that the other machines agree, and receives nothing meanwhile.
  */
-public final class ReinstatementProbe implements ChannelHandler {
+public final class ReinstatementProbe {
   private static final Logger LOG = LoggerFactory.getLogger(ReinstatementProbe.class);
   private static final long INITIAL_INTERVAL_MILLIS = 2_000;
   private static final long MAX_INTERVAL_MILLIS = 300_000;
@@ -44,14 +46,17 @@ public final class ReinstatementProbe implements ChannelHandler {
   private final ReplicaState state;
   private final EventLoop loop;
   private final ChannelTable channels;
+  private final DeliveryCheck delivery;
   private final List<Channel> probes = new ArrayList<>();
   private long intervalMillis = INITIAL_INTERVAL_MILLIS;
   private long deadlineMillis;
 
-  public ReinstatementProbe(ReplicaState state, EventLoop loop, ChannelTable channels) {
+  public ReinstatementProbe(
+      ReplicaState state, EventLoop loop, ChannelTable channels, Progress progress) {
     this.state = state;
     this.loop = loop;
     this.channels = channels;
+    delivery = new DeliveryCheck(state, progress);
     deadlineMillis = loop.getNowMillis() + intervalMillis;
   }
 
@@ -64,6 +69,17 @@ public final class ReinstatementProbe implements ChannelHandler {
     } else {
       channel.close();
     }
+  }
+
+  /** Makes the next {@link #update} ask the peers. */
+  public void restart() {
+    probes.forEach(Channel::close);
+    probes.clear();
+    deadlineMillis = loop.getNowMillis();
+  }
+
+  public boolean isAwaitingReply() {
+    return probes.stream().anyMatch(probe -> !probe.isClosed() && !probe.hasDialFailed());
   }
 
   /** Alternates between asking peers and waiting for an exponentially growing interval. */
@@ -80,8 +96,11 @@ public final class ReinstatementProbe implements ChannelHandler {
     }
   }
 
-  @Override
-  public void handleMessage(SyncMessage message) {
+  private void handleReply(MachineId peer, SyncMessage message) {
+    if (message.hasDeliveryReply()) {
+      delivery.handleReply(peer, message.getDeliveryReply());
+    }
+
     Gate gate = state.getGate();
     if (message.hasReinstatement() && gate.getPhase() == GateRecord.Phase.REMOVED) {
       gate.markReinstated();
@@ -95,9 +114,22 @@ public final class ReinstatementProbe implements ChannelHandler {
     }
   }
 
-  @Override
-  public void handleClose() {
-    // A peer closes the stream when the removal is in effect, or when it cannot tell.
+  private final class ReplyHandler implements ChannelHandler {
+    private final MachineId peer;
+
+    ReplyHandler(MachineId peer) {
+      this.peer = peer;
+    }
+
+    @Override
+    public void handleMessage(SyncMessage message) {
+      handleReply(peer, message);
+    }
+
+    @Override
+    public void handleClose() {
+      // A peer closes the stream when the removal is in effect, or when it cannot tell.
+    }
   }
 
   private void appendDeparture() {
@@ -124,10 +156,14 @@ public final class ReinstatementProbe implements ChannelHandler {
     Collections.shuffle(members, state.getMachine().environment().random());
     List<Endpoint> peers = new ArrayList<>(membership.getHosts());
     peers.addAll(members.subList(0, Math.min(members.size(), MEMBER_SAMPLE_COUNT)));
-    SyncMessage probe =
-        SyncMessage.newBuilder().setReinstatement(state.getGate().getRemoval()).build();
+    SyncMessage.Builder builder =
+        SyncMessage.newBuilder().setReinstatement(state.getGate().getRemoval());
+    delivery.addQuery(builder);
+    SyncMessage probe = builder.build();
     for (Endpoint peer : peers) {
-      probes.add(channels.dial(this, new Candidate(peer, DialPriority.NORMAL), () -> probe));
+      probes.add(
+          channels.dial(
+              new ReplyHandler(peer.id()), new Candidate(peer, DialPriority.NORMAL), () -> probe));
     }
     return !probes.isEmpty();
   }

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A live view of who may hold content keys, and of the records that distribute them. */
@@ -138,6 +139,25 @@ public final class KeyAccess {
     for (Endpoint device : membership.getDevices()) {
       getPublicKeys(device.id()).forEach(publicKey -> memberKeys.add(publicKey.bytes()));
     }
+    return findHeldKeys(memberKeys);
+  }
+
+  /** Returns the keys that every confirmed device holds or can unwrap, according to the records. */
+  public Set<ByteString> findKeysHeldByAllMembers() {
+    Set<ByteString> keyIds = findKeysHeldByMembers();
+    for (Endpoint device : membership.getDevices()) {
+      if (isConfirmedDevice(device.id())) {
+        keyIds.retainAll(
+            findHeldKeys(
+                getPublicKeys(device.id()).stream()
+                    .map(MachineId::bytes)
+                    .collect(Collectors.toSet())));
+      }
+    }
+    return keyIds;
+  }
+
+  private Set<ByteString> findHeldKeys(Set<ByteString> memberKeys) {
     Set<ByteString> keyIds = new HashSet<>();
     for (AuthorityGraph.KeyNode node : graph.keys) {
       if (reachesMember(node.source().author, node.shares(), memberKeys)) {
@@ -192,7 +212,7 @@ public final class KeyAccess {
   /** The shares of a former member count for nothing once a writer has reported one of them. */
   private boolean reachesMember(
       MachineId distributor, KeyShares shares, Set<ByteString> memberKeys) {
-    if (membership.getRole(distributor) != null) {
+    if (memberKeys.contains(distributor.bytes())) {
       return true;
     }
     if (graph.reportedDistributors.entrySet().stream()

@@ -15,18 +15,22 @@ import org.jspecify.annotations.Nullable;
 public final class ForgetCheck {
   private final ReplicaState state;
   private final Progress progress;
-  private final Set<MachineId> connectedPeers;
+  private final Set<MachineId> remainingWriters;
 
-  public ForgetCheck(ReplicaState state, Progress progress, Set<MachineId> connectedPeers) {
+  /** See {@link ForgetAttempt#getRemainingWriters} for {@code remainingWriters}. */
+  public ForgetCheck(ReplicaState state, Progress progress, Set<MachineId> remainingWriters) {
     this.state = state;
     this.progress = progress;
-    this.connectedPeers = connectedPeers;
+    this.remainingWriters = remainingWriters;
   }
 
   /** Returns what the erasure could lose, and how to avoid that, or null. */
   public @Nullable String findRefusal() {
+    if (isDeletionFinal()) {
+      return null;
+    }
     if (progress.hasUnreadableCommit()) {
-      return "No member has the key of this device's latest commits; join the group again to deliver it";
+      return "A member lacks the key of this device's latest commits; wait until another member grants it, or join the group again";
     }
     long commitCount = progress.countUnreplicatedCommits();
     if (commitCount > 0) {
@@ -35,27 +39,45 @@ public final class ForgetCheck {
     if (progress.hasUnvouchedCommit()) {
       return "Only readers have this device's latest commits; wait for their replication";
     }
-    if (!progress.isMember() || state.getMembership().isDeleted()) {
+    if (!(progress.isMember() || progress.isFormerMember()) || state.getMembership().isDeleted()) {
       return null;
     }
 
     Membership membership = state.getMembership();
     if (!membership.getHosts().isEmpty()) {
-      return progress.isReplicated()
+      return progress.isFormerMember() || progress.isReplicated()
           ? null
           : "The hosts lack changes that this device holds; wait for their replication";
     }
-    List<Endpoint> peers = new ArrayList<>(membership.getDevices());
-    peers.removeIf(peer -> state.getMachine().hasKey(peer.id()));
+    List<Endpoint> peers = listOtherDevices();
+    if (progress.isFormerMember()) {
+      return mayHoldLastCopy(peers)
+          ? "This device may hold the last copy of changes that other members lack; retry when a writer is reachable, or join the group again"
+          : null;
+    }
     return !peers.isEmpty() && (!progress.isReplicated() || mayHoldLastCopy(peers))
         ? "This device may hold the last copy of changes or keys that other members lack; sync with another writer"
         : null;
   }
 
+  /** Returns whether the group is deleted, and no other machine is left that could void that. */
+  private boolean isDeletionFinal() {
+    return state.hasFounding()
+        && state.getMembership().isDeleted()
+        && state.getMembership().getHosts().isEmpty()
+        && listOtherDevices().isEmpty();
+  }
+
+  private List<Endpoint> listOtherDevices() {
+    List<Endpoint> devices = new ArrayList<>(state.getMembership().getDevices());
+    devices.removeIf(device -> state.getMachine().hasKey(device.id()));
+    return devices;
+  }
+
   /**
    * Returns whether one of {@code peers} may lack a commit that this device stored as a writer. A
-   * writer that is not connected does not count as a holder, because it may have forgotten the
-   * group.
+   * writer counts as a holder only if it cannot have relied on this device to forget the group
+   * itself.
    */
   private boolean mayHoldLastCopy(List<Endpoint> peers) {
     Membership membership = state.getMembership();
@@ -64,11 +86,11 @@ public final class ForgetCheck {
       long position =
           Math.min(writerPosition, state.getAncestry().getLastPosition(new ChainId(author, false)));
       boolean needed = false;
-      boolean held = false;
+      boolean held = progress.getHandoverPosition() >= position;
       for (Endpoint peer : peers) {
         boolean holds = peer.id().equals(author) || progress.getHeldPosition(peer.id()) >= position;
         needed |= !holds;
-        held |= holds && membership.isWriter(peer.id()) && connectedPeers.contains(peer.id());
+        held |= holds && membership.isWriter(peer.id()) && remainingWriters.contains(peer.id());
       }
       if (needed && !held) {
         return true;

@@ -306,6 +306,11 @@ public final class LogSender {
     }
   }
 
+  /** Sends a batch without entries. */
+  void sendConfirmation() {
+    sendBatch(Batch.newBuilder(), 0);
+  }
+
   /** Sends a batch without entries if a confirmation or a position is due. */
   void sendPositions() {
     if (confirmations.isReplyOwed() || (endAnnounced && channel.getExchanges().isReplyOwed())) {

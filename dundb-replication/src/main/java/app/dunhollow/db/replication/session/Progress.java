@@ -8,6 +8,7 @@ import app.dunhollow.db.replication.membership.KeyAccess;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.CursorRecord;
+import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.replication.proto.ProgressRecord;
@@ -17,7 +18,9 @@ import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -122,6 +125,10 @@ public final class Progress {
     if (membership.isTrustedForwarder(peer) && storedPosition > record.getVouchedPosition()) {
       updateRecord(record.toBuilder().setVouchedPosition(storedPosition));
     }
+    // A peer that lacks the departure may still count this device as a holder.
+    if (storedPosition >= state.getLastOwnPosition(true)) {
+      recordHandover(peer, storedPosition);
+    }
     if (replicatedPosition > record.getReplicatedPosition()
         && (caughtUp || state.getLastOwnPosition(true) <= record.getReplicatedPosition())) {
       updateRecord(record.toBuilder().setReplicatedPosition(replicatedPosition));
@@ -129,6 +136,21 @@ public final class Progress {
     if (!record.equals(previousRecord)) {
       unsavedRecords.put(createCursorKey(peer), getCursor(peer));
     }
+  }
+
+  /**
+   * On a former member: records that {@code peer} still holds the commits up to {@code position}.
+   */
+  void recordHandover(MachineId peer, long position) {
+    if (position > record.getHandoverPosition()
+        && isFormerMember()
+        && state.getMembership().isWriter(peer)) {
+      updateRecord(record.toBuilder().setHandoverPosition(position));
+    }
+  }
+
+  long getHandoverPosition() {
+    return record.getHandoverPosition();
   }
 
   /**
@@ -178,6 +200,7 @@ public final class Progress {
             .setStoredPosition(Math.min(record.getStoredPosition(), storedPosition))
             .setVouchedPosition(Math.min(record.getVouchedPosition(), vouchedPosition))
             .setReplicatedPosition(Math.min(record.getReplicatedPosition(), replicatedPosition))
+            .setHandoverPosition(isMember() ? 0 : record.getHandoverPosition())
             .setUnreadablePosition(findUnreadableCommit(membership));
     Set<MachineId> previousHostIds = hostIds;
     hostIds = listHostIds();
@@ -196,29 +219,47 @@ public final class Progress {
     saveRecords();
   }
 
-  /** Returns the first own commit whose key no member of {@code membership} holds, or 0. */
+  /** On a former member: records that every member has the keys of its commits. */
+  void recordKeysGranted() {
+    if (hasUnreadableCommit()) {
+      updateRecord(record.toBuilder().clearUnreadablePosition());
+    }
+  }
+
+  /**
+   * Returns the first own commit whose key a member of {@code membership} lacks, or 0. The holders
+   * of that key may leave before they grant it.
+   */
   private long findUnreadableCommit(Membership membership) {
     if (membership.getRole(self) != null) {
       return 0;
     }
-    Set<ByteString> heldKeyIds = new KeyAccess(membership).findKeysHeldByMembers();
+
+    Set<ByteString> heldKeyIds = new KeyAccess(membership).findKeysHeldByAllMembers();
     if (state.getKeyRing().getHeadKeys().stream()
         .allMatch(key -> heldKeyIds.contains(key.getId()))) {
       return 0;
     }
+
+    Map<ByteString, Long> positions = findOwnKeyPositions();
+    positions.keySet().removeAll(heldKeyIds);
+    return positions.isEmpty() ? 0 : Collections.min(positions.values());
+  }
+
+  /** Returns the position of this device's first commit under each key id. */
+  Map<ByteString, Long> findOwnKeyPositions() {
+    Map<ByteString, Long> positions = new LinkedHashMap<>();
     long endPosition = state.getLastOwnPosition(false);
     for (long position = 1; position <= endPosition; position++) {
       LogItem item = state.getLog().findIntactItem(position);
       if (item != null && !item.getEntry().isEmpty()) {
         Entry entry = Entry.parse(state.getGroupId(), item.getEntry());
-        if (!entry.isControl()
-            && state.getMachine().hasKey(entry.getAuthor())
-            && !heldKeyIds.contains(entry.getKeyId())) {
-          return position;
+        if (!entry.isControl() && state.getMachine().hasKey(entry.getAuthor())) {
+          positions.putIfAbsent(entry.getKeyId(), position);
         }
       }
     }
-    return 0;
+    return positions;
   }
 
   private Set<MachineId> listHostIds() {
@@ -247,7 +288,13 @@ public final class Progress {
     return state.getGate().isSynced() && state.getMembership().getRole(self) != null;
   }
 
-  /** Returns whether only this former member has the key of one of its commits. */
+  boolean isFormerMember() {
+    return state.getGate().isSynced()
+        ? state.getMembership().getRole(self) == null
+        : state.getGate().getPhase() == GateRecord.Phase.REMOVED;
+  }
+
+  /** Returns whether a member lacks the key of one of this former member's commits. */
   boolean hasUnreadableCommit() {
     return record.getUnreadablePosition() > 0;
   }

@@ -315,6 +315,10 @@ public final class Session implements ChannelHandler {
         && state.canSync()
         && ((wasTrusted && (!removedByOwnLog || isCaughtUp()))
             || (isCaughtUp() && sessions.getDeliveryPosition(peer) == 0))) {
+      if (removedByOwnLog) {
+        // The peer may be unable to dial this machine, which never dials a former member.
+        sender.sendConfirmation();
+      }
       channel.close();
     }
     removedByOwnLog &= !trusted;

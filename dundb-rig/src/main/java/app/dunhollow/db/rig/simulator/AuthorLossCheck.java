@@ -4,6 +4,7 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -80,14 +81,28 @@ final class AuthorLossCheck {
     network.cutOffMachines(List.of(probe.founder.machine));
     int number = writeOn(choices.pickOne(members));
 
-    for (DeviceReplica member : members) {
-      world.scheduler.advanceTime(ProbeGroup.TIMEOUT_MILLIS);
-      if (mayForget(member)) {
-        member.machine.crash();
-      }
+    world.scheduler.advanceTime(ProbeGroup.TIMEOUT_MILLIS);
+    if (choices.drawPercent(50)) {
+      forgetConcurrently(members);
+    } else {
+      members.forEach(member -> forgetConcurrently(List.of(member)));
     }
     network.healNetwork();
     waitForWrite(probe.founder, number);
+  }
+
+  private void forgetConcurrently(List<DeviceReplica> devices) {
+    List<CompletableFuture<Void>> replies =
+        devices.stream().map(device -> device.getReplica().prepareForget()).toList();
+    world.scheduler.runUntil(
+        () -> replies.stream().allMatch(CompletableFuture::isDone), ProbeGroup.TIMEOUT_MILLIS);
+    for (DeviceReplica device : devices) {
+      if (mayForget(device)) {
+        device.machine.crash();
+      } else {
+        device.getReplica().cancelForget();
+      }
+    }
   }
 
   private int writeOn(DeviceReplica author) {
