@@ -200,7 +200,7 @@ public final class MembershipEditor {
   /**
    * Entitles one of {@link MemberView#unconfirmedDevices} to new keys. Needs an admin. What the
    * device did before, does not take effect, except its admissions and those restrictions of other
-   * members that have a receipt.
+   * members that have a receipt. Its invitations stay revoked, and their joiners unconfirmed.
    */
   public ByteString createConfirmation(MachineId device) {
     Authority authority = getAuthority(Role.ADMIN, "Confirming a device");
@@ -216,9 +216,11 @@ public final class MembershipEditor {
     }
     ConfirmationRecord.Builder confirmation =
         ConfirmationRecord.newBuilder().addDeviceGrants(grant.id);
+    boolean unconfirmed = membership.getResolution().unconfirmedGrants.contains(grant);
     for (Node dependent : grant.dependents) {
       if (dependent instanceof RecordNode record
-          && !membership.getResolution().isValid(record)
+          && (!membership.getResolution().isValid(record)
+              || (unconfirmed && record.content.hasInvitation()))
           && !isRestoredByConfirmation(record, authority.device().member)) {
         confirmation.addExcludedRecords(record.id);
       }

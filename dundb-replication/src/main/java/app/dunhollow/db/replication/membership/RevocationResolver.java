@@ -325,7 +325,7 @@ final class RevocationResolver {
     }
   }
 
-  /** Also applies to the devices that {@code joiner} has admitted or linked while unconfirmed. */
+  /** Also applies to the devices that {@code joiner} has admitted or invited while unconfirmed. */
   private void requireConfirmation(DeviceGrant joiner, Revocation revocation, List<Node> excluded) {
     Set<DeviceGrant> visited = new HashSet<>();
     Deque<DeviceGrant> queue = new ArrayDeque<>(List.of(joiner));
@@ -334,20 +334,19 @@ final class RevocationResolver {
         continue;
       }
       List<RecordNode> records = findUnseenRecords(grant, revocation);
-      if (confirmationIds.contains(grant.id)) {
-        records.stream()
-            .filter(record -> confirmationIds.contains(record.id))
-            .forEach(excluded::add);
-        continue;
+      boolean confirmed = confirmationIds.contains(grant.id);
+      if (confirmed) {
+        records.removeIf(record -> !confirmationIds.contains(record.id));
+      } else {
+        resolution.unconfirmedGrants.add(grant);
       }
-      resolution.unconfirmedGrants.add(grant);
       for (RecordNode record : records) {
         if (!revocation.source().hasLegacyAction()
-            && (record.content.hasAdmission() || record.content.getInvitation().getLinkDevice())) {
+            && (record.content.hasAdmission() || record.content.hasInvitation())) {
           listDependentJoiners(record).stream()
               .filter(dependent -> !targets.isProtected(dependent, revocation))
               .forEach(queue::add);
-        } else if (!record.content.hasKeys()) {
+        } else if (confirmed || !record.content.hasKeys()) {
           // An unconfirmed device keeps its key records, because it needs them to write.
           excluded.add(record);
         }
@@ -359,12 +358,12 @@ final class RevocationResolver {
     return admission.dependencies.stream().anyMatch(resolution.unconfirmedGrants::contains);
   }
 
-  /** Returns the grants that depend on an unconfirmed device's admission or link {@code record}. */
+  /** Returns the grants that depend on an unconfirmed device's admission or invitation. */
   private List<DeviceGrant> listDependentJoiners(RecordNode record) {
-    InvitationGrant link = graph.invitationsByRecord.get(record.id);
-    if (link != null) {
-      resolution.revokedInvitations.add(link);
-      return link.admitted;
+    InvitationGrant invitation = graph.invitationsByRecord.get(record.id);
+    if (invitation != null) {
+      resolution.revokedInvitations.add(invitation);
+      return invitation.admitted;
     }
     List<DeviceGrant> joiners = new ArrayList<>();
     for (Node dependent : record.dependents) {

@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An invitation that precedes a removal does not bring the removed member back. */
 class OldInvitationTest {
@@ -114,7 +113,6 @@ class OldInvitationTest {
   }
 
   @Test
-  @ExpectedToFail("An unconfirmed admin's non-link invitation is excluded, and so are its joiners")
   void writeOfAnUnconfirmedAdminsInviteeIsDelivered() {
     TestGroup machines = new TestGroup(1, 50);
     TestMachine guest = machines.addMember();
@@ -151,5 +149,26 @@ class OldInvitationTest {
     member.applyEdit(MembershipEditor::createLeave);
 
     assertThat(member.getRoleOf(member)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void confirmationOfAnInviterConfirmsNoInvitee(boolean linksDevice) {
+    ControlReplica guest = group.addMember(founder, Role.WRITER);
+    Invitation adminInvitation = founder.createInvitation(Role.ADMIN);
+    host.syncFrom(founder);
+    ControlReplica admin = group.admitDevice(adminInvitation, host);
+    Invitation invitation =
+        linksDevice ? admin.createLinkInvitation() : admin.createInvitation(Role.ADMIN);
+    ControlReplica invitee = group.admitDevice(invitation, admin);
+    founder.removeDevice(guest);
+    founder.syncFrom(admin);
+
+    founder.applyEdit(editor -> editor.createConfirmation(admin.getId()));
+
+    assertThat(founder.membership.isUnconfirmed(invitee.getId())).isTrue();
+    assertThat(founder.membership.isInvitationRevoked(invitation.getId())).isTrue();
+    founder.applyEdit(editor -> editor.createConfirmation(invitee.getId()));
+    assertThat(founder.getRoleOf(invitee)).isEqualTo(Role.ADMIN);
   }
 }
