@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.store.RecordType;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The inviter returns to a backup from before a join, and the joiner's snapshot is corrupt. */
 class RestoredInviterTest {
@@ -13,7 +12,6 @@ class RestoredInviterTest {
   private final TestMachine founder = group.founder;
 
   @Test
-  @ExpectedToFail("The member needs the new key to replace the snapshot that delays its admission")
   void writesCrossAfterAKeyRotation() {
     TestMachine member = joinAndRestoreFounder(Role.WRITER, 1);
     founder.replica.rotateKey();
@@ -22,11 +20,10 @@ class RestoredInviterTest {
     member.writeRow("member");
     group.scheduler.advanceTime(60_000);
 
-    assertThat(founder.disk.getRows()).contains("member");
+    assertThat(founder.disk.getRows()).contains("member").isEqualTo(member.disk.getRows());
   }
 
   @Test
-  @ExpectedToFail("The founder waits for the commits that the reader's invitation requires")
   void readerReceivesANewWrite() {
     TestMachine reader = joinAndRestoreFounder(Role.READER, 50);
     reader.start();

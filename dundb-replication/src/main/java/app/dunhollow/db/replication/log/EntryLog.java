@@ -161,7 +161,10 @@ public final class EntryLog {
     }
     for (int index = 0; index < items.size(); index++) {
       if (items.get(index).getPosition().getPosition() != start + index) {
-        throw new CorruptRecordException(RecordType.LOG.createKey(start + index));
+        if (index > 0) {
+          return items.subList(0, index);
+        }
+        throw new CorruptRecordException(RecordType.LOG.createKey(start));
       }
     }
     return items;

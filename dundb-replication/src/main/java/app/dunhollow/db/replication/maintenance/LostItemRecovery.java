@@ -120,11 +120,23 @@ public final class LostItemRecovery {
           state.getGroupId(),
           positions.get(0));
       loop.execute(() -> detached.requestTruncation(positions.get(0)));
+    } else if (requireNonNull(state.getApplier()).isWaitingForKey(keyId -> true)
+        && blocksControlRecord(positions.get(0))) {
+      // The build needs a key, whose grant may need a blocked record. A writer reattaches its
+      // commits at once, so the truncation only moves the control records ahead of them.
+      loop.execute(() -> detached.requestTruncation(positions.get(0)));
     } else {
       // The rows are the last copy of the item, so no replay may replace them.
       state.getGate().setRebuilding(false);
       scheduler.startBuild(List.of());
     }
+  }
+
+  /** Returns whether a control record follows the item at {@code position}, or is staged for it. */
+  private boolean blocksControlRecord(long position) {
+    LogItem previous = log.findIntactItem(position - 1);
+    return (previous != null && previous.getStaged())
+        || log.getAncestry().getTipsAfter(position).stream().anyMatch(tip -> tip.chain().control());
   }
 
   /** Returns the positions of the readable log items for which {@code snapshot} stands. */

@@ -160,7 +160,8 @@ public final class LogSummarizer {
   LogSummary.Builder describeByHash() {
     return LogSummary.newBuilder()
         .setSnapshotWeight(state.getSnapshots().getCurrentWeight())
-        .setFrontierHash(getFrontierHash())
+        .setRequiredSnapshotInTables(state.getDetachedItems().hasRequiredSnapshotInTables())
+.setFrontierHash(getFrontierHash())
         .setLogEnd(state.getLog().getLastItem().getPosition());
   }
 
@@ -193,6 +194,7 @@ public final class LogSummarizer {
         LogSummary.newBuilder()
             .setComplete(complete)
             .addAllInvalidSnapshotIds(invalidSnapshotIds)
+.setRequiredSnapshotInTables(state.getDetachedItems().hasRequiredSnapshotInTables())
             .setLogEnd(complete ? logEnd : logEnd.toBuilder().clearRunningHash().build())
             .setSnapshotWeight(state.getSnapshots().getCurrentWeight())
             .addAllTips(listTipsAfter(complete ? 0 : cursor.getConfirmedPosition()));

@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.state;
 
+import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.SymmetricKey;
@@ -51,7 +52,9 @@ public final class DetachedItems {
   /** Those that may never return to the log, and count as replicated with their placeholder. */
   private final Set<EntryId> salvagedIds = new HashSet<>();
 
-  private boolean hasItemInTables;
+  /** Those whose effect the tables hold. */
+  private final List<EntryId> idsInTables = new ArrayList<>(0);
+
   private long scannedMembershipVersion = -1;
   private long truncationPosition;
   private long reattachedOwnPosition;
@@ -90,7 +93,19 @@ public final class DetachedItems {
 
   /** Returns whether the tables hold an item that the latest scan left outside the log. */
   public boolean hasItemInTables() {
-    return hasItemInTables;
+    return !idsInTables.isEmpty();
+  }
+
+  /** Returns whether the tables meet this device's {@link SnapshotRequirement} by detached items. */
+  public boolean hasRequiredSnapshotInTables() {
+    InvitationRecord invitation =
+        hasItemInTables() ? state.getMembership().findInvitationOf(self) : null;
+    if (invitation == null) {
+      return false;
+    }
+    List<EntryId> ids = new ArrayList<>(idsInTables);
+    ids.addAll(state.getAncestry().getTipsAfter(0));
+    return SnapshotRequirement.isMetByFrontier(invitation, ids);
   }
 
   /** Returns whether {@link #truncateLog} was requested, or the log holds an invalid snapshot. */
@@ -162,7 +177,7 @@ public final class DetachedItems {
     boolean writer = hasTables() && state.getMembership().isWriter(self);
     remainingIds.clear();
     salvagedIds.clear();
-    hasItemInTables = false;
+    idsInTables.clear();
     long stepBytes = 0;
     for (long number = state.getGate().getLastDetachedNumber();
         number > 0 && (gaps.isEmpty() || state.getApplier() != null);
@@ -181,7 +196,9 @@ public final class DetachedItems {
       }
       List<EntryId> ids = EntryId.fromMessages(item.getIdsList());
       remainingIds.addAll(ids);
-      hasItemInTables |= item.getInTables();
+      if (item.getInTables()) {
+ idsInTables.addAll(ids);
+}
       if (item.getSalvaged()) {
         salvagedIds.addAll(ids);
       }
