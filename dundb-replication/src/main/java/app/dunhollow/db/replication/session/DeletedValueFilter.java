@@ -55,7 +55,7 @@ public final class DeletedValueFilter {
 
   void recordSummary(LogSummary summary) {
     invalidSnapshotIds = summary.getInvalidSnapshotIdsList();
- metByPeerTables = summary.getRequiredSnapshotInTables();
+    metByPeerTables = summary.getRequiredSnapshotInTables();
   }
 
   /** Returns whether {@code item} can contain values that the peer must not receive. */
@@ -88,7 +88,8 @@ public final class DeletedValueFilter {
     InvitationRecord invitation = requireNonNull(findInvitation());
     if (!SnapshotRequirement.isMetByFrontier(invitation, state.getAncestry().getTipsAfter(0))) {
       // A peer that is known only by its proof has yet to send the deletions.
-      return !(metByPeerTables || isMetByPeer(invitation)) || (!state.isHost() && !state.isTrusted(peer));
+      return !(metByPeerTables || isMetByPeer(invitation))
+          || (!state.isHost() && !state.isTrusted(peer));
     }
     if (isMetByPeer(invitation) && !state.canBuildSnapshot()) {
       return false;

@@ -161,7 +161,7 @@ public final class LogSummarizer {
     return LogSummary.newBuilder()
         .setSnapshotWeight(state.getSnapshots().getCurrentWeight())
         .setRequiredSnapshotInTables(state.getDetachedItems().hasRequiredSnapshotInTables())
-.setFrontierHash(getFrontierHash())
+        .setFrontierHash(getFrontierHash())
         .setLogEnd(state.getLog().getLastItem().getPosition());
   }
 
@@ -194,7 +194,7 @@ public final class LogSummarizer {
         LogSummary.newBuilder()
             .setComplete(complete)
             .addAllInvalidSnapshotIds(invalidSnapshotIds)
-.setRequiredSnapshotInTables(state.getDetachedItems().hasRequiredSnapshotInTables())
+            .setRequiredSnapshotInTables(state.getDetachedItems().hasRequiredSnapshotInTables())
             .setLogEnd(complete ? logEnd : logEnd.toBuilder().clearRunningHash().build())
             .setSnapshotWeight(state.getSnapshots().getCurrentWeight())
             .addAllTips(listTipsAfter(complete ? 0 : cursor.getConfirmedPosition()));

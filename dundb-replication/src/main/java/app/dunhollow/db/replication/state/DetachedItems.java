@@ -1,6 +1,5 @@
 package app.dunhollow.db.replication.state;
 
-import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.SymmetricKey;
@@ -9,6 +8,7 @@ import app.dunhollow.db.replication.keys.KeyRing;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.proto.DeletionState;
 import app.dunhollow.db.replication.proto.DetachedItem;
 import app.dunhollow.db.replication.proto.LogItem;
@@ -96,7 +96,9 @@ public final class DetachedItems {
     return !idsInTables.isEmpty();
   }
 
-  /** Returns whether the tables meet this device's {@link SnapshotRequirement} by detached items. */
+  /**
+   * Returns whether the tables meet this device's {@link SnapshotRequirement} by detached items.
+   */
   public boolean hasRequiredSnapshotInTables() {
     InvitationRecord invitation =
         hasItemInTables() ? state.getMembership().findInvitationOf(self) : null;
@@ -197,8 +199,8 @@ public final class DetachedItems {
       List<EntryId> ids = EntryId.fromMessages(item.getIdsList());
       remainingIds.addAll(ids);
       if (item.getInTables()) {
- idsInTables.addAll(ids);
-}
+        idsInTables.addAll(ids);
+      }
       if (item.getSalvaged()) {
         salvagedIds.addAll(ids);
       }

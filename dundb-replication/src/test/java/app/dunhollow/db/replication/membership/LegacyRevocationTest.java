@@ -61,7 +61,7 @@ class LegacyRevocationTest {
         .isInstanceOf(AdmissionDecision.Reject.class);
   }
 
-  private static ByteString convertToLegacy(ByteString payload) {
+  static ByteString convertToLegacy(ByteString payload) {
     ControlRecord record = Membership.parseRecord(payload);
     return record.toBuilder().setLegacyRevocation(record.getRevocation()).build().toByteString();
   }

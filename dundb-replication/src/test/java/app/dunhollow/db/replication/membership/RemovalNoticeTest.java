@@ -44,8 +44,11 @@ class RemovalNoticeTest {
         group.founder.createInvitation(new InvitationOptions(Role.WRITER, 600_000, 0, true));
     group.waitUntilQuiet();
     group.network.isolateMachine(group.founder.transport);
+    // Only a legacy revocation excludes the invitations of an unconfirmed device.
     group.founder.applyEdit(
-        editor -> editor.createInvitationRevocation(Bytes.encodeText(revoked.getId())));
+        editor ->
+            LegacyRevocationTest.convertToLegacy(
+                editor.createInvitationRevocation(Bytes.encodeText(revoked.getId()))));
     group.founder.powerOff();
     TestMachine inviter = group.startJoin(revoked);
     group.assertWithin(10_000, inviter::isWritable);
