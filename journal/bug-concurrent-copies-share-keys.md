@@ -4,8 +4,7 @@
 - **Symptom:** Two offline members each created a table and filled it from a template, without its key. One's rows
   replaced the other's.
 - **Cause:** The statement copied the source's key, in case a DROP made it a rebuild.
-- **Fix:** The rows get new keys, and `OmittedKeys` records each one's key in the source. Only a rebuild restores those.
-- **Test:** `RebuildRecognitionTest#concurrentCopiesGetDistinctKeys`, `#copyOfACopyKeepsOmittedKeys` and
-  `#rebuildThatWouldHideConcurrentValuesIsRefused`.
-- **Cost:** A rebuild that omits the key and then uses it before the DROP is refused; it must copy the key.
+- **Fix:** The rows get new keys. Only a rebuild [runs the copy again](bug-rebuild-stores-temporary-keys.md) with the source's.
+- **Test:** `RebuildRecognitionTest#concurrentCopiesGetDistinctKeys` and `#copyOfACopyKeepsOmittedKeys`.
+- **Cost:** A rebuild that omits the key and returns it to the app before the DROP is refused; it must copy the key.
 - **Rejected:** Assigning new keys at the commit would invalidate those that the transaction has returned or stored.

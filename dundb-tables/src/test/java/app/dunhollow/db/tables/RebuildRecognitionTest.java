@@ -170,16 +170,23 @@ class RebuildRecognitionTest extends TwoDeviceFixture {
     assertThat(first.commits).noneMatch(LocalTransaction.Output::needsAdmin);
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
+  @Test
+  void updateByAnOmittedKeyContinuesItsColumn() {
+    createContacts();
+    executeScript(
+        first,
+        "CREATE TABLE copy (name TEXT, town TEXT); INSERT INTO copy (name) SELECT name FROM contacts; UPDATE copy SET town = (SELECT city FROM contacts WHERE id = copy.rowid)"
+            + REPLACE_CONTACTS);
+    second.execute("UPDATE contacts SET city = 'Bern' WHERE id = 2");
+    assertSyncedRows("SELECT * FROM contacts ORDER BY 1", "[[Ann, Oslo], [Ben, Bern]]");
+  }
+
+  @Test
+  void rebuildThatWouldHideConcurrentValuesIsRefused() {
+    String script =
         "CREATE TABLE copy (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO copy SELECT * FROM (SELECT id, name FROM contacts);"
             + COPY_ADDRESSES
-            + REPLACE_CONTACTS,
-        "CREATE TABLE copy (name TEXT, town TEXT); INSERT INTO copy (name) SELECT name FROM contacts; UPDATE copy SET town = (SELECT city FROM contacts WHERE id = copy.rowid)"
-            + REPLACE_CONTACTS
-      })
-  void rebuildThatWouldHideConcurrentValuesIsRefused(String script) {
+            + REPLACE_CONTACTS;
     createContacts();
     List<String> expected = first.dumpDatabase();
     assertThatThrownBy(() -> executeScript(first, script))

@@ -94,6 +94,11 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
     return GroupReader.toQueryResult(transaction.getInsertedKeys());
   }
 
+  /** See {@link LocalTransaction#markKeyRead}. */
+  public synchronized void markKeyRead(long key) {
+    transaction.markKeyRead(key);
+  }
+
   /** Runs {@code statements}. The limit on the size of a result applies to the sum of theirs. */
   public List<QueryResult> executeBatch(List<SqlStatement> statements) {
     try (MemoryBudget.Reservation memory = MemoryBudget.RESULTS.createReservation()) {

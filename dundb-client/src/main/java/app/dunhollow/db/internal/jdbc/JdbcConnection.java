@@ -256,8 +256,30 @@ final class JdbcConnection extends JdbcObject<Connection> {
   }
 
   SqlStatement translateStatement(SqlStatement statement) {
-    return LastInsertQuery.replaceCalls(
-        LastInsertQuery.translateStatement(statement, lastInsertedKeys), lastRowid);
+    SqlStatement translated = LastInsertQuery.translateStatement(statement, lastInsertedKeys);
+    if (!translated.sql().equals(statement.sql())) {
+      markKeysRead(lastInsertedKeys);
+    }
+    return replaceRowidCalls(translated, lastRowid, transaction);
+  }
+
+  /** Call when the application reads {@code insertedKeys}, which a rebuild then must not change. */
+  void markKeysRead(QueryResult insertedKeys) {
+    EngineTransaction target = transaction;
+    for (Row key : insertedKeys.rows()) {
+      if (target != null && key.getValue(0) instanceof Long number) {
+        target.markKeyRead(number);
+      }
+    }
+  }
+
+  private static SqlStatement replaceRowidCalls(
+      SqlStatement statement, long rowid, @Nullable EngineTransaction target) {
+    SqlStatement replaced = LastInsertQuery.replaceCalls(statement, rowid);
+    if (target != null && !replaced.sql().equals(statement.sql())) {
+      target.markKeyRead(rowid);
+    }
+    return replaced;
   }
 
   boolean returnsRows(SqlStatement statement) {
@@ -280,7 +302,7 @@ final class JdbcConnection extends JdbcObject<Connection> {
           migrationTool.prepareTransaction(target);
           long rowid = lastRowid;
           for (SqlStatement statement : statements) {
-            QueryResult result = target.execute(LastInsertQuery.replaceCalls(statement, rowid));
+            QueryResult result = target.execute(replaceRowidCalls(statement, rowid, target));
             QueryResult insertedKeys = target.getInsertedKeys();
             executions.add(new Execution(result, insertedKeys));
             rowid = getLastRowid(insertedKeys, rowid);

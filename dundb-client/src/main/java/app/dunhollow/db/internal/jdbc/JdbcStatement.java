@@ -112,6 +112,7 @@ class JdbcStatement<T extends Statement> extends JdbcObject<T> {
   }
 
   public ResultSet getGeneratedKeys() {
+    connection.markKeysRead(generatedKeys);
     return new JdbcResultSet(getProxy(), new ListCursor(generatedKeys), 0).getProxy();
   }
 

@@ -76,6 +76,7 @@ public final class LocalTransaction {
   private final ReferenceChecks references;
   private final StatementRunner runner;
   private final SavepointStack savepoints;
+  private final TransactionReplay replay;
   private final EqualWrites equalWrites;
   private List<ByteString> insertedKeys = List.of();
   private List<Column> insertedKeyColumns = List.of();
@@ -100,6 +101,8 @@ public final class LocalTransaction {
         new PendingSchema(
             store, versions, merger, copies, references, savepoints, this::savePendingRows);
     migrationNames = new MigrationNames(store, savepoints, copies, schema);
+    replay =
+        new TransactionReplay(connection, savepoints, copies.getOmittedKeys(), () -> insertedKeys);
     merger.applyDrops();
     connection.getLastInsert().setKey(null);
     store.prepareForLocalWrites();
@@ -124,6 +127,14 @@ public final class LocalTransaction {
     return new StatementResult(names, keys, 0);
   }
 
+  /**
+   * Call when the application reads {@code key} of {@link #getInsertedKeys}, which then cannot
+   * change.
+   */
+  public void markKeyRead(long key) {
+    replay.markKeyRead(key);
+  }
+
   /** Runs one query, row change or schema change. */
   public StatementResult execute(
       ParsedStatement statement, List<? extends @Nullable Object> parameters) {
@@ -137,9 +148,18 @@ public final class LocalTransaction {
       ParsedStatement statement,
       List<? extends @Nullable Object> parameters,
       MemoryBudget.Reservation memory) {
-    schema.runDeferredDrops(statement);
-    return migrationNames.runStatement(
-        statement, resolved -> runStatement(resolved, parameters, memory));
+    if (copies.fillsNewTable(statement)) {
+      replay.startRecording();
+    }
+    List<? extends @Nullable Object> values = replay.retainParameters(parameters);
+    return replay.runStatement(
+        statement.sql().length() + Values.estimateSize(values),
+        memory,
+        resultMemory -> {
+          schema.runDeferredDrops(statement);
+          return migrationNames.runStatement(
+              statement, resolved -> runStatement(resolved, values, resultMemory));
+        });
   }
 
   private StatementResult runStatement(
@@ -165,7 +185,7 @@ public final class LocalTransaction {
       StatementResult result =
           copy == null
               ? changeRows(statement, parameters, memory)
-              : runCopy(copy, parameters, memory);
+              : copyRows(copy, parameters, memory);
       copies.recordWrite(statement);
       return result;
     }
@@ -189,9 +209,14 @@ public final class LocalTransaction {
 
   public void ensureSchema(List<String> statements, SchemaScope scope) {
     checkStatementCount(statements);
-    schema.runDeferredDrops(null);
-    savepoints.runLocatingFailure(statements, part -> declareSchema(part, scope));
-    migrationNames.forgetRemoval();
+    List<String> declarations = List.copyOf(statements);
+    replay.runAction(
+        Values.estimateSize(declarations),
+        () -> {
+          schema.runDeferredDrops(null);
+          savepoints.runLocatingFailure(declarations, part -> declareSchema(part, scope));
+          migrationNames.forgetRemoval();
+        });
     if (scope != SchemaScope.GROUP) {
       store.markSchemaDeclared();
     }
@@ -202,7 +227,7 @@ public final class LocalTransaction {
    * Call before the writes of a tool that runs only the migrations that the group has not recorded.
    */
   public void useGroupNames() {
-    migrationNames.useGroupNames();
+    replay.runAction(0, migrationNames::useGroupNames);
   }
 
   /**
@@ -233,6 +258,12 @@ public final class LocalTransaction {
 
   /** Adds the rows of an INSERT as defaults, except those that were ever written or deleted. */
   public void seed(ParsedStatement statement, List<? extends @Nullable Object> parameters) {
+    List<? extends @Nullable Object> values = replay.retainParameters(parameters);
+    replay.runAction(
+        statement.sql().length() + Values.estimateSize(values), () -> seedRows(statement, values));
+  }
+
+  private void seedRows(ParsedStatement statement, List<? extends @Nullable Object> parameters) {
     if (statement.kind() != ParsedStatement.Kind.INSERT) {
       throw new InvalidSqlException("A seed consists of INSERT statements only");
     }
@@ -297,8 +328,8 @@ public final class LocalTransaction {
 
   /** Returns the payload, or null if nothing changed. After an exception, roll back. */
   public @Nullable Output finish() {
+    replay.runAction(0, schema::finishRebuilds);
     savepoints.releaseAll();
-    schema.finishRebuilds();
     migrationNames.checkRemoval();
     references.checkDroppedParents(store.getCatalog());
     references.runDeferredChecks();
@@ -467,23 +498,6 @@ public final class LocalTransaction {
   private static void checkStatementCount(List<String> statements) {
     Limits.checkLimit(
         "Statement count of the schema", statements.size(), Limits.MAX_SCHEMA_OBJECTS);
-  }
-
-  private StatementResult runCopy(
-      TableCopy copy,
-      List<? extends @Nullable Object> parameters,
-      MemoryBudget.Reservation memory) {
-    long[] keyPairs;
-    StatementResult result;
-    try {
-      result = copyRows(copy, parameters, memory);
-    } finally {
-      keyPairs = connection.takeKeyPairs();
-    }
-    if (copy.statement().hasSourceKey()) {
-      copies.getOmittedKeys().addCopy(copy, keyPairs);
-    }
-    return result;
   }
 
   private StatementResult copyRows(

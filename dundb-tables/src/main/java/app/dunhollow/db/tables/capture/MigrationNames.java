@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.error.UnsupportedSchemaException;
 import app.dunhollow.db.tables.query.StatementResult;
-import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Definition;
 import app.dunhollow.db.tables.schema.OutdatedDeclarations;
 import app.dunhollow.db.tables.schema.SchemaStatement;
@@ -72,7 +71,7 @@ final class MigrationNames {
         || (outdated.hasReusedNames() && addsUndeclaredColumn(parsed))) {
       return runFirstValid(() -> runWithGroupNames(statement, run, false), withDeclaredNames);
     }
-    boolean isCopy = fillsNewTable(statement);
+    boolean isCopy = copies.fillsNewTable(statement);
     if (isCopy && isAmbiguous && !store.hasDeclaredSchema()) {
       // A rebuild shows itself only at its DROP, and migrations precede ensureSchema.
       return runFirstValid(() -> runWithGroupNames(statement, run, true), withDeclaredNames);
@@ -195,12 +194,6 @@ final class MigrationNames {
       }
     }
     return false;
-  }
-
-  private boolean fillsNewTable(ParsedStatement statement) {
-    CatalogTable target =
-        statement.source() == null ? null : store.getCatalog().findTable(statement.table());
-    return target != null && copies.isNewTable(target.getId());
   }
 
   /** An index, view or trigger can have existed on this device only. */

@@ -38,7 +38,7 @@ final class PendingCopies {
     this.payload = payload;
     initialCatalog = store.getCatalog();
     localCopies = new LocalCopies(store);
-    omittedKeys = new OmittedKeys(store);
+    omittedKeys = new OmittedKeys();
   }
 
   /** Returns null unless {@code statement} is a copy whose target can be discarded. */
@@ -49,10 +49,25 @@ final class PendingCopies {
     }
     // SQLite may compile the statement's query only within the guard's limits.
     store.getConnection().getGuardCache().checkStatement(statement, catalog);
-    return TableCopy.parse(statement, catalog, store.getConnection()::canCompile);
+    return TableCopy.parse(
+        statement,
+        catalog,
+        store.getConnection()::canCompile,
+        source ->
+            omittedKeys.keepsKeys() || hasTakenName(source, catalog.getTable(statement.table())));
+  }
+
+  /** Returns whether {@code statement} inserts a query's rows into a table of this transaction. */
+  boolean fillsNewTable(ParsedStatement statement) {
+    CatalogTable target =
+        statement.source() == null ? null : store.getCatalog().findTable(statement.table());
+    return target != null && isNewTable(target.getId());
   }
 
   void addCopy(TableCopy copy) {
+    if (copy.assignsKeys()) {
+      omittedKeys.addCopy(copy);
+    }
     for (int index = 0; index < copies.size(); index++) {
       TableCopy earlier = copies.get(index);
       if (earlier.sourceId().equals(copy.sourceId())
@@ -106,11 +121,7 @@ final class PendingCopies {
     for (TableCopy copy : copies) {
       CatalogTable source = getTable(copy.sourceId());
       CatalogTable target = getTable(copy.targetId());
-      if (acceptsTargetId.test(copy.targetId())
-          && !source.isDropped()
-          && !target.isDropped()
-          && initialCatalog.findTable(source.getName()) == null
-          && store.getCatalog().hasPreviousName(source, target.getName())) {
+      if (acceptsTargetId.test(copy.targetId()) && hasTakenName(source, target)) {
         return copy;
       }
     }
@@ -155,16 +166,19 @@ final class PendingCopies {
             copy.sourceId().equals(target.getId()) && !copy.targetId().equals(rebuilt.getId())
                 ? copy.withSource(rebuilt.getId(), id -> storedIds.getOrDefault(id, ""))
                 : copy);
+    omittedKeys.replaceSource(target.getId(), rebuilt.getId());
     discardTable(target.getId());
   }
 
   /** Makes the copies of the table {@code sourceId} ordinary tables. */
   void forgetCopiesOf(ByteString sourceId) {
     copies.removeIf(copy -> copy.sourceId().equals(sourceId));
+    omittedKeys.retainCopies(copies);
   }
 
   void discardTable(ByteString tableId) {
     copies.removeIf(copy -> copy.targetId().equals(tableId) || copy.sourceId().equals(tableId));
+    omittedKeys.retainCopies(copies);
     localCopies.removeCopy(tableId);
     rows = new ArrayList<>(rows);
     rows.removeIf(row -> row.tableId().equals(tableId));
@@ -191,6 +205,13 @@ final class PendingCopies {
       initialRows.subList(rowCount, initialRows.size()).clear();
       rows = initialRows;
     };
+  }
+
+  private boolean hasTakenName(CatalogTable source, CatalogTable target) {
+    return !source.isDropped()
+        && !target.isDropped()
+        && initialCatalog.findTable(source.getName()) == null
+        && store.getCatalog().hasPreviousName(source, target.getName());
   }
 
   private CatalogTable getTable(ByteString tableId) {

@@ -138,7 +138,7 @@ final class PendingSchema {
 
   /** Call before each query and row change. */
   void recordStatement(ParsedStatement statement) {
-    copies.getOmittedKeys().recordStatement(statement);
+
     if (!schemaChanges.isEmpty()) {
       conversions.recordStatement(statement);
     }
@@ -347,6 +347,7 @@ final class PendingSchema {
     TableRebuilder rebuilder = new TableRebuilder(store, versions, copy);
     CatalogTable target = requireNonNull(store.getCatalog().findTableById(copy.targetId()));
     CatalogTable source = requireNonNull(store.getCatalog().findTableById(copy.sourceId()));
+    copies.getOmittedKeys().checkSourceKeys(copy, source.getName());
     List<ColumnConversion> converted = listConversions(source, rebuilder.listReplacedColumns());
     for (Definition dependent : store.getCatalog().listDependents(source)) {
       if (dependent instanceof Definition.SearchIndex
@@ -354,8 +355,7 @@ final class PendingSchema {
         redefinableNames.add(Names.normalize(dependent.name()));
       }
     }
-    TableRebuilder.Output output =
-        rebuilder.rebuildTable(merger, copies.getOmittedKeys(), rebuilds.hasTemporaryName(copy));
+    TableRebuilder.Output output = rebuilder.rebuildTable(merger, rebuilds.hasTemporaryName(copy));
     schemaChanges = new ArrayList<>(schemaChanges);
     schemaChanges.removeIf(rebuilder::isDiscarded);
     schemaChanges.addAll(output.changes());

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The savepoints that an application has set in one transaction. */
 public final class SavepointStack {
@@ -17,9 +18,18 @@ public final class SavepointStack {
 
   private static final int MAX_DEPTH = 1_000;
 
+  /** The handle of the savepoint that no release ends. */
+  private static final Object REPLAY_START = new Object();
+
+  /** Replaces the handle of a released savepoint, which SQLite keeps until all later ones end. */
+  private static final Object RELEASED = new Object();
+
   private final TableStore store;
   private final Supplier<Runnable> markMemory;
   private final List<Entry> entries = new ArrayList<>();
+
+  /** Takes each later call, as an action that repeats it. Null without a {@link #REPLAY_START}. */
+  private @Nullable Consumer<Runnable> callRecorder;
 
   SavepointStack(TableStore store, Supplier<Runnable> markMemory) {
     this.store = store;
@@ -29,7 +39,33 @@ public final class SavepointStack {
   /** Sets a savepoint that {@code handle} identifies. */
   public void addSavepoint(Object handle) {
     Limits.checkLimit("Open savepoint count", entries.size() + 1L, MAX_DEPTH);
-    entries.add(new Entry(handle, store.createSavepoint("app" + entries.size()), markMemory.get()));
+    addEntry(handle);
+    recordCall(() -> addEntry(handle));
+  }
+
+  /**
+   * Sets the savepoint of {@link #rollBackToReplayStart}, and passes later calls to {@code
+   * recorder}.
+   */
+  void addReplayStart(Consumer<Runnable> recorder) {
+    addEntry(REPLAY_START);
+    callRecorder = recorder;
+  }
+
+  /** A rollback to an earlier savepoint also ends the start of a replay. */
+  boolean hasReplayStart() {
+    return callRecorder != null;
+  }
+
+  void rollBackToReplayStart() {
+    rollBackToIndex(findIndex(REPLAY_START));
+  }
+
+  /** Keeps the later savepoints. */
+  void releaseReplayStart() {
+    callRecorder = null;
+    markReleased(findIndex(REPLAY_START));
+    releaseFrom(entries.size());
   }
 
   /**
@@ -37,6 +73,14 @@ public final class SavepointStack {
    */
   public void rollBackTo(Object handle) {
     int index = findIndex(handle);
+    rollBackToIndex(index);
+    recordCall(() -> rollBackToIndex(index));
+  }
+
+  private void rollBackToIndex(int index) {
+    if (hasReplayStart() && index < findIndex(REPLAY_START)) {
+      callRecorder = null;
+    }
     entries.subList(index + 1, entries.size()).clear();
     entries.get(index).stored().undoChanges();
     entries.get(index).restoreMemory().run();
@@ -44,7 +88,9 @@ public final class SavepointStack {
 
   /** Ends the savepoint {@code handle} and all later ones, and keeps their changes. */
   public void releaseSavepoint(Object handle) {
-    releaseFrom(findIndex(handle));
+    int index = findIndex(handle);
+    releaseFrom(index);
+    recordCall(() -> releaseFrom(index));
   }
 
   /**
@@ -102,14 +148,41 @@ public final class SavepointStack {
   }
 
   void releaseAll() {
-    if (!entries.isEmpty()) {
-      releaseFrom(0);
+    if (hasReplayStart()) {
+      releaseReplayStart();
+    }
+    releaseFrom(0);
+  }
+
+  private void addEntry(Object handle) {
+    entries.add(new Entry(handle, store.createSavepoint("app" + entries.size()), markMemory.get()));
+  }
+
+  private void recordCall(Runnable call) {
+    if (callRecorder != null) {
+      callRecorder.accept(call);
     }
   }
 
-  private void releaseFrom(int index) {
-    entries.get(index).stored().release();
-    entries.subList(index, entries.size()).clear();
+  private void releaseFrom(int firstIndex) {
+    for (int index = firstIndex; index < entries.size(); index++) {
+      if (!entries.get(index).handle().equals(REPLAY_START)) {
+        markReleased(index);
+      }
+    }
+    int keptCount = entries.size();
+    while (keptCount > 0 && entries.get(keptCount - 1).handle().equals(RELEASED)) {
+      keptCount--;
+    }
+    if (keptCount < entries.size()) {
+      entries.get(keptCount).stored().release();
+      entries.subList(keptCount, entries.size()).clear();
+    }
+  }
+
+  private void markReleased(int index) {
+    Entry entry = entries.get(index);
+    entries.set(index, new Entry(RELEASED, entry.stored(), entry.restoreMemory()));
   }
 
   private int findIndex(Object handle) {

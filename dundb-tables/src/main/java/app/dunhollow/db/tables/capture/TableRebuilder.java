@@ -70,7 +70,7 @@ final class TableRebuilder {
   }
 
   /** {@code hasTemporaryName} says that the transaction has given the source its present name. */
-  Output rebuildTable(Merger merger, OmittedKeys omittedKeys, boolean hasTemporaryName) {
+  Output rebuildTable(Merger merger, boolean hasTemporaryName) {
     Catalog catalog = store.getCatalog();
     MigrationEditor.checkReplicatedName(catalog, source, source.getName());
     SchemaChangeFactory factory = new SchemaChangeFactory(store, versions);
@@ -83,10 +83,7 @@ final class TableRebuilder {
     store.setOverride(movesReferences ? override.withRenaming(renaming) : override);
     store.mergeSchema(changes);
     List<RowUpdate> rows =
-        omittedKeys.callWithSourceKeys(
-            source,
-            target,
-            new CopyDifferences(store, versions, source.getId(), target)::listUpdates);
+        new CopyDifferences(store, versions, source.getId(), target).listUpdates();
     store.discardTable(target.getId(), this::isDiscarded);
     if (movesReferences
         && store.getCatalog().getReplicated().listDefinitions().stream()

@@ -36,7 +36,7 @@ public final class GuardCache {
       checkedCatalog = catalog;
     }
     String sql = statement.sql();
-    CheckedStatement checked = statement.hasSourceKey() ? null : statementsBySql.get(sql);
+    CheckedStatement checked = statementsBySql.get(sql);
     if (checked == null) {
       SqlGuard guard = new SqlGuard(catalog);
       checked =
@@ -47,7 +47,7 @@ public final class GuardCache {
                       InsertRewriter.rewriteStatement(
                           statement, catalog, guard::isSafe, InsertPlan::toBufferRowSql),
                       guard.checkStatement(statement)));
-      if (sql.length() <= MAX_CACHED_SQL_LENGTH && !statement.hasSourceKey()) {
+      if (sql.length() <= MAX_CACHED_SQL_LENGTH) {
         statementsBySql.put(sql, checked);
       }
     }

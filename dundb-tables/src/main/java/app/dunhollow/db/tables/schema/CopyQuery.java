@@ -85,10 +85,16 @@ record CopyQuery(
             + tail.readRemainingText());
   }
 
-  /** Adds the source's key as the first result. */
-  String toKeyedSql() {
+  /** Adds the source's key as the first result, or NULL if {@code target} already has that key. */
+  String toKeyedSql(CatalogTable target) {
     return toSql(
-        getQualifierSql() + "." + source.getRowNumberColumn() + ", " + termsSql,
+        String.format(
+            "CASE WHEN %1$s.%2$s NOT IN (SELECT %3$s.%4$s FROM %3$s) THEN %1$s.%2$s END, %5$s",
+            getQualifierSql(),
+            source.getRowNumberColumn(),
+            Names.quote(target.getName()),
+            target.getRowNumberColumn(),
+            termsSql),
         Names.quote(source.getName()),
         tailSql);
   }

@@ -131,7 +131,6 @@ public final class InsertRewriter {
     } else {
       int columnCount = columnIds.size();
       addSourceValues();
-      replaceSourceKey();
       String condition = lookups.isEmpty() ? "" : "AND " + toSelectionSql(0, "1");
       supplyKey(lookups);
       source = getSource().toCountedSql(columnCount, String.join(", ", values)) + condition;
@@ -148,7 +147,6 @@ public final class InsertRewriter {
   private InsertPlan createRowPlan(boolean hasProbe, IntFunction<String> toRowSql) {
     int writtenCount = columnIds.size();
     addSourceValues();
-    replaceSourceKey();
     // All statements of a row must see the same volatile defaults and assigned key.
     for (Column column : table.getDefinition().listOrdinaryColumns()) {
       if (!column.constantDefault()
@@ -358,12 +356,6 @@ public final class InsertRewriter {
   private void addSourceValues() {
     while (values.size() < columnIds.size()) {
       values.add(InsertSource.getColumnSql(values.size()));
-    }
-  }
-
-  private void replaceSourceKey() {
-    if (statement.hasSourceKey()) {
-      values.set(0, Names.NEXT_KEY_FUNCTION + "(" + values.get(0) + ")");
     }
   }
 

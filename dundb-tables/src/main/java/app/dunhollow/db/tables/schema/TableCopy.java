@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * maps have the stored ids of the target as their keys.
  *
  * @param statement the statement to run, which has the same result on each device with the same
- *     rows, and also reads the source's assigned key if the app has omitted that
+ *     rows
+ * @param assignsKeys whether {@code statement} omits the key, and so gives the rows new ones
  * @param sourceColumns the stored ids of the columns that are copied unchanged
  * @param convertedColumns those of the columns of which only the type or the NULLs change
  * @param literals the terms that are a string or a number
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record TableCopy(
     ParsedStatement statement,
+    boolean assignsKeys,
     ByteString sourceId,
     ByteString targetId,
     Map<String, String> sourceColumns,
@@ -39,9 +41,16 @@ public record TableCopy(
     Map<String, String> literals,
     Set<String> inputIds) {
 
-  /** Returns null unless {@code statement} is a copy. The result does not depend on any row. */
+  /**
+   * Returns null unless {@code statement} is a copy. The result does not depend on any row.
+   *
+   * @param keepsKeys takes the source, and returns whether an omitted key is copied from it
+   */
   public static @Nullable TableCopy parse(
-      ParsedStatement statement, Catalog catalog, Predicate<String> canCompile) {
+      ParsedStatement statement,
+      Catalog catalog,
+      Predicate<String> canCompile,
+      Predicate<CatalogTable> keepsKeys) {
     InsertClauses clauses = requireNonNull(statement.clauses());
     String sql = statement.sql();
     CopyQuery query =
@@ -56,7 +65,7 @@ public record TableCopy(
     }
     CatalogTable source = query.source();
     List<String> columnIds = InsertRewriter.listTargetColumns(statement, target);
-    TableCopy copy = createEmpty(statement, source.getId(), target.getId());
+    TableCopy copy = createEmpty(statement, false, source.getId(), target.getId());
     boolean movesKey = false;
     for (int index = 0;
         query.terms().size() == columnIds.size() && index < columnIds.size();
@@ -76,11 +85,16 @@ public record TableCopy(
       Column key = target.getKeyColumns().get(0);
       copy.sourceColumns.put(
           target.getStoredId(key), source.getStoredId(source.getKeyColumns().get(0)));
-      columnIds.add(0, key.id());
+    }
+    boolean assignsKeys = omitsKey && !keepsKeys.test(source);
+    if (omitsKey && !assignsKeys) {
+      columnIds.add(0, target.getKeyColumns().get(0).id());
       head =
           String.format(
               "%s (%s) %s",
-              sql.substring(0, clauses.targetEnd()), Names.quoteAll(columnIds), query.toKeyedSql());
+              sql.substring(0, clauses.targetEnd()),
+              Names.quoteAll(columnIds),
+              query.toKeyedSql(target));
     } else if (source.hasLocalRowid() && canCompile.test(query.toOrderedSql())) {
       head = sql.substring(0, clauses.sourceStart()) + query.toOrderedSql();
     }
@@ -95,9 +109,7 @@ public record TableCopy(
     ParsedStatement rewritten =
         StatementNames.replaceDoubleQuotes(
             statement.withSql(head + sql.substring(clauses.sourceEnd())), columnNames);
-    return createEmpty(
-            omitsKey ? rewritten.withSourceKey() : rewritten, source.getId(), target.getId())
-        .mergeWith(copy);
+    return createEmpty(rewritten, assignsKeys, source.getId(), target.getId()).mergeWith(copy);
   }
 
   /**
@@ -140,7 +152,7 @@ public record TableCopy(
 
   /** Returns this copy after the table {@code tableId} has replaced its source. */
   public TableCopy withSource(ByteString tableId, UnaryOperator<String> toStoredId) {
-    TableCopy moved = createEmpty(statement, tableId, targetId);
+    TableCopy moved = createEmpty(statement, assignsKeys, tableId, targetId);
     sourceColumns.forEach((column, id) -> moved.sourceColumns.put(column, toStoredId.apply(id)));
     convertedColumns.forEach(
         (column, id) -> moved.convertedColumns.put(column, toStoredId.apply(id)));
@@ -230,9 +242,10 @@ public record TableCopy(
   }
 
   private static TableCopy createEmpty(
-      ParsedStatement statement, ByteString sourceId, ByteString targetId) {
+      ParsedStatement statement, boolean assignsKeys, ByteString sourceId, ByteString targetId) {
     return new TableCopy(
         statement,
+        assignsKeys,
         sourceId,
         targetId,
         new HashMap<>(),

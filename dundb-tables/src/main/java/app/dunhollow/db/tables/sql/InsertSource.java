@@ -10,10 +10,8 @@ import java.util.List;
  * first trigger runs. So each source row first passes a function that enforces the limits.
  *
  * @param subquery a query that, as a subquery, has exactly the values of the source
- * @param hasSourceKey whether the first column is a key for which each row gets a new one, which
- *     the connection records
  */
-public record InsertSource(String subquery, boolean hasSourceKey) {
+public record InsertSource(String subquery) {
   /** The name under which SQLite reports a source with a wrong column count. */
   public static final String TABLE_NAME = Names.INTERNAL_PREFIX + "source";
 
@@ -58,7 +56,7 @@ public record InsertSource(String subquery, boolean hasSourceKey) {
         offset = tokens.peek().start();
       }
     }
-    return new InsertSource(subquery + source.substring(offset), false);
+    return new InsertSource(subquery + source.substring(offset));
   }
 
   /** Returns the expression for a column of the source, in the results of {@link #toCountedSql}. */

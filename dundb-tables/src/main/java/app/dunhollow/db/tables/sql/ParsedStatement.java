@@ -328,24 +328,4 @@ public record ParsedStatement(
     }
     return columns;
   }
-
-  /** Returns this INSERT ... SELECT with {@link InsertSource#hasSourceKey}. */
-  public ParsedStatement withSourceKey() {
-    return new ParsedStatement(
-        kind,
-        sql,
-        table,
-        assignedColumns,
-        insertedColumns,
-        returnsRows,
-        insertsIfAbsent,
-        overridesConflicts,
-        new InsertSource(requireNonNull(source).subquery(), true),
-        conflictPolicy,
-        clauses);
-  }
-
-  public boolean hasSourceKey() {
-    return source != null && source.hasSourceKey();
-  }
 }

@@ -1,9 +1,7 @@
 package app.dunhollow.db.tables.sql;
 
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -14,16 +12,7 @@ public final class StatementNames {
 
   /** Returns the lower-case identifiers of {@code sql}, and its strings, which can be names too. */
   public static Set<String> listNames(String sql) {
-    return new HashSet<>(listOccurrences(sql));
-  }
-
-  /** Returns how often the lower-case {@code name} is an identifier or a string of {@code sql}. */
-  public static int countOccurrences(String sql, String name) {
-    return Collections.frequency(listOccurrences(sql), name);
-  }
-
-  private static List<String> listOccurrences(String sql) {
-    List<String> names = new ArrayList<>();
+    Set<String> names = new HashSet<>();
     visitTokens(
         sql,
         token -> {

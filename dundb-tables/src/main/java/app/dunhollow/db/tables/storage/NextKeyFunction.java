@@ -2,12 +2,11 @@ package app.dunhollow.db.tables.storage;
 
 import app.dunhollow.db.core.runtime.Environment;
 import java.sql.SQLException;
-import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The SQL function that assigns integer keys: the second in the high 31 bits, plus a random 32-bit
- * offset, plus a count within that second. See journal/assigned-keys.md. An argument is the key
- * that the row has in the source of a copy.
+ * offset, plus a count within that second. See journal/assigned-keys.md.
  */
 final class NextKeyFunction extends org.sqlite.Function {
   /** The start of 2020, so that the seconds last until 2088. */
@@ -19,9 +18,7 @@ final class NextKeyFunction extends org.sqlite.Function {
   private final Environment environment;
   private long offset;
   private long lastKey;
-
-  /** Each new key, and then its argument. */
-  private LongStream.Builder keyPairs = LongStream.builder();
+  private @Nullable GeneratedValues<Long> recorded;
 
   NextKeyFunction(Environment environment) {
     this.environment = environment;
@@ -31,14 +28,16 @@ final class NextKeyFunction extends org.sqlite.Function {
     return lastKey;
   }
 
-  long[] takeKeyPairs() {
-    long[] pairs = keyPairs.build().toArray();
-    keyPairs = LongStream.builder();
-    return pairs;
+  void setRecordedValues(@Nullable GeneratedValues<Long> values) {
+    recorded = values;
   }
 
   @Override
   protected void xFunc() throws SQLException {
+    result(recorded == null ? generateKey() : recorded.takeValue(this::generateKey));
+  }
+
+  private long generateKey() {
     if (lastKey == 0) {
       offset = Integer.toUnsignedLong(environment.random().nextInt());
     }
@@ -46,9 +45,6 @@ final class NextKeyFunction extends org.sqlite.Function {
     lastKey =
         Math.max(
             lastKey + 1, (Math.max(1, Math.min(seconds, MAX_SECONDS)) << Integer.SIZE) + offset);
-    if (args() == 1) {
-      keyPairs.add(lastKey).add(value_long(0));
-    }
-    result(lastKey);
+    return lastKey;
   }
 }

@@ -302,11 +302,6 @@ public final class SqlConnection implements AutoCloseable {
     return environment.clock().getMonotonicMillis();
   }
 
-  /** Returns each key that a copy has got since the previous call, and then its source's key. */
-  public long[] takeKeyPairs() {
-    return nextKeyFunction.takeKeyPairs();
-  }
-
   public PatternFunction getPatternFunction() {
     return patternFunction;
   }
@@ -318,6 +313,21 @@ public final class SqlConnection implements AutoCloseable {
   /** Returns a number that changes with each generated UUID and each assigned key. */
   public long getKeyGeneratorState() {
     return uuidFunction.getCallCount() + nextKeyFunction.getLastKey();
+  }
+
+  /** Calls {@code action}, which takes its assigned {@code keys} and {@code uuids} in order. */
+  public <T> T callWithValues(
+      GeneratedValues<Long> keys, GeneratedValues<String> uuids, Supplier<T> action) {
+    keys.rewind();
+    uuids.rewind();
+    nextKeyFunction.setRecordedValues(keys);
+    uuidFunction.setRecordedValues(uuids);
+    try {
+      return action.get();
+    } finally {
+      nextKeyFunction.setRecordedValues(null);
+      uuidFunction.setRecordedValues(null);
+    }
   }
 
   public LastInsertFunction getLastInsert() {
