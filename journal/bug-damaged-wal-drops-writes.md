@@ -12,4 +12,4 @@
 - **Failed attempt:** A model that tested this fix independently zeroed the header, whose checksum of zero then passed. The
   magic number is now checked too.
 - **Limits:** Without a current index, as after a power failure, damage to the last commit looks like a torn write. A
-  directory that has lost both files, or whose WAL is empty, looks like one after a checkpoint.
+  directory that has lost both files looks like one after a checkpoint.

@@ -154,7 +154,7 @@ final class GroupRegistry {
     if (!getUnreadableGroupIds().contains(groupId)) {
       throw new NotFoundException("groupId is not the id of an unreadable group");
     }
-    files.moveAside(GroupId.parse(groupId));
+    files.moveAside(GroupId.parse(groupId), /* importsContent= */ false);
     openFailures.remove(GroupId.parse(groupId));
   }
 
@@ -214,7 +214,8 @@ final class GroupRegistry {
     for (Throwable cause = openFailures.get(groupId); cause != null; cause = cause.getCause()) {
       if ((cause instanceof StorageException failure && failure.isDamage())
           || cause instanceof CorruptRecordException) {
-        forgetUnreadableGroup(groupId.toString());
+        files.moveAside(groupId, /* importsContent= */ true);
+        openFailures.remove(groupId);
         return;
       }
     }

@@ -1,10 +1,10 @@
 package app.dunhollow.db.tables;
 
+import static app.dunhollow.db.tables.storage.SqlErrors.runUntilDamage;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.error.DunDbException;
-import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.tables.merge.SnapshotCausality;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.MalformedDataException;
@@ -27,9 +27,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Copies what can be read of a damaged group file into a new one. It never changes the source. */
 public final class DatabaseSalvage implements AutoCloseable {
@@ -39,15 +38,13 @@ public final class DatabaseSalvage implements AutoCloseable {
   /** The search for the end of an unreadable range overshoots it by at most this fraction. */
   private static final int SKIP_DIVISOR = 256;
 
-  private static final Logger LOG = LoggerFactory.getLogger(DatabaseSalvage.class);
-
   private final Environment environment;
   private final SqlConnection source;
   private final GroupDatabase target;
   private ByteString localSchema = ByteString.EMPTY;
   private boolean hasAllProperties;
 
-  /** {@code target} must be empty. */
+  /** The methods that copy need an empty {@code target}. */
   public DatabaseSalvage(Path sourceFile, GroupDatabase target, Environment environment) {
     source = new SqlConnection(sourceFile, true, environment);
     this.environment = environment;
@@ -59,21 +56,36 @@ public final class DatabaseSalvage implements AutoCloseable {
    * that no replay of the log restores. Returns false if a record may be missing.
    */
   public boolean copyRecords(BiPredicate<ByteString, ByteString> isValid) {
-    hasAllProperties =
-        scanReadableRows(
-            source,
-            "name, value FROM _dundb_properties",
-            (name, value) -> {
-              if (TableStore.LOCAL_SCHEMA_PROPERTY.equals(name)
-                  && value instanceof ByteString bytes) {
-                localSchema = bytes;
-              } else if (name instanceof String text
-                  && value != null
-                  && !TableStore.isDerivedProperty(text)) {
-                target.getTableStore().writeProperty(text, value);
-              }
-            });
+    copyProperties(name -> !TableStore.isDerivedProperty(name));
     return insertRecords(source, isValid);
+  }
+
+  /** Adds what no peer holds to a target in use: idempotency keys, conflicts and local tables. */
+  public void addLocalContent() {
+    TableStore store = target.getTableStore();
+    copyProperties(name -> IdempotencyStore.ownsProperty(name) && store.readProperty(name) == null);
+    insertConflicts("NULL");
+    if (store.getCatalog().getLocalSchema().definitions().isEmpty()) {
+      copyLocalTables();
+    }
+  }
+
+  /** Like {@link #mergeIntactRows}, but returns whether the target has changed. */
+  public boolean addMissingRows() {
+    ChecksumTotals checksums = target.getTableStore().getChecksums();
+    long initialSum = checksums.getCombinedSum();
+    mergeIntactRows();
+    return checksums.getCombinedSum() != initialSum;
+  }
+
+  /** Runs {@code merge}, which applies this device's commits, and lists their values that lose. */
+  public void mergeOwnCommits(Runnable merge) {
+    target.getOwnAuthors().setRecovering(true);
+    try {
+      merge.run();
+    } finally {
+      target.getOwnAuthors().setRecovering(false);
+    }
   }
 
   /**
@@ -118,17 +130,7 @@ public final class DatabaseSalvage implements AutoCloseable {
     SqlConnection connection = target.getTableStore().getConnection();
     TableStore.Savepoint savepoint = target.getTableStore().createSavepoint();
     connection.execute("DELETE FROM _dundb_conflicts");
-    Runnable copy =
-        () -> {
-          try (RowCursor cursor = source.query("SELECT * FROM _dundb_conflicts")) {
-            for (@Nullable Object[] row = cursor.readValues();
-                row != null;
-                row = cursor.readValues()) {
-              connection.execute("REPLACE INTO _dundb_conflicts VALUES (?, ?, ?, ?, ?, ?)", row);
-            }
-          }
-        };
-    boolean isComplete = runUntilDamage(copy);
+    boolean isComplete = insertConflicts("id");
     if (isComplete) {
       savepoint.release();
     } else {
@@ -187,6 +189,41 @@ public final class DatabaseSalvage implements AutoCloseable {
     return allRead && allValid.get();
   }
 
+  private void copyProperties(Predicate<String> copiesName) {
+    hasAllProperties =
+        scanReadableRows(
+            source,
+            "name, value FROM _dundb_properties",
+            (name, value) -> {
+              if (TableStore.LOCAL_SCHEMA_PROPERTY.equals(name)
+                  && value instanceof ByteString bytes) {
+                localSchema = bytes;
+              } else if (name instanceof String text && value != null && copiesName.test(text)) {
+                target.getTableStore().writeProperty(text, value);
+              }
+            });
+  }
+
+  private boolean insertConflicts(String idSql) {
+    return runUntilDamage(
+        () -> {
+          try (RowCursor cursor =
+              source.query(
+                  "SELECT "
+                      + idSql
+                      + ", kind, table_name, key, lost_values, detected_at FROM _dundb_conflicts")) {
+            for (@Nullable Object[] row = cursor.readValues();
+                row != null;
+                row = cursor.readValues()) {
+              target
+                  .getTableStore()
+                  .getConnection()
+                  .execute("REPLACE INTO _dundb_conflicts VALUES (?, ?, ?, ?, ?, ?)", row);
+            }
+          }
+        });
+  }
+
   private void copyRows(CatalogTable table, String direction) {
     List<String> ids = table.listWritableIds();
     String name = Names.quote(table.getName());
@@ -215,6 +252,7 @@ public final class DatabaseSalvage implements AutoCloseable {
 
   private void mergeTable(TableStore store, ByteString tableId) {
     SnapshotCausality causality = target.getMerger().createSnapshotCausality();
+    causality.markSalvaged();
     store
         .getRows(tableId)
         .scanIntactStates(
@@ -252,21 +290,5 @@ public final class DatabaseSalvage implements AutoCloseable {
       startRowid += 1 + (startRowid - lastRowid.get()) / SKIP_DIVISOR;
     }
     return false;
-  }
-
-  /**
-   * Returns false if {@code action} met damage. Any other failure, such as a full disk, is thrown.
-   */
-  private static boolean runUntilDamage(Runnable action) {
-    try {
-      action.run();
-      return true;
-    } catch (StorageException e) {
-      if (!e.isDamage()) {
-        throw e;
-      }
-      LOG.debug("Skipping damaged content: {}", e.getMessage());
-      return false;
-    }
   }
 }

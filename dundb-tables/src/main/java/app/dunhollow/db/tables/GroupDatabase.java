@@ -43,6 +43,7 @@ import app.dunhollow.db.tables.storage.DataEraser;
 import app.dunhollow.db.tables.storage.DatabaseFormat;
 import app.dunhollow.db.tables.storage.KeyValueTable;
 import app.dunhollow.db.tables.storage.RowCursor;
+import app.dunhollow.db.tables.storage.SchemaRecovery;
 import app.dunhollow.db.tables.storage.SearchIndexes;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import app.dunhollow.db.tables.storage.TableStore;
@@ -90,6 +91,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   private final DataEraser eraser;
   private final Checkpointer checkpointer;
   private volatile Catalog committedCatalog;
+  private @Nullable Catalog catalogWithSavedRoots;
   private volatile Set<String> installedTableNames = Set.of();
   private @Nullable SnapshotMerger snapshotMerger;
   private volatile @Nullable String committedGroupName;
@@ -440,6 +442,10 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
         merger.hasMergedGroupName() || eraser.isErasurePending()
             ? store.readGroupName()
             : committedGroupName;
+    if (store.getCatalog() != catalogWithSavedRoots) {
+      SchemaRecovery.saveLocalRoots(store);
+      catalogWithSavedRoots = store.getCatalog();
+    }
     keyValues.writeChanges(store.getChecksums().addRecord(changes, groupName));
     if (merger.hasLargeWrite()) {
       checkpointer.commitWithoutCheckpoint();
@@ -522,6 +528,8 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     keyValues.eraseReplacedRecords();
     connection.commit();
     connection.tryRewriteFile();
+    SchemaRecovery.saveLocalRoots(store);
+    connection.commit();
   }
 
   /** Reloads the file after another connection has replaced its content, and tells the listener. */
@@ -541,6 +549,10 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
 
   TableStore getTableStore() {
     return store;
+  }
+
+  OwnAuthors getOwnAuthors() {
+    return ownAuthors;
   }
 
   Merger getMerger() {

@@ -18,6 +18,10 @@ public final class IdempotencyStore {
     this.store = store;
   }
 
+  static boolean ownsProperty(String name) {
+    return name.startsWith(RECORD_PREFIX) || name.startsWith(RESULTS_PREFIX);
+  }
+
   /** Returns the value that was stored with {@code key}, committed or not. */
   public @Nullable ByteString findRecord(String key) {
     return (ByteString) store.readProperty(RECORD_PREFIX + Parameters.toValue(key));

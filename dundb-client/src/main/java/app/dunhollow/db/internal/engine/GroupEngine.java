@@ -22,6 +22,7 @@ import app.dunhollow.db.replication.ReplicaStatus;
 import app.dunhollow.db.replication.engine.Replica;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.membership.Founding;
+import app.dunhollow.db.replication.store.RecordType;
 import app.dunhollow.db.tables.GroupDatabase;
 import app.dunhollow.db.tables.capture.LocalTransaction;
 import app.dunhollow.db.tables.capture.SchemaScope;
@@ -310,7 +311,9 @@ public final class GroupEngine {
     return getStatus(oldestAwaitedExchange);
   }
 
-  private GroupStatus getStatus(long exchangeNumber) {
+  private GroupStatus getStatus(
+      long exchangeNumber) { // An import changes the status, so it is checked first.
+    boolean hasDueImport = repair.findDueImport() != null;
     ReplicaStatus status = replica.getStatus();
     boolean synced =
         !toGroupState(status.state()).isJoining() && status.state() != JoinState.REJECTED;
@@ -330,7 +333,7 @@ public final class GroupEngine {
         status.isCaughtUpSince(exchangeNumber),
         syncedAtMillis == null ? null : Instant.ofEpochMilli(syncedAtMillis),
         status.unreplicatedCommitCount(),
-        status.replicated(),
+        status.replicated() && !hasDueImport,
         error == null ? null : new SyncError(error.code(), error.message()));
   }
 
@@ -402,6 +405,10 @@ public final class GroupEngine {
         });
   }
 
+  GroupDatabase getDatabase() {
+    return database;
+  }
+
   private void flushQueuedBatches() {
     EngineTransaction.discardIfAborted(database, replica);
     replica.flushIfAwaited();
@@ -411,6 +418,9 @@ public final class GroupEngine {
     AtomicBoolean hasRecord = new AtomicBoolean();
     database.scan(ByteString.EMPTY, GroupStore.END_KEY, (key, value) -> hasRecord.getAndSet(true));
     if (hasRecord.get()) {
+      if (!GateBackup.hasRecord(database, RecordType.GATE)) {
+        throw StorageException.forDamage("The store has lost its gate record", null);
+      }
       replica.open();
       repair.getVerifier().startVerification();
     }

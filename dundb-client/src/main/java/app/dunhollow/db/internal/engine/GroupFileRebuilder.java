@@ -7,11 +7,14 @@ import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.internal.files.PendingImport;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.state.TableRebuild;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.tables.DatabaseSalvage;
 import app.dunhollow.db.tables.GroupDatabase;
+import app.dunhollow.db.tables.storage.ScannedRecords;
+import app.dunhollow.db.tables.storage.SchemaRecovery;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import app.dunhollow.db.tables.storage.WalRecovery;
 import java.io.IOException;
@@ -24,6 +27,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -83,12 +87,13 @@ record GroupFileRebuilder(Machine machine, GroupId groupId, Path file, GroupFile
     try {
       deleteDatabase(newFile);
       try {
-        List<Long> unreadableOffsets = copyFile(copy);
+        List<Long> unreadableOffsets = copyFile(copier, copy);
         if (!buildFile(copy, newFile, unreadableOffsets)) {
           keepDamagedCopy(copy);
         }
         deleteDatabase(copy);
         copier.overwritePages(unreadableOffsets);
+        SchemaRecovery.restoreSchema(file, machine.environment());
         try (SqlConnection connection = new SqlConnection(file, false, machine.environment())) {
           connection.replaceContent(newFile);
         }
@@ -100,6 +105,37 @@ record GroupFileRebuilder(Machine machine, GroupId groupId, Path file, GroupFile
           List.of(getReadFailureMarker(), WalRecovery.getLossMarker(file), getMarker())) {
         Files.deleteIfExists(marker);
       }
+    } catch (IOException e) {
+      throw createFailure(e);
+    }
+  }
+
+  /**
+   * Durably adds the content of {@code pending} to {@code target}, which no replica may be using.
+   */
+  void importContent(PendingImport pending, GroupDatabase target) {
+    Environment environment = machine.environment();
+    Path copy = getSibling("-import-source");
+    try {
+      try {
+        List<Long> unreadableOffsets =
+            copyFile(new GroupFileCopier(pending.source(), environment), copy);
+        if (!unreadableOffsets.isEmpty() && !areBadSectors(unreadableOffsets)) {
+          throw createReadFailure(unreadableOffsets);
+        }
+        SchemaRecovery.restoreSchema(copy, environment);
+        try (DatabaseSalvage salvage = new DatabaseSalvage(copy, target, environment)) {
+          if (pending.content() == PendingImport.Content.WRITES) {
+            recoverWrites(copy, salvage, target, salvage::addMissingRows);
+          } else {
+            salvage.addLocalContent();
+            target.commit(new TreeMap<>(Bytes.ORDER));
+          }
+        }
+      } finally {
+        deleteDatabase(copy);
+      }
+      pending.markComplete();
     } catch (IOException e) {
       throw createFailure(e);
     }
@@ -119,7 +155,7 @@ record GroupFileRebuilder(Machine machine, GroupId groupId, Path file, GroupFile
   }
 
   /** Returns the offsets of the pages that {@code copy} lacks. */
-  private List<Long> copyFile(Path copy) throws IOException {
+  private static List<Long> copyFile(GroupFileCopier copier, Path copy) throws IOException {
     deleteDatabase(copy);
     if (copier.tryCopyDatabase(copy)) {
       return List.of();
@@ -142,28 +178,36 @@ record GroupFileRebuilder(Machine machine, GroupId groupId, Path file, GroupFile
         throw e;
       }
     }
-    throw new IOException("Reads fail for " + unreadableOffsets.size() + " pages");
+    throw createReadFailure(unreadableOffsets);
   }
 
-  private boolean salvageFile(Path copy, Path newFile, boolean acceptsLoss) {
+  private static IOException createReadFailure(List<Long> unreadableOffsets) {
+    return new IOException("Reads fail for " + unreadableOffsets.size() + " pages");
+  }
+
+  private boolean salvageFile(Path copy, Path newFile, boolean acceptsLoss) throws IOException {
     Environment environment = machine.environment();
+    SchemaRecovery.restoreSchema(copy, environment);
     try (GroupDatabase target =
             new GroupDatabase(
                 newFile, groupId, machine.identity().getId(), environment, changes -> {});
         DatabaseSalvage salvage = new DatabaseSalvage(copy, target, environment)) {
       TableRebuild rebuild = new TableRebuild(machine, groupId, target, target);
+      boolean hasAllRecords = salvage.copyRecords(RecordStore::hasValidChecksum);
+      new GateBackup(file).restoreRecord(target);
       boolean logIntact =
-          salvage.copyRecords(RecordStore::hasValidChecksum)
-              && !Files.exists(WalRecovery.getLossMarker(file))
-              && rebuild.isLogIntact();
+          hasAllRecords && !Files.exists(WalRecovery.getLossMarker(file)) && rebuild.isLogIntact();
       if (!logIntact && !acceptsLoss) {
         return false;
       }
       if (!logIntact) {
         salvage.addCheckpointedRecords(file, RecordStore::hasValidChecksum);
       }
-      if (!rebuild.rebuildTables(logIntact) && !salvage.mergeIntactRows() && !acceptsLoss) {
-        return false;
+      if (!rebuild.rebuildTables(logIntact) && !salvage.mergeIntactRows()) {
+        if (!acceptsLoss) {
+          return false;
+        }
+        recoverWrites(copy, salvage, target, () -> false);
       }
       if (!salvage.copyConflicts() && !acceptsLoss) {
         return false;
@@ -172,6 +216,17 @@ record GroupFileRebuilder(Machine machine, GroupId groupId, Path file, GroupFile
       target.commit(new TreeMap<>(Bytes.ORDER));
       target.eraseReplacedRecords();
       return logIntact && localTablesIntact;
+    }
+  }
+
+  private void recoverWrites(
+      Path source, DatabaseSalvage salvage, GroupDatabase target, BooleanSupplier mergeRows)
+      throws IOException {
+    try (ScannedRecords records =
+        new ScannedRecords(source, RecordStore::hasValidChecksum, machine.environment())) {
+      salvage.mergeOwnCommits(
+          () ->
+              new TableRebuild(machine, groupId, target, target).recoverWrites(records, mergeRows));
     }
   }
 

@@ -1,7 +1,11 @@
 package app.dunhollow.db.internal.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.internal.files.PendingImport;
+import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.ReplicaStatus;
@@ -11,6 +15,8 @@ import app.dunhollow.db.tables.storage.DamageListener;
 import app.dunhollow.db.tables.storage.FileVerifier;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +35,11 @@ final class TableRepair implements DamageListener {
   private final Machine machine;
   private final GroupFileRebuilder rebuilder;
   private final FileVerifier verifier;
+  private final GateBackup gateBackup;
+
+  /** One that has failed is absent until its retry, so that it blocks no call. */
+  private final List<PendingImport> pendingImports;
+
   private volatile @Nullable GroupEngine engine;
   private volatile boolean damaged;
 
@@ -42,6 +53,8 @@ final class TableRepair implements DamageListener {
   TableRepair(Machine machine, GroupId groupId, Path file) {
     this.machine = machine;
     rebuilder = new GroupFileRebuilder(machine, groupId, file);
+    gateBackup = new GateBackup(file);
+    pendingImports = new CopyOnWriteArrayList<>(PendingImport.listImports(file));
     verifier = new FileVerifier(file, groupId, machine.environment(), this);
   }
 
@@ -78,13 +91,19 @@ final class TableRepair implements DamageListener {
   }
 
   void handleStatus(ReplicaStatus status) {
+    GroupEngine attached = requireNonNull(engine);
+    gateBackup.saveRecord(attached.getDatabase());
+    if (findDueImport() != null) {
+      attached.getLock().executeIfOpen(this::runDueImports);
+    }
+
     if (ReplicaError.GROUP_DELETED.equals(status.lastError())) {
       rebuilder.deleteDamagedCopies();
     }
   }
 
   boolean isDamaged() {
-    return damaged;
+    return damaged || findDueImport() != null;
   }
 
   /**
@@ -94,6 +113,7 @@ final class TableRepair implements DamageListener {
     if (damaged) {
       rebuildFile();
     }
+    runDueImports();
   }
 
   @Override
@@ -208,6 +228,43 @@ final class TableRepair implements DamageListener {
           Math.min(MAX_RETRY_DELAY_MILLIS, Math.max(MIN_RETRY_DELAY_MILLIS, 2 * retryDelayMillis));
       retryAtMillis = getNowMillis() + retryDelayMillis;
       throw e;
+    }
+  }
+
+  @Nullable PendingImport findDueImport() {
+    GroupEngine attached = engine;
+    for (PendingImport pending : pendingImports) {
+      JoinState state = attached == null ? null : attached.getReplica().getStatus().state();
+      if (state == JoinState.WRITABLE
+          || (state == JoinState.READ_ONLY && pending.content() == PendingImport.Content.LOCAL)) {
+        return pending;
+      }
+    }
+    return null;
+  }
+
+  private void runDueImports() {
+    for (PendingImport due = findDueImport(); due != null && !damaged; due = findDueImport()) {
+      runImport(due, requireNonNull(engine));
+    }
+  }
+
+  private void runImport(PendingImport pending, GroupEngine attached) {
+    try {
+      attached.replaceFile(() -> rebuilder.importContent(pending, attached.getDatabase()));
+    } catch (StorageException e) {
+      LOG.warn("Cannot import from {}: {}", pending.source(), e.getMessage());
+      Runnable retry =
+          () -> {
+            pendingImports.add(pending);
+            runDueImports();
+          };
+      machine
+          .environment()
+          .scheduler()
+          .schedule(MAX_RETRY_DELAY_MILLIS, () -> attached.getLock().executeIfOpen(retry));
+    } finally {
+      pendingImports.remove(pending);
     }
   }
 

@@ -28,7 +28,7 @@ import org.bouncycastle.util.encoders.Hex;
 public final class GroupFiles {
   private static final Pattern FILE_NAME = Pattern.compile("([0-9a-f]{64})\\..*");
   private static final String DATABASE = ".db";
-  private static final String UNREADABLE_DIRECTORY = "unreadable";
+
   private static final String MARKER = ".incomplete";
   private static final String WAL = ".db-wal";
 
@@ -111,13 +111,19 @@ public final class GroupFiles {
     markComplete(groupId);
   }
 
-  /** Moves the group's files to a new directory under {@code unreadable}. */
-  public void moveAside(GroupId groupId) {
+  /**
+   * Moves the group's files to a new directory under {@code unreadable}. With {@code
+   * importsContent}, they become the source of each {@link PendingImport}.
+   */
+  public void moveAside(GroupId groupId, boolean importsContent) {
     changeDirectory(
         () -> {
-          Path parent = directory.resolve(UNREADABLE_DIRECTORY);
+          Path parent = directory.resolve(PendingImport.UNREADABLE_DIRECTORY);
           PrivateFiles.createDirectories(parent);
           Path target = Files.createTempDirectory(parent, "group-");
+          if (importsContent) {
+            PendingImport.createMarkers(target.resolve(getDatabaseFile(groupId).getFileName()));
+          }
           // The database goes first, because without its WAL it would open with old content.
           for (Path file : listDatabaseFiles(groupId)) {
             Files.move(file, target.resolve(file.getFileName()));

@@ -97,7 +97,6 @@ class DamagedRecordTest extends VirtualGroupFixture {
   }
 
   @Test
-  @ExpectedToFail("A group without a gate record never syncs, although its rows are intact")
   void unsentWriteSurvivesTheLossOfBothGateRecords() throws Exception {
     founder.stop();
     writer.execute(INSERT_UNSENT);

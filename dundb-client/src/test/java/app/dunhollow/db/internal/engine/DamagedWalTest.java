@@ -10,7 +10,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The files of a killed writer whose WAL holds three unsent commits. */
 class DamagedWalTest extends VirtualGroupFixture {
@@ -71,7 +70,6 @@ class DamagedWalTest extends VirtualGroupFixture {
   }
 
   @Test
-  @ExpectedToFail("An empty WAL counts as checkpointed, although its index counts frames")
   void emptiedWalIsReported() throws IOException {
     restartWithWal(new byte[0]);
 
@@ -124,5 +122,23 @@ class DamagedWalTest extends VirtualGroupFixture {
 
   private Path getFile(String suffix) {
     return Path.of(writer.file + suffix);
+  }
+
+  @Test
+  void outdatedIndexOfAnErasedWalIsNoDamage() throws IOException {
+    byte[] outdatedIndex = Files.readAllBytes(getFile("-shm"));
+    restartWithWal(walBytes);
+    writer.database.getEraser().eraseWal();
+    byte[] databaseBytes = Files.readAllBytes(writer.file);
+    byte[] erasedWal = Files.readAllBytes(getFile("-wal"));
+    founder.stop();
+    writer.stop();
+    Files.write(writer.file, databaseBytes);
+    Files.write(getFile("-shm"), outdatedIndex);
+
+    restartWithWal(erasedWal);
+
+    assertAllDevicesHave("a=1", "b=1", "c=1", "rent=amount-10");
+    assertThat(directory).isDirectoryNotContaining(DAMAGED_COPY);
   }
 }

@@ -48,6 +48,26 @@ class KeylessTableRebuildTest extends VirtualGroupFixture {
     assertNotesReplicate();
   }
 
+  /** The verification of so large a file follows its first statements. */
+  @Test
+  void renumberedTableThatHadRowidOneIsRepairedBeforeItIsRead() throws Exception {
+    founder.execute("DELETE FROM notes");
+    founder.execute("INSERT INTO notes (rowid, body) VALUES (1, 'first'), (3, 'second')");
+    writer.execute("CREATE LOCAL TABLE cache (content BLOB)");
+    for (int index = 0; index < 3; index++) {
+      writer.execute("INSERT INTO cache VALUES (zeroblob(6000000))");
+    }
+    writer.stop();
+    try (Connection connection = writer.openFile();
+        Statement statement = connection.createStatement()) {
+      statement.execute("VACUUM");
+    }
+
+    writer.start();
+
+    assertThat(writer.queryColumn(SELECT_NOTES)).containsExactly("1first", "3second");
+  }
+
   private void assertNotesReplicate() {
     assertThat(writer.queryColumn(SELECT_NOTES)).isEqualTo(founder.queryColumn(SELECT_NOTES));
     founder.execute("DELETE FROM notes WHERE body = 'first'");

@@ -19,7 +19,6 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage to the file of a device that has unsent writes, in virtual time. */
 class TableRepairTest extends VirtualGroupFixture {
@@ -126,7 +125,6 @@ class TableRepairTest extends VirtualGroupFixture {
   }
 
   @Test
-  @ExpectedToFail("Digests are compared only after a snapshot, and a small group builds none")
   void divergedTablesOfASmallGroupAreRebuilt() {
     makeTablesDiverge(writer);
 

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,7 +35,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A device that has built a snapshot announces its table digests once the group is quiet. Each
  * machine with the same commits forwards the announcement, and each such device digests its own
- * tables in the background. So a device reads its rows at most once per snapshot.
+ * tables in the background. A writer also announces commits that no announcement has covered for an
+ * hour.
  */
 public final class DigestComparison {
   private static final Logger LOG = LoggerFactory.getLogger(DigestComparison.class);
@@ -42,6 +44,9 @@ public final class DigestComparison {
 
   /** Bounds the work that other members' announcements cause. */
   private static final long MIN_INTERVAL_MILLIS = 60_000;
+
+  /** Bounds the scans that commits without a snapshot cause. */
+  private static final long OWN_INTERVAL_MILLIS = 3_600_000;
 
   private static final int MAX_ANNOUNCEMENT_BYTES = 256 * 1024;
 
@@ -58,6 +63,13 @@ public final class DigestComparison {
   private @Nullable Pending pending;
   private ByteString announcedFrontier = ByteString.EMPTY;
   private long nextAcceptMillis = Long.MIN_VALUE;
+  private long nextAnnouncementMillis;
+
+  /** The log's total of commit bytes at the latest update, and at the latest announcement. */
+  private long observedCommitBytes;
+
+  private long announcedCommitBytes = -1;
+
   private @Nullable ReplicaError fault;
 
   /** The source of the forwarded announcement, until one reply has gone back to it. */
@@ -67,6 +79,7 @@ public final class DigestComparison {
     this.state = state;
     this.loop = loop;
     this.sessions = sessions;
+    nextAnnouncementMillis = loop.getNowMillis() + OWN_INTERVAL_MILLIS;
   }
 
   /** Returns the difference that the latest comparison found, or null. */
@@ -128,6 +141,7 @@ public final class DigestComparison {
 
   /** Runs directly after a commit, when the tables hold exactly the log. */
   public void update() {
+    announceIfDue();
     Pending due = pending;
     if (due == null || !loop.isDue(due.dueMillis())) {
       return;
@@ -142,12 +156,34 @@ public final class DigestComparison {
     }
     if (!frontierHash.equals(announcedFrontier)) {
       announcedFrontier = frontierHash;
+      recordAnnouncement();
       replyRecipient = due.source();
       forwardAnnouncement(due);
     }
     if (due.digests() != null) {
-      startComparison(due);
+      computeDigests(actual -> compareDigests(due, actual));
     }
+  }
+
+  private void announceIfDue() {
+    long commitBytes = state.getLog().getLastItem().getTotalCommitBytes();
+    if (commitBytes != observedCommitBytes) {
+      observedCommitBytes = commitBytes;
+      nextAnnouncementMillis = Math.max(nextAnnouncementMillis, loop.getNowMillis() + QUIET_MILLIS);
+    }
+    if (commitBytes != announcedCommitBytes
+        && state.canBuildSnapshot()
+        && sessions.stream().anyMatch(session -> session.isTrusted() && session.isActive())
+        && loop.isDue(nextAnnouncementMillis)) {
+      recordAnnouncement();
+      List<EntryId> frontier = state.getAncestry().getTipsAfter(0);
+      computeDigests(digests -> announceDigests(frontier, digests));
+    }
+  }
+
+  private void recordAnnouncement() {
+    announcedCommitBytes = observedCommitBytes;
+    nextAnnouncementMillis = loop.getNowMillis() + OWN_INTERVAL_MILLIS;
   }
 
   private void forwardAnnouncement(Pending due) {
@@ -169,7 +205,8 @@ public final class DigestComparison {
         : RefusedInputException.parseInput(TableDigests.parser(), plaintext);
   }
 
-  private void startComparison(Pending due) {
+  /** Has no effect unless the tables hold exactly the log. */
+  private void computeDigests(Consumer<Map<String, Long>> listener) {
     LogApplier applier = requireNonNull(state.getApplier());
     boolean matchesFrontier =
         applier.getLaterFormats().countSkippedCommits() == 0
@@ -182,7 +219,7 @@ public final class DigestComparison {
         () -> {
           try (source) {
             Map<String, Long> actual = source.computeTableDigests();
-            loop.execute(() -> compareDigests(due, actual));
+            loop.execute(() -> listener.accept(actual));
           } catch (StorageException e) {
             LOG.warn(
                 "Cannot digest the tables: groupId={}, cause={}",

@@ -18,6 +18,7 @@ import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,6 +92,30 @@ public final class TableRebuild {
         && unappliedKeys.isEmpty()
         && state.getGate().getLastDetachedNumber() == 0
         && !state.getGate().isRebuilding();
+  }
+
+  /**
+   * Durably adds the writes that only {@code damagedStore} and its tables hold, so that the peers
+   * get them.
+   *
+   * @param mergeRows merges those tables, and returns whether that changed anything
+   */
+  public void recoverWrites(GroupStore damagedStore, BooleanSupplier mergeRows) {
+    ReplicaState state = loadState();
+    if (!state.hasFounding()
+        || state.getMembership().isDeleted()
+        || !state.getMembership().isWriter(state.getSelf())) {
+      return;
+    }
+    state.retryUnapplied();
+    boolean hasCommitOutsideLog =
+        new OwnEntryRecovery(state, tables, damagedStore).recoverEntries();
+    if (mergeRows.getAsBoolean() || hasCommitOutsideLog) {
+      state.getUnsignedCommits().appendPlaceholder();
+    }
+    state.retryUnapplied();
+    requireNonNull(state.getOverwrites()).saveAfterRebuild();
+    state.getLog().commit();
   }
 
   /** A snapshot of the former tables can be wrong too, and a writer can build another. */

@@ -122,14 +122,33 @@ public final class UnsignedCommits {
         appendPlaceholder();
         return;
       }
-      if (record == null
-          || record.asReadOnlyByteBuffer().getLong() != state.getLog().getEnd() + 1) {
+      if (record == null || readPosition(record) != state.getLog().getEnd() + 1) {
         return;
       }
-      int keyEnd = Long.BYTES + 1 + record.byteAt(Long.BYTES);
-      state.appendOwnEntry(
-          Entry.KIND_COMMIT, record.substring(Long.BYTES + 1, keyEnd), record.substring(keyEnd));
+      state.appendOwnEntry(signRecord(record, state.getAncestry().getTips(ownChain)));
     }
+  }
+
+  /** Returns the log position in a {@link RecordType#UNSIGNED} record, or 0 if it is malformed. */
+  static long readPosition(ByteString record) {
+    return record.size() > Long.BYTES && findKeyEnd(record) <= record.size()
+        ? record.asReadOnlyByteBuffer().getLong()
+        : 0;
+  }
+
+  /** Returns the entry of a {@link RecordType#UNSIGNED} record. */
+  Entry signRecord(ByteString record, List<EntryId> parents) {
+    int keyEnd = findKeyEnd(record);
+    return signCommit(
+        new StagedCommit(
+            record.substring(Long.BYTES + 1, keyEnd),
+            record.substring(keyEnd),
+            new AtomicReference<>()),
+        parents);
+  }
+
+  private static int findKeyEnd(ByteString record) {
+    return Long.BYTES + 1 + Byte.toUnsignedInt(record.byteAt(Long.BYTES));
   }
 
   /**

@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 public final class OwnAuthors implements Predicate<MachineId> {
   private final SqlConnection connection;
   private MachineId self;
+  private boolean recovering;
   private Predicate<MachineId> isOwnAuthor;
 
   public OwnAuthors(SqlConnection connection, MachineId self) {
@@ -30,8 +31,14 @@ public final class OwnAuthors implements Predicate<MachineId> {
     return isOwnAuthor.test(author);
   }
 
-  boolean isFormerKey(MachineId author) {
-    return !author.equals(self) && test(author);
+  /** While {@code recovering}, the commits of the present key arrive from a damaged file. */
+  public void setRecovering(boolean recovering) {
+    this.recovering = recovering;
+  }
+
+  /** Returns whether a commit of {@code author} is one that this device has written and lost. */
+  boolean isRestoredAuthor(MachineId author) {
+    return (recovering || !author.equals(self)) && test(author);
   }
 
   /**

@@ -166,7 +166,7 @@ final class RowLosses {
 
   /** Returns whether a commit that this device wrote after its backup is returning from a peer. */
   private boolean isRestoredCommit(Version version) {
-    return causality instanceof RowUpdate && ownAuthors.isFormerKey(version.author());
+    return causality instanceof RowUpdate && ownAuthors.isRestoredAuthor(version.author());
   }
 
   private static boolean isWinner(Version version, @Nullable Cell winner) {

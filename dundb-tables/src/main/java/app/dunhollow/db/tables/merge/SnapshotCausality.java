@@ -33,9 +33,15 @@ public final class SnapshotCausality implements Causality {
       new HashMap<>();
 
   private boolean hasUnreadableCommits;
+  private boolean salvagesRows;
 
   SnapshotCausality(LostWrites lostWrites) {
     this.lostWrites = lostWrites;
+  }
+
+  /** Declares that the rows are an earlier state of this device, whose old values are no losses. */
+  public void markSalvaged() {
+    salvagesRows = true;
   }
 
   /** Adds the losses of the snapshot's header, and stores them for this device's own snapshots. */
@@ -98,6 +104,6 @@ public final class SnapshotCausality implements Causality {
 
   @Override
   public boolean isIncomingValueConcurrent(Version version) {
-    return !overwrittenVersions.contains(version.computeFingerprint());
+    return !salvagesRows && !overwrittenVersions.contains(version.computeFingerprint());
   }
 }

@@ -76,6 +76,11 @@ public final class ChecksumTotals {
     return allChanges;
   }
 
+  /** Returns a number that changes with the rows and the schema. */
+  public long getCombinedSum() {
+    return (long) rowSum << Integer.SIZE | Integer.toUnsignedLong(schemaSum);
+  }
+
   void clearSums() {
     rowSum = 0;
     schemaSum = 0;

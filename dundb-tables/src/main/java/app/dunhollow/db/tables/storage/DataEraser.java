@@ -80,6 +80,7 @@ public final class DataEraser {
   public void eraseClearedData() {
     if (store.readProperty(ERASURE_PROPERTY) != null && connection.tryRewriteFile()) {
       store.deleteProperty(ERASURE_PROPERTY);
+      SchemaRecovery.saveLocalRoots(store);
       connection.commit();
     }
   }

@@ -3,12 +3,15 @@ package app.dunhollow.db.tables.storage;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.tables.row.BinaryReader;
 import app.dunhollow.db.tables.row.BinaryWriter;
+import app.dunhollow.db.tables.row.MalformedDataException;
 import com.google.protobuf.ByteString;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,9 +50,36 @@ final class RecentRecords {
       }
       generation = slotGeneration;
       startSlot(index);
-      for (ByteString key = reader.readBytes(); !key.isEmpty(); key = reader.readBytes()) {
-        addRecord(key, reader.readBytes());
+      readRecords(reader, this::addRecord);
+    }
+  }
+
+  /** Returns whether a row with {@code rowid} and {@code content} can be a slot. */
+  static boolean isSlot(long rowid, ByteString content) {
+    return rowid >= 0 && rowid <= 2 * SLOT_COUNT && content.size() == SLOT_BYTES;
+  }
+
+  /** Visits the records of the latest generation among {@code slots}, which may be damaged. */
+  static void scanSlots(Collection<ByteString> slots, BiConsumer<ByteString, ByteString> visitor) {
+    NavigableMap<Long, Map<ByteString, ByteString>> generations = new TreeMap<>();
+    for (ByteString content : slots) {
+      try {
+        BinaryReader reader = new BinaryReader(content);
+        readRecords(
+            reader,
+            generations.computeIfAbsent(reader.readNumber(), unused -> new HashMap<>())::put);
+      } catch (MalformedDataException e) {
+        // The records before the malformed one are kept.
       }
+    }
+    if (!generations.isEmpty()) {
+      generations.lastEntry().getValue().forEach(visitor);
+    }
+  }
+
+  private static void readRecords(BinaryReader reader, BiConsumer<ByteString, ByteString> visitor) {
+    for (ByteString key = reader.readBytes(); !key.isEmpty(); key = reader.readBytes()) {
+      visitor.accept(key, reader.readBytes());
     }
   }
 

@@ -423,7 +423,12 @@ public final class SqlConnection implements AutoCloseable {
         connection.setBusyTimeout(timeoutMillis);
         statement.executeUpdate(preparationSql);
         ResultSet checkpoint = statement.executeQuery("PRAGMA wal_checkpoint(TRUNCATE)");
-        return checkpoint.next() && !checkpoint.getBoolean("busy");
+        boolean isEmpty = checkpoint.next() && !checkpoint.getBoolean("busy");
+        if (isEmpty) {
+          // A power failure can leave an outdated index, with which an empty WAL counts as damage.
+          statement.executeUpdate("PRAGMA application_id = 0");
+        }
+        return isEmpty;
       } finally {
         connection.setLimit(SQLiteLimits.SQLITE_LIMIT_ATTACHED, 0);
         connection.setBusyTimeout(BUSY_TIMEOUT_MILLIS);

@@ -10,11 +10,14 @@ import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.sql.InsertSource;
 import java.sql.SQLException;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteException;
 
 /** Translates the driver's exceptions. */
 public final class SqlErrors {
+  private static final Logger LOG = LoggerFactory.getLogger(SqlErrors.class);
   private static final String JSON_PATH_ERROR = "bad JSON path";
   private static final String VALUE_TOO_LARGE = "A value or row is too large, limit ";
 
@@ -22,7 +25,8 @@ public final class SqlErrors {
    * Internal statements follow the catalog, so these errors mean that SQLite's schema is damaged.
    */
   private static final Pattern MISSING_DEFINITION =
-      Pattern.compile("no such (table|column)|table .* has no column named");
+      Pattern.compile(
+          "no such (table|column)|table .* has no column named|unsupported file format|table _dundb_store already exists");
 
   private SqlErrors() {}
 
@@ -74,6 +78,22 @@ public final class SqlErrors {
     return isFullDisk(failure)
         ? StorageException.forFullDisk("The disk is full; the write was not stored", failure)
         : StorageException.forFailure("SQLite failed: " + getDetail(failure), failure);
+  }
+
+  /**
+   * Returns false if {@code action} met damage. Any other failure, such as a full disk, is thrown.
+   */
+  public static boolean runUntilDamage(Runnable action) {
+    try {
+      action.run();
+      return true;
+    } catch (StorageException e) {
+      if (!e.isDamage()) {
+        throw e;
+      }
+      LOG.debug("Skipping damaged content: {}", e.getMessage());
+      return false;
+    }
   }
 
   /** A short read means that a record continues on a page beyond the end of the file. */

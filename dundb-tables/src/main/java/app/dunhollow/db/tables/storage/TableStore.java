@@ -116,9 +116,9 @@ public final class TableStore {
       if (table.getDefinition().hasHiddenKey()
           && !table.isLocal()
           && connection.queryValue(
-                  "SELECT 1 FROM "
-                      + Names.quote(table.getName())
-                      + " WHERE _rowid_ = 1 AND NOT EXISTS (SELECT 1 FROM _dundb_visible WHERE table_number = ? AND row_number = 1)",
+                  String.format(
+                      "SELECT 1 WHERE (SELECT min(_rowid_) FROM %1$s) IS NOT (SELECT min(row_number) %2$s) OR (SELECT max(_rowid_) FROM %1$s) IS NOT (SELECT max(row_number) %2$s)",
+                      Names.quote(table.getName()), "FROM _dundb_visible WHERE table_number = ?1"),
                   ids.findNumber(table.getId()))
               != null) {
         throw connection.reportDamage("The hidden keys of a table were renumbered", null);
@@ -143,6 +143,7 @@ public final class TableStore {
   public static boolean isDerivedProperty(String name) {
     return name.equals("name")
         || name.equals(VOID_DROPS_PROPERTY)
+        || name.equals(SchemaRecovery.LOCAL_ROOTS_PROPERTY)
         || name.startsWith("snapshot:")
         || name.startsWith(DEPENDENCIES_PREFIX);
   }

@@ -45,11 +45,11 @@ record WalDamage(Path wal, long frameCount, long salt) {
   static @Nullable WalDamage findDamage(Path file) throws IOException {
     Path wal = file.resolveSibling(file.getFileName() + "-wal");
     ByteBuffer index = readIndexHeader(file.resolveSibling(file.getFileName() + "-shm"));
-    if (Files.notExists(wal)) {
-      // A clean close deletes the index before the WAL.
+    if (Files.notExists(wal) || Files.size(wal) < HEADER_BYTES) {
+      // A clean close deletes the index before the WAL, and a commit follows each truncation.
       return countIndexedFrames(index) > 0 ? new WalDamage(wal, 0, 0) : null;
     }
-    return Files.size(wal) < HEADER_BYTES ? null : scanFrames(wal, index);
+    return scanFrames(wal, index);
   }
 
   /**
