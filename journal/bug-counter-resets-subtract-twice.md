@@ -3,7 +3,7 @@
 - **Found by:** the developers, who documented it; a model reproduced it on real processes.
 - **Symptom:** Two offline `SET unread = 0` on 5 gave -5.
 - **Cause:** Every change replicated as a difference.
-- **Fix:** The literal 0 assigns the column, and cancels each total that its author saw in a slot that concurrent resets
+- **Fix:** The literal 0 cancels the inserted value and each total that its author saw, in slots that concurrent resets
   share.
 - **Test:** `LostValueTest.concurrentResetsOfACounterApplyOnce`, `resetKeepsAConcurrentIncrementOfASessionThatItSaw`.
 - **Cost:** One more total per session.

@@ -20,6 +20,9 @@ import app.dunhollow.db.tables.storage.TableStore;
 import app.dunhollow.db.tables.storage.VerifiedScan;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -37,6 +40,12 @@ public final class DatabaseSalvage implements AutoCloseable {
 
   /** The search for the end of an unreadable range overshoots it by at most this fraction. */
   private static final int SKIP_DIVISOR = 256;
+
+  /** Bounds the queries for one damaged local table. */
+  private static final int MAX_RANGE_COUNT = 4_096;
+
+  /** Includes both row numbers. */
+  private record RowRange(long first, long last) {}
 
   private final Environment environment;
   private final SqlConnection source;
@@ -151,10 +160,7 @@ public final class DatabaseSalvage implements AutoCloseable {
     store.setLocalSchema(schema);
     boolean complete = hasAllProperties;
     for (CatalogTable table : store.getCatalog().getVisibleTables()) {
-      if (table.isLocal() && !runUntilDamage(() -> copyRows(table, "ASC"))) {
-        complete = false;
-        runUntilDamage(() -> copyRows(table, "DESC"));
-      }
+      complete &= !table.isLocal() || copyReadableRows(table);
     }
     return complete;
   }
@@ -224,20 +230,47 @@ public final class DatabaseSalvage implements AutoCloseable {
         });
   }
 
-  private void copyRows(CatalogTable table, String direction) {
+  /**
+   * Bisects each unreadable range of row numbers, which can contain intact pages. Returns whether
+   * it met none.
+   */
+  private boolean copyReadableRows(CatalogTable table) {
+    Deque<RowRange> ranges =
+        new ArrayDeque<>(List.of(new RowRange(Long.MIN_VALUE, Long.MAX_VALUE)));
+    boolean isComplete = true;
+    for (int count = 0; count < MAX_RANGE_COUNT && !ranges.isEmpty(); count++) {
+      RowRange range = ranges.remove();
+      AtomicLong first = new AtomicLong(range.first());
+      AtomicLong last = new AtomicLong(range.last());
+      if (!runUntilDamage(() -> copyRows(table, range, "ASC", first))) {
+        isComplete = false;
+        runUntilDamage(() -> copyRows(table, range, "DESC", last));
+        long middle = first.get() + ((last.get() - first.get()) >>> 1);
+        if (first.get() < middle && middle < last.get()) {
+          ranges.add(new RowRange(first.get(), middle));
+          ranges.add(new RowRange(middle, last.get()));
+        }
+      }
+    }
+    return isComplete;
+  }
+
+  /** Sets {@code progress} to the row number of each copied row. */
+  private void copyRows(CatalogTable table, RowRange range, String direction, AtomicLong progress) {
     List<String> ids = table.listWritableIds();
     String name = Names.quote(table.getName());
     String insertSql =
         String.format(
             "INSERT OR IGNORE INTO %s (%s) VALUES (%s)",
             name, Names.quoteAll(ids), Names.joinSql(ids, ", ", id -> "?"));
-    try (RowCursor cursor =
-        source.query(
-            String.format(
-                "SELECT %s FROM %s ORDER BY %s %s",
-                Names.quoteAll(ids), name, table.getRowNumberColumn(), direction))) {
+    String querySql =
+        String.format(
+            "SELECT %1$s, %3$s FROM %2$s WHERE %3$s BETWEEN ? AND ? ORDER BY %3$s %4$s",
+            Names.quoteAll(ids), name, table.getRowNumberColumn(), direction);
+    try (RowCursor cursor = source.query(querySql, range.first(), range.last())) {
       for (@Nullable Object[] row = cursor.readValues(); row != null; row = cursor.readValues()) {
-        target.getTableStore().getConnection().execute(insertSql, row);
+        target.getTableStore().getConnection().execute(insertSql, Arrays.copyOf(row, ids.size()));
+        progress.set((Long) requireNonNull(row[ids.size()]));
       }
     }
   }

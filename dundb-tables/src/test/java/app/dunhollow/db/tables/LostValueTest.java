@@ -2,19 +2,24 @@ package app.dunhollow.db.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.tables.snapshot.TestSnapshot;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each value that loses a merge is listed on its author's device, and no other. */
 class LostValueTest extends TwoDeviceFixture {
   private static final String POINTS = "SELECT points FROM scores";
+
+  /** The commits that {@link #clearCommits} has marked as delivered. */
+  private final List<Map.Entry<MachineId, ByteString>> deliveredCommits = new ArrayList<>();
 
   @BeforeEach
   void createTables() {
@@ -50,12 +55,48 @@ class LostValueTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      "A snapshot lacks the totals that a delete saw, so the sum is that of the whole session")
   void conflictFromASnapshotOmitsTheIncrementsThatTheDeleterSaw() {
     writeIncrementsAroundADelete();
     installSnapshot(second, first);
     assertThat(listLosses(first)).containsExactly("DELETED [1] {points=5}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void snapshotListsOnlyTheIncrementsThatReachedItsAuthorLate(boolean arrivesInSnapshot) {
+    writeIncrementsAroundADelete();
+    write(first, "UPDATE scores SET points = points + 20");
+    if (arrivesInSnapshot) {
+      installSnapshot(first, second);
+    } else {
+      second.receiveFrom(first);
+    }
+    clearCommits(first);
+    write(first, "UPDATE scores SET points = points + 300");
+    installSnapshot(second, first);
+    assertThat(listLosses(first)).containsExactly("DELETED [1] {points=325}");
+  }
+
+  @Test
+  void conflictOmitsTheIncrementsThatADropSaw() {
+    write(first, "UPDATE scores SET points = points + 3");
+    exchangeCommits();
+    write(first, "UPDATE scores SET points = points + 5");
+    write(second, "DROP TABLE scores");
+    exchangeCommits();
+    assertThat(listLosses(first)).containsExactly("DELETED [1] {points=5}");
+  }
+
+  @Test
+  void resetDoesNotApplyToAConcurrentlyInsertedRow() {
+    write(first, "INSERT INTO scores VALUES (2, 5)");
+    exchangeCommits();
+    write(first, "DELETE FROM scores");
+    write(first, "INSERT INTO scores VALUES (2, 12)");
+    write(second, "UPDATE scores SET points = 0 WHERE id = 2");
+    assertSyncedRows(POINTS, "[[12]]");
+    assertThat(listLosses(first)).isEmpty();
+    assertThat(listLosses(second)).containsExactly("DELETED [2] {points=0}");
   }
 
   @Test
@@ -176,7 +217,7 @@ class LostValueTest extends TwoDeviceFixture {
   private void exchangeCommits() {
     second.receiveFrom(first);
     deliverToFirst(false);
-    first.commits.clear();
+    clearCommits(first);
   }
 
   private void deliverToFirst(boolean usesSnapshot) {
@@ -188,13 +229,21 @@ class LostValueTest extends TwoDeviceFixture {
     second.commits.clear();
   }
 
-  private static void installSnapshot(TestDevice donor, TestDevice receiver) {
+  private void clearCommits(TestDevice device) {
+    device.commits.forEach(
+        commit -> deliveredCommits.add(0, Map.entry(device.id, commit.payload())));
+    device.commits.clear();
+  }
+
+  private void installSnapshot(TestDevice donor, TestDevice receiver) {
     TestSnapshot.build(donor, 100)
         .installInto(
             receiver,
-            installer ->
-                receiver.commits.forEach(
-                    commit -> installer.addConcurrentCommit(receiver.id, commit.payload())));
+            installer -> {
+              installer.setOwnCommits(deliveredCommits.iterator());
+              receiver.commits.forEach(
+                  commit -> installer.addConcurrentCommit(receiver.id, commit.payload()));
+            });
   }
 
   private static List<String> listLosses(TestDevice device) {

@@ -41,6 +41,26 @@ class TableRepairTest extends VirtualGroupFixture {
   }
 
   @Test
+  void rebuildKeepsLocalRowsBetweenTwoDamagedPages() throws Exception {
+    writer.execute("CREATE LOCAL TABLE drafts (body TEXT)");
+    for (String body : List.of("first", "damaged", "middle", "damaged", "last")) {
+      writer.execute("INSERT INTO drafts VALUES (printf('%-3000s', '" + body + "'))");
+    }
+    writer.stop();
+    for (int count = 0; count < 2; count++) {
+      zeroPage(
+          writer.file,
+          Files.readString(writer.file, StandardCharsets.ISO_8859_1).indexOf("damaged") / PAGE_BYTES
+              + 1);
+    }
+
+    writer.start();
+
+    assertThat(writer.queryColumn("SELECT trim(body) FROM drafts ORDER BY rowid"))
+        .containsExactly("first", "middle", "last");
+  }
+
+  @Test
   void flippedBitDoesNotEnterASnapshot() throws Exception {
     flipAmountBit(founder);
 

@@ -2,6 +2,8 @@ package app.dunhollow.db.core.state;
 
 import app.dunhollow.db.core.id.MachineId;
 import com.google.protobuf.ByteString;
+import java.util.Iterator;
+import java.util.Map;
 
 /**
  * Merges the chunks that follow a snapshot's header, in order. A commit can occur between any two
@@ -14,6 +16,12 @@ public interface SnapshotInstaller {
    * commits that this device holds only inside another snapshot.
    */
   default void addConcurrentCommit(MachineId author, ByteString payload) {}
+
+  /**
+   * Supplies the author and payload of this device's commits, newest first. The merge reads them
+   * only for the sum of lost increments.
+   */
+  default void setOwnCommits(Iterator<Map.Entry<MachineId, ByteString>> commits) {}
 
   /** Merges the chunk at {@code chunkIndex}; the header has index 0. */
   void installChunk(int chunkIndex, ByteString chunk);

@@ -25,6 +25,7 @@ import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,6 +33,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -345,6 +347,7 @@ public final class LogApplier {
         snapshot,
         key,
         installer -> {
+          installer.setOwnCommits(readOwnCommits(keyRing));
           try {
             addConcurrentCommits(snapshot, installer, keyRing);
           } catch (CorruptRecordException e) {
@@ -506,6 +509,32 @@ public final class LogApplier {
         installer.addConcurrentCommit(entry.getAuthor(), decryptCommit(key, entry));
       }
     }
+  }
+
+  private Iterator<Map.Entry<MachineId, ByteString>> readOwnCommits(KeyRing keyRing) {
+    long end = log.getEnd();
+    return LongStream.range(0, end)
+        .mapToObj(offset -> readOwnCommit(end - offset, keyRing))
+        .filter(commit -> !commit.getValue().isEmpty())
+        .iterator();
+  }
+
+  /**
+   * The payload is empty unless the item at {@code position} is a readable commit of this device.
+   */
+  private Map.Entry<MachineId, ByteString> readOwnCommit(long position, KeyRing keyRing) {
+    try {
+      LogItem item = log.getItem(position);
+      Entry entry = item.getSnapshotSlot() == 0 ? Entry.parse(groupId, item.getEntry()) : null;
+      if (entry != null && !entry.isControl() && isOwnAuthor.test(entry.getAuthor())) {
+        SymmetricKey key = keyRing.findKey(entry.getKeyId());
+        return Map.entry(
+            entry.getAuthor(), key == null ? ByteString.EMPTY : decryptCommit(key, entry));
+      }
+    } catch (CorruptRecordException e) {
+      readFailures.add(e);
+    }
+    return Map.entry(self, ByteString.EMPTY);
   }
 
   private ByteString decryptCommit(SymmetricKey key, Entry commit) {

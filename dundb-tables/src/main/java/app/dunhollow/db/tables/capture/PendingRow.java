@@ -1,5 +1,7 @@
 package app.dunhollow.db.tables.capture;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.tables.merge.RowUpdate;
 import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.Cell;
@@ -155,13 +157,16 @@ final class PendingRow {
     // Has the increments that will count.
     RowState target = new RowState(kind == Base.Kind.NONE ? held.base() : base, held.cells());
     Map<String, Long> amounts = new HashMap<>();
-    Set<String> resetIds = new HashSet<>();
+    Map<String, Long> resetValues = new HashMap<>();
     for (int index = 0; kind != Base.Kind.DELETE && index < row.size(); index++) {
       String column = table.getStoredColumns().get(index).id();
       Object value = row.get(index);
       Long initialCount = findInitialCount(rows, held, index);
       if (initialCount != null && kind == Base.Kind.NONE && resetColumnIds.contains(column)) {
-        resetIds.add(column);
+        resetValues.put(
+            column, (Long) requireNonNull(Increments.subtractSum(target, column, initialCount)));
+        // A reset that a concurrent delete discards is listed like an increment.
+        amounts.put(column, 0L);
         initialCount = 0L;
       }
       if (initialCount != null && value instanceof Long count && !count.equals(initialCount)) {
@@ -177,8 +182,8 @@ final class PendingRow {
         values.put(column, value);
       }
     }
-    if (!amounts.isEmpty() || !resetIds.isEmpty()) {
-      addCounterCells(target, version, versions.getSessionId(), amounts, resetIds, cells);
+    if (!amounts.isEmpty()) {
+      addCounterCells(target, version, versions.getSessionId(), amounts, resetValues, cells);
     }
     RowState change = new RowState(base, cells);
     writer.writeMetadata(key, rowNumber, held.merge(change), initialChecksum);
@@ -187,25 +192,33 @@ final class PendingRow {
     return RowUpdate.forChange(table.getId(), key, held, change);
   }
 
-  /** Adds the increments, and for each reset the value that makes its counter show only those. */
+  /**
+   * Adds the increments, and cancels the assigned {@code resetValues}. A concurrent base with the
+   * same anchor can have other values, so there a reset assigns its column.
+   */
   private static void addCounterCells(
       RowState target,
       Version version,
       long sessionId,
       Map<String, Long> amounts,
-      Set<String> resetIds,
+      Map<String, Long> resetValues,
       Map<String, Cell> cells) {
-    Cell increments = Increments.createCell(target, version, sessionId, amounts, resetIds);
-    if (increments != null) {
-      cells.put(Increments.COLUMN_ID, increments);
+    Map<String, Long> cancelledValues = new HashMap<>(resetValues);
+    if (target.base().hasOwnAnchor()) {
+      cancelledValues.replaceAll((column, value) -> 0L);
     }
-    for (String column : resetIds) {
-      RowState merged = target.merge(new RowState(Base.NONE, cells));
-      cells.put(
-          column,
-          new Cell(
-              version, Increments.subtractSum(merged, column, amounts.getOrDefault(column, 0L))));
-    }
+    cells.put(
+        Increments.COLUMN_ID,
+        requireNonNull(
+            Increments.createCell(target, version, sessionId, amounts, cancelledValues)));
+    resetValues.forEach(
+        (column, assignedValue) -> {
+          RowState merged = target.merge(new RowState(Base.NONE, cells));
+          Object value = Increments.subtractSum(merged, column, amounts.get(column));
+          if (!assignedValue.equals(value)) {
+            cells.put(column, new Cell(version, value));
+          }
+        });
   }
 
   /** Returns the value to which the transaction has added, or null if it assigns the column. */

@@ -25,6 +25,25 @@ interface Causality {
   }
 
   /**
+   * Returns the part of a stored {@code total} that the author of the incoming base had seen. Its
+   * sum is known only if {@code isOwn}.
+   *
+   * @param lossId the {@link LostWrites#computeId} of {@code total}
+   */
+  default Increments.SessionTotal findSeenPart(
+      Increments.SessionTotal total, boolean isOwn, long lossId) {
+    return total.withCount(0, 0);
+  }
+
+  /**
+   * Returns at most how many increments of a concurrent, incoming {@code total} the stored base had
+   * seen.
+   */
+  default long countSeenIncrements(Increments.SessionTotal total, long lossId) {
+    return total.count() - 1;
+  }
+
+  /**
    * Returns whether {@link #isStoredValueConcurrent} applies to the insert of a row without values.
    */
   default boolean namesReplacedRow() {

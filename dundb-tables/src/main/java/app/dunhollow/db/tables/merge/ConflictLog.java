@@ -149,7 +149,9 @@ public final class ConflictLog {
       if (!marks.coversTotal(state, total)) {
         values.put(
             total.columnId(),
-            total.sum() + (values.get(total.columnId()) instanceof Long lost ? lost : 0));
+            total.sum()
+                - marks.findSeenSum(state, total)
+                + (values.get(total.columnId()) instanceof Long lost ? lost : 0));
       }
     }
     if (!values.isEmpty()) {

@@ -34,6 +34,23 @@ public final class LostWrites {
         | (computeHash(key, ByteString.copyFromUtf8(columnId)) & ~GROUP_MASK);
   }
 
+  /**
+   * Records in {@code timestamps} that at most {@code seenCount} increments of the total with the
+   * loss {@code id} did not lose. The complement makes the least count win.
+   */
+  static void addSeenCount(Map<Long, Long> timestamps, long id, long seenCount) {
+    timestamps.merge(toSeenCountId(id), ~seenCount, Math::max);
+  }
+
+  /** Returns the least count of {@link #addSeenCount}, or 0. */
+  static long getSeenCount(Map<Long, Long> timestamps, long id) {
+    return Math.max(0, ~timestamps.getOrDefault(toSeenCountId(id), -1L));
+  }
+
+  private static long toSeenCountId(long id) {
+    return id ^ ~GROUP_MASK;
+  }
+
   /** Returns the id that stands for all values of {@code author} in a table. */
   static long computeGroupId(ByteString tableId, MachineId author) {
     return computeHash(tableId, author.bytes()) & GROUP_MASK;

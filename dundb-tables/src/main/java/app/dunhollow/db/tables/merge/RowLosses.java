@@ -128,13 +128,17 @@ final class RowLosses {
     List<Increments.SessionTotal> seenTotals =
         Increments.listTotals(incoming.cells().get(Increments.SEEN_COLUMN_ID));
     for (Increments.SessionTotal total : totals) {
-      Increments.SessionTotal seen =
-          seenTotals.stream().filter(total::hasSlotOf).findAny().orElse(null);
       boolean isOwn = ownTotals.contains(total);
-      if ((seen == null || seen.count() < total.count())
-          && causality.isStoredTotalConcurrent(
-              total, isOwn, () -> computeLossId(total.columnId(), total.toVersion()))) {
-        addLostTotal(total, total.sum() - (seen == null ? 0 : seen.sum()), isOwn);
+      long lossId = computeLossId(total.columnId(), total.toVersion());
+      if (causality.isStoredTotalConcurrent(total, isOwn, () -> lossId)) {
+        Increments.SessionTotal seen =
+            seenTotals.stream()
+                .filter(total::hasSlotOf)
+                .findAny()
+                .orElseGet(() -> causality.findSeenPart(total, isOwn, lossId));
+        if (seen.count() < total.count()) {
+          addLostTotal(total, seen, isOwn);
+        }
       }
     }
   }
@@ -142,18 +146,26 @@ final class RowLosses {
   private void findIncomingIncrements() {
     for (Increments.SessionTotal total : listDiscardedTotals(incoming)) {
       if (causality.isIncomingValueConcurrent(total.toVersion())) {
-        addLostTotal(total, total.sum(), isRestoredCommit(total.highestVersion()));
+        long seenCount =
+            causality.countSeenIncrements(
+                total, computeLossId(total.columnId(), total.toVersion()));
+        addLostTotal(
+            total, total.withCount(seenCount, 0), isRestoredCommit(total.highestVersion()));
       }
     }
   }
 
-  private void addLostTotal(Increments.SessionTotal total, long amount, boolean isOwn) {
+  private void addLostTotal(
+      Increments.SessionTotal total, Increments.SessionTotal seen, boolean isOwn) {
     if (isOwn) {
+      long amount = total.sum() - seen.sum();
       ownValues.put(
           total.columnId(),
           amount + (ownValues.get(total.columnId()) instanceof Long lost ? lost : 0));
     } else {
       addLoss(total.columnId(), total.toVersion());
+      LostWrites.addSeenCount(
+          lossTimestamps, computeLossId(total.columnId(), total.toVersion()), seen.count());
     }
   }
 

@@ -8,6 +8,7 @@ import app.dunhollow.db.tables.row.Version;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +23,7 @@ public final class SnapshotCausality implements Causality {
 
   private final LostWrites lostWrites;
   private final Map<Long, Long> lossTimestamps = new HashMap<>();
+  private final SeenIncrements seenIncrements = new SeenIncrements(lossTimestamps);
 
   /** Fingerprints of the versions that the concurrent commits created, and that they overwrote. */
   private final Set<Integer> concurrentVersions = new HashSet<>();
@@ -84,6 +86,7 @@ public final class SnapshotCausality implements Causality {
     for (RowUpdate row : rows) {
       concurrentVersions.add(row.change().getHighestVersion().computeFingerprint());
       overwrittenVersions.addAll(row.overwritten());
+      seenIncrements.addConcurrentUpdate(row);
       Map<String, Cell> cells = row.change().cells();
       Increments.listTotals(cells.get(Increments.COLUMN_ID))
           .forEach(total -> concurrentVersions.add(total.toVersion().computeFingerprint()));
@@ -105,5 +108,21 @@ public final class SnapshotCausality implements Causality {
   @Override
   public boolean isIncomingValueConcurrent(Version version) {
     return !salvagesRows && !overwrittenVersions.contains(version.computeFingerprint());
+  }
+
+  /** See {@code SnapshotInstaller.setOwnCommits}. */
+  public void setOwnCommits(Iterator<Map.Entry<MachineId, ByteString>> commits) {
+    seenIncrements.setOwnCommits(commits);
+  }
+
+  @Override
+  public Increments.SessionTotal findSeenPart(
+      Increments.SessionTotal total, boolean isOwn, long lossId) {
+    return seenIncrements.findPart(total, isOwn, lossId);
+  }
+
+  @Override
+  public long countSeenIncrements(Increments.SessionTotal total, long lossId) {
+    return seenIncrements.getDiscardedCount(lossId);
   }
 }

@@ -1,8 +1,11 @@
 package app.dunhollow.db.tables.row;
 
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -34,13 +37,18 @@ public record DropMarks(Set<String> columnIds) {
     Set<Integer> fingerprints = new LinkedHashSet<>();
     fingerprints.add(state.base().version().computeFingerprint());
     state.cells().values().forEach(cell -> fingerprints.add(cell.version().computeFingerprint()));
-    for (Increments.SessionTotal total :
-        Increments.listTotals(state.cells().get(Increments.COLUMN_ID))) {
+    List<Increments.SessionTotal> totals =
+        Increments.listTotals(state.cells().get(Increments.COLUMN_ID));
+    for (Increments.SessionTotal total : totals) {
       fingerprints.add(NAMES_TOTALS.computeFingerprint());
       fingerprints.add(total.toVersion().computeFingerprint());
     }
     BinaryWriter writer = new BinaryWriter();
     fingerprints.forEach(fingerprint -> writer.writeFixed(fingerprint, Integer.BYTES));
+    for (Increments.SessionTotal total : totals) {
+      writer.writeFixed(computeSlotTag(total), Long.BYTES);
+      writer.writeFixed(total.sum(), Long.BYTES);
+    }
     return writer.toByteString();
   }
 
@@ -67,6 +75,27 @@ public record DropMarks(Set<String> columnIds) {
   public boolean coversTotal(RowState state, Increments.SessionTotal total) {
     return coversVersion(
         state, coversVersion(state, NAMES_TOTALS) ? total.toVersion() : total.highestVersion());
+  }
+
+  /** Returns the part of the sum of {@code total} that the author of a drop had seen. */
+  public long findSeenSum(RowState state, Increments.SessionTotal total) {
+    long tag = computeSlotTag(total);
+    for (String columnId : columnIds) {
+      Cell cell = state.cells().get(columnId);
+      if (cell != null && cell.value() instanceof ByteString mark) {
+        ByteBuffer buffer = mark.asReadOnlyByteBuffer().slice().order(ByteOrder.LITTLE_ENDIAN);
+        for (int offset = mark.size() - 2 * Long.BYTES; offset > 0; offset -= 2 * Long.BYTES) {
+          if (buffer.getLong(offset) == tag) {
+            return buffer.getLong(offset + Long.BYTES);
+          }
+        }
+      }
+    }
+    return 0;
+  }
+
+  private static long computeSlotTag(Increments.SessionTotal total) {
+    return total.toVersion().author().bytes().asReadOnlyByteBuffer().getLong();
   }
 
   private boolean listsVersion(RowState state, Version version, int maxFingerprintCount) {

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -35,6 +34,9 @@ public final class Increments {
   /** Marks the count of a total that cancels the session with the inverted id, for a reset. */
   private static final long CANCEL_FLAG = 1L << 62;
 
+  /** The session of the total with which resets cancel the assigned value of a column. */
+  private static final long ASSIGNED_VALUE_SESSION_ID = 0;
+
   /**
    * The {@code sum} of one session's first {@code count} increments of a column.
    *
@@ -52,6 +54,11 @@ public final class Increments {
       return sessionId == other.sessionId
           && columnId.equals(other.columnId)
           && anchor.equals(other.anchor);
+    }
+
+    /** Returns a total of the same session, column and anchor. */
+    public SessionTotal withCount(long otherCount, long otherSum) {
+      return new SessionTotal(anchor, highestVersion, columnId, sessionId, otherCount, otherSum);
     }
 
     /** Returns a stand-in for the version of the last increment: its timestamp is the count. */
@@ -172,24 +179,33 @@ public final class Increments {
 
   /**
    * Returns the cell of a commit that adds {@code amounts}, by column id, to the row {@code state},
-   * after it has cancelled the held increments of {@code resetColumnIds}; null if it has no totals.
+   * after it has cancelled the assigned {@code resetValues} and their held increments; null if it
+   * has no totals.
    */
   public static @Nullable Cell createCell(
       RowState state,
       Version version,
       long sessionId,
       Map<String, Long> amounts,
-      Set<String> resetColumnIds) {
+      Map<String, Long> resetValues) {
     Totals held = parseCell(state.cells().get(COLUMN_ID)).byAnchor.get(state.base().anchor());
     Map<Slot, Total> heldTotals = held == null ? Map.of() : held.bySlot();
     SortedMap<Slot, Total> totals = new TreeMap<>(Slot.ORDER);
     heldTotals.forEach(
         (slot, total) -> {
-          if (resetColumnIds.contains(slot.columnId()) && total.count() < CANCEL_FLAG) {
+          if (resetValues.containsKey(slot.columnId()) && total.count() < CANCEL_FLAG) {
             // Concurrent resets write the same slot, so the increments are cancelled once.
             totals.put(
                 new Slot(slot.columnId(), ~slot.sessionId()),
                 new Total(total.count() | CANCEL_FLAG, -total.sum()));
+          }
+        });
+    resetValues.forEach(
+        (columnId, value) -> {
+          Slot slot = new Slot(columnId, ASSIGNED_VALUE_SESSION_ID);
+          Total total = heldTotals.getOrDefault(slot, new Total(CANCEL_FLAG, 0));
+          if (total.sum() != -value && total.count() < Long.MAX_VALUE) {
+            totals.put(slot, new Total(total.count() + 1, -value));
           }
         });
     amounts.forEach(

@@ -21,7 +21,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.math.BigInteger;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +77,11 @@ public final class SnapshotMerger implements SnapshotInstaller {
   @Override
   public void addConcurrentCommit(MachineId author, ByteString payload) {
     causality.addConcurrentCommit(author, payload);
+  }
+
+  @Override
+  public void setOwnCommits(Iterator<Map.Entry<MachineId, ByteString>> commits) {
+    causality.setOwnCommits(commits);
   }
 
   @Override

@@ -26,7 +26,7 @@ final class PageScanner {
   private static final int OVERFLOW_BYTES = PAGE_BYTES - Integer.BYTES;
   private static final int EMPTY_BLOB_TYPE = 12;
 
-  /** Exceeds the size of every record of a {@link GroupStore}. */
+  /** Exceeds the size of every record of a {@code GroupStore}. */
   private static final int MAX_ROW_BYTES = 33 * 1024 * 1024;
 
   record BlobRow(long rowid, ByteString key, ByteString value) {}
