@@ -5,5 +5,4 @@
 - **Cause:** Only active sessions counted.
 - **Fix:** `StandbyCheck` waits for each acceptable entry that a passive peer has named.
 - **Test:** `CaughtUpStatusTest#deviceIsNotCaughtUpWhileAStandbyPeerHasNamedAMissingCommit`
-- **Cost:** A slow standby delays `caught_up`. A standby names its entries only when its session starts or its route
-  changes.
+- **Cost:** A slow standby delays `caught_up`, also while its connection is stalled.

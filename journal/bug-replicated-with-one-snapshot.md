@@ -5,4 +5,4 @@
 - **Cause:** A disconnected host counted as not waiting for the snapshot.
 - **Fix:** A majority must have reported that it needs none.
 - **Test:** `DeletedValuesTest#snapshotOnOneOfThreeHostsIsNotReplicated`
-- **Cost:** A host keeps that count in memory, so after its restart it trusts its own snapshot.
+- **Cost:** None.

@@ -27,6 +27,37 @@ class CaughtUpStatusTest {
   }
 
   @Test
+  void exchangeWaitsForAStandbyPeersSmallWrite() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine writer = group.addMember();
+    TestMachine member = group.addMember();
+    group.getLink(writer, group.founder).setDelayMillis(400);
+
+    writer.writeRow("row");
+    long exchange = member.replica.requestExchange();
+    group.assertWithin(TIMEOUT_MILLIS, () -> member.getStatus().isCaughtUpSince(exchange));
+
+    assertThat(member.disk.getRows()).contains("row");
+  }
+
+  @Test
+  void standbyPeersBacklogDelaysCaughtUpUntilItDisconnects() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine writer = group.addMember();
+    TestMachine member = group.addMember();
+    writer.transport.getUplink().setBytesPerSecond(125_000);
+    writer.writeRows("large", 1, 3_000_000);
+    group.assertWithin(1_000, () -> !member.getStatus().caughtUp());
+
+    // The session is stalled for a while before it ends.
+    group.network.isolateMachine(writer.transport);
+    member.replica.requestExchange();
+    group.assertWithin(TIMEOUT_MILLIS, () -> member.getStatus().caughtUp());
+
+    assertThat(member.getStatus().connectedPeerCount()).isEqualTo(1);
+  }
+
+  @Test
   void peerThatReceivesNoAnswerDoesNotDelayCaughtUp() {
     TestGroup group = new TestGroup(0, 50);
     TestMachine member = group.addMember();

@@ -73,8 +73,19 @@ class DeletedValuesTest {
     group.waitUntilQuiet();
 
     assertThat(group.founder.getStatus().replicated()).isFalse();
+    TestMachine host = group.hosts.get(0);
+    host.restartWith(host.disk.copy());
+    group.waitUntilQuiet();
+    assertThat(group.founder.getStatus().replicated()).isFalse();
+
     group.hosts.get(1).start();
     group.assertWithin(30_000, () -> group.founder.getStatus().replicated());
+
+    group.waitUntilQuiet();
+    group.hosts.get(1).powerOff();
+    host.restartWith(host.disk.copy());
+    group.waitUntilQuiet();
+    assertThat(group.founder.getStatus().replicated()).isTrue();
   }
 
   @Test

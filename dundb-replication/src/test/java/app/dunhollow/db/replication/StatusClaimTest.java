@@ -244,7 +244,7 @@ class StatusClaimTest {
   }
 
   @Test
-  @ExpectedToFail("A standby peer names its commits only at the start of its session")
+  
   void caughtUpDeviceHasAStandbyPeersLaterWrite() {
     TestGroup group = new TestGroup(0, 50);
     TestMachine writer = group.addMember();

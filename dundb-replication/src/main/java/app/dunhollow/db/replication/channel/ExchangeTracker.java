@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 public final class ExchangeTracker {
   private final ChannelTable channels;
   private final Clock clock;
+  private long openingNumber;
   private long requestedNumber;
   private volatile long requestWallMillis;
   private long answeredNumber;
@@ -35,6 +36,7 @@ public final class ExchangeTracker {
     ExchangeTracker tracker = new ExchangeTracker(channels);
     tracker.requestedNumber = channels.getExchangeNumber();
     tracker.answeredNumber = tracker.requestedNumber;
+ tracker.openingNumber = tracker.requestedNumber;
     return tracker;
   }
 
@@ -87,6 +89,16 @@ public final class ExchangeTracker {
               (int)
                   TimeUnit.MILLISECONDS.toSeconds(clock.getMonotonicMillis() - peerRequestMillis));
     }
+  }
+
+  /** Returns the number of this machine's latest request, on any stream. */
+  public long getLatestNumber() {
+    return channels.getExchangeNumber();
+  }
+
+  /** Returns the latest request that preceded this machine's dial, or 0 on an accepted stream. */
+  public long getOpeningNumber() {
+    return openingNumber;
   }
 
   public long getAnsweredNumber() {

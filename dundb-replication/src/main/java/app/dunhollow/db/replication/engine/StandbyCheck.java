@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.engine;
 
+import app.dunhollow.db.replication.session.StandbyExchange;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.channel.EventLoop;
@@ -39,6 +40,18 @@ final class StandbyCheck {
             .anyMatch(
                 session ->
                     !session.isActive() && session.isUsable() && session.hasNamedMissingEntry());
+  }
+
+  /** Returns the latest exchange that every usable standby writer has answered. */
+  long findAnsweredNumber() {
+    long number = Long.MAX_VALUE;
+    for (Session session : sessions) {
+      StandbyExchange standby = session.findStandbyExchange();
+      if (standby != null && session.isUsable() && state.getMembership().isWriter(session.getPeer())) {
+        number = Math.min(number, standby.getAnsweredNumber());
+      }
+    }
+    return number;
   }
 
   /** A host that reaches no majority may lack replicated writes, which another host then holds. */

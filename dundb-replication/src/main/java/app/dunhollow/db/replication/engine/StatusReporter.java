@@ -173,7 +173,7 @@ final class StatusReporter {
   private void updateCaughtUp(boolean readsAllItems) {
     boolean anyActive = false;
     boolean allCaughtUp = !standbys.isAwaitingPeer() && readsAllItems && state.canSync();
-    long answeredNumber = Long.MAX_VALUE;
+    long answeredNumber = standbys.findAnsweredNumber();
     long syncedAtMillis = Long.MIN_VALUE;
     for (Session session : sessions) {
       if (session.isSource()) {

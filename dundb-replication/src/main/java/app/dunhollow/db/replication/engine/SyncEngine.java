@@ -143,7 +143,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
     quota = new HostQuota(state, hostPolicy);
     sources = new BacklogSources(state, loop, sessions, dials);
     expiryClock = new ExpiryClock(state, loop, hostPolicy, progress);
-    snapshotDemand = new SnapshotDemand(state, loop, sessions, expiryClock);
+    snapshotDemand = new SnapshotDemand(state, loop, sessions, expiryClock, progress);
     hiddenAncestors = new HiddenAncestors(state, sessions);
     digests = new DigestComparison(state, loop, sessions);
     history = new HistoryTransfer(state, sessions, repair, fetchScheduler);

@@ -1,5 +1,7 @@
 package app.dunhollow.db.replication.session;
 
+import java.util.HashSet;
+import java.util.List;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.log.ChainId;
@@ -331,6 +333,21 @@ public final class Progress {
     }
   }
 
+  /** On a host: returns whether a majority has confirmed the snapshots of {@code invitationIds}. */
+  boolean areInvitationsServed(List<ByteString> invitationIds) {
+    return invitationIds.isEmpty()
+        || (new HashSet<>(record.getServedInvitationIdsList()).containsAll(invitationIds)
+            && listHostIds().stream().map(MachineId::bytes).allMatch(record.getServingHostIdsList()::contains));
+  }
+
+  void recordServedInvitations(List<ByteString> invitationIds) {
+    if (!areInvitationsServed(invitationIds)) {
+      ProgressRecord.Builder served = record.toBuilder().clearServedInvitationIds().clearServingHostIds();
+      state.getMembership().getHosts().forEach(host -> served.addServingHostIds(host.id().bytes()));
+      updateRecord(served.addAllServedInvitationIds(invitationIds));
+    }
+  }
+
   public void recordSyncTime(long wallMillis) {
     if (!Long.valueOf(wallMillis).equals(getSyncTime())) {
       updateRecord(record.toBuilder().setLastSyncedAtMillis(wallMillis));
@@ -340,6 +357,10 @@ public final class Progress {
   public @Nullable Long getSyncTime() {
     return record.hasLastSyncedAtMillis() ? record.getLastSyncedAtMillis() : null;
   }
+
+  long getStoredPosition() {
+ return record.getStoredPosition();
+}
 
   public boolean isStoredByPeer(long position) {
     return position <= record.getStoredPosition();

@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.session;
 
+import java.util.stream.Stream;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.channel.Channel;
@@ -71,6 +72,7 @@ public final class Session implements ChannelHandler {
   private final RefusedItems refusedItems;
   private final SendPolicy sendPolicy;
   private final StateExchange exchange;
+ private final StandbyExchange standby;
 
   private final long startMillis;
 
@@ -128,6 +130,7 @@ public final class Session implements ChannelHandler {
     receiver = receiving.log();
     refusedItems = sending.refusedItems();
     exchange = createExchange.apply(this);
+ standby = new StandbyExchange(state, progress, channel);
     orderedMessages.setHandler(this::handleOrderedMessage);
     channel.setHandler(this);
     channel.getStream().markAuthorized();
@@ -235,10 +238,15 @@ public final class Session implements ChannelHandler {
     return receiver.isCaughtUp() && !orderedMessages.isWaiting();
   }
 
+  /** Returns null unless this is a passive session between two devices. */
+  public @Nullable StandbyExchange findStandbyExchange() {
+    return trusted && !isActive() && !state.isHost() && state.getMembership().getRole(peer) != null ? standby : null;
+  }
+
   /** Returns whether the peer has named an entry that this machine lacks and would accept. */
   public boolean hasNamedMissingEntry() {
     Membership membership = state.getMembership();
-    return sender.getUnknownPeerTips().stream()
+    return Stream.concat(sender.getUnknownPeerTips().stream(), standby.getPeerTips().stream())
         .anyMatch(
             tip ->
                 !state.getAncestry().mayContainEntry(tip)
@@ -375,7 +383,9 @@ public final class Session implements ChannelHandler {
     exchange.sendPendingState();
     if (isActive()) {
       channel.getExchanges().sendPendingRequest(channel);
-    }
+    } else if (findStandbyExchange() != null) {
+ standby.sendPending();
+}
     if (holdFanOut
         && !peerIsHost
         && !isServingJoin()
@@ -409,6 +419,8 @@ public final class Session implements ChannelHandler {
     }
     switch (message.getKindCase()) {
       case STATE -> exchange.handleState(message.getState());
+      case STANDBY_QUERY -> standby.handleQuery(message.getStandbyQuery());
+      case STANDBY_REPORT -> standby.handleReport(message.getStandbyReport());
       case FRONTIER_REQUEST -> exchange.sendFrontier(/* restart= */ false);
       case OBJECT_REQUEST -> server.handleRequest(message.getObjectRequest());
       default -> {

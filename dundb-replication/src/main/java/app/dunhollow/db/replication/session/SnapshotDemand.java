@@ -31,6 +31,7 @@ public final class SnapshotDemand {
   private final EventLoop loop;
   private final SessionTable sessions;
   private final ExpiryClock expiryClock;
+ private final Progress progress;
   private final List<InvitationRecord> openInvitations = new ArrayList<>(0);
 
   /** Their invitations can be closed, if another donor has admitted the joiner. */
@@ -42,8 +43,8 @@ public final class SnapshotDemand {
   /** The authors of the open invitations that require a snapshot. */
   private final Set<MachineId> inviters = new HashSet<>(0);
 
-  /** The number of open invitations that require a snapshot, served or not. */
-  private int requiringCount;
+  /** The open invitations that require a snapshot which this machine has. */
+  private final List<ByteString> servedInvitationIds = new ArrayList<>(0);
 
   private long snapshotCount;
   private Set<Set<EntryId>> replayRequests = Set.of();
@@ -56,11 +57,12 @@ public final class SnapshotDemand {
   private long invitationPosition;
 
   public SnapshotDemand(
-      ReplicaState state, EventLoop loop, SessionTable sessions, ExpiryClock expiryClock) {
+      ReplicaState state, EventLoop loop, SessionTable sessions, ExpiryClock expiryClock, Progress progress) {
     this.state = state;
     this.loop = loop;
     this.sessions = sessions;
     this.expiryClock = expiryClock;
+ this.progress = progress;
   }
 
   public void recordJoin() {
@@ -151,7 +153,7 @@ public final class SnapshotDemand {
       return true;
     }
     countServedHosts();
-    return invitationPosition > 0 && openInvitations.size() < requiringCount;
+    return invitationPosition > 0 && !servedInvitationIds.isEmpty();
   }
 
   private void countServedHosts() {
@@ -173,6 +175,7 @@ public final class SnapshotDemand {
     }
     if (servedCount > state.getMembership().getHosts().size() / 2) {
       invitationPosition = 0;
+ progress.recordServedInvitations(servedInvitationIds);
     }
   }
 
@@ -190,13 +193,15 @@ public final class SnapshotDemand {
     openInvitations.clear();
     requiredSnapshots.clear();
     inviters.clear();
-    requiringCount = 0;
+    servedInvitationIds.clear();
     for (InvitationView view : state.getMembership().getInvitations()) {
       if (isOpen(view)) {
         addOpenInvitation(Bytes.decodeText(view.invitationId()));
       }
     }
-    invitationPosition = openInvitations.isEmpty() ? invitationPosition : state.getLog().getEnd();
+    if (!openInvitations.isEmpty() || (invitationPosition == 0 && state.isHost() && !progress.areInvitationsServed(servedInvitationIds))) {
+      invitationPosition = state.getLog().getEnd();
+    }
   }
 
   private boolean isOpen(InvitationView view) {
@@ -212,9 +217,10 @@ public final class SnapshotDemand {
     if (!invitation.getRequiresSnapshot()) {
       return;
     }
-    requiringCount++;
+    
     inviters.add(state.getMembership().getInviter(invitationId));
     if (SnapshotRequirement.isMetBySnapshot(invitation, snapshot)) {
+ servedInvitationIds.add(invitationId);
       return;
     }
     // A device builds a new snapshot instead.
@@ -224,6 +230,7 @@ public final class SnapshotDemand {
       openInvitations.add(invitation);
     } else {
       requiredSnapshots.add(other);
+ servedInvitationIds.add(invitationId);
     }
   }
 
