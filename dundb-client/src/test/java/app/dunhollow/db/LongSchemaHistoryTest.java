@@ -9,29 +9,19 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A snapshot's header holds every schema change, and has a limit of 8 MiB. */
+/** A snapshot's header holds every schema change, also past the 8 MiB of its body. */
 class LongSchemaHistoryTest {
   @TempDir Path directory;
   @RegisterExtension final TestDevices devices = new TestDevices(() -> directory);
 
   @Test
-  void inviterReportsASnapshotThatExceedsTheLimit() throws Exception {
-    Group founder = foundGroupWithLongHistory();
-
-    founder.createInvitation();
-
-    TestDevices.waitUntil(founder, () -> founder.getStatus().lastError() != null);
-    assertThat(founder.getStatus().lastError().code()).isEqualTo("LIMIT_EXCEEDED");
-  }
-
-  @Test
-  @ExpectedToFail("The schema history exceeds the limit of a snapshot's header")
   void joinSucceedsAfterManySchemaChanges() {
     Group founder = foundGroupWithLongHistory();
 
     Group joiner = devices.openDevice("joiner").joinGroup(founder.createInvitation().text());
 
-    assertThat(joiner.awaitWritable(Duration.ofSeconds(5)).state()).isEqualTo(GroupState.WRITABLE);
+    assertThat(joiner.awaitWritable(Duration.ofSeconds(60)).state()).isEqualTo(GroupState.WRITABLE);
+    assertThat(joiner.query("SELECT * FROM report").rows()).hasSize(1);
   }
 
   private Group foundGroupWithLongHistory() {
@@ -42,6 +32,7 @@ class LongSchemaHistoryTest {
       founder.execute("CREATE VIEW report AS SELECT '" + index + "x".repeat(40_000) + "' AS text");
       founder.execute("DROP VIEW report");
     }
-    return founder;
+    founder.execute("CREATE VIEW report AS SELECT title FROM chores WHERE title = 'Sweep'");
+return founder;
   }
 }

@@ -62,6 +62,18 @@ class DeletedValuesTest {
   }
 
   @Test
+  void inviterReportsASnapshotThatExceedsALimit() {
+    TestGroup group = new TestGroup(1, 50);
+    writeAndDeleteSecrets(group, 10);
+    group.founder.disk.exceedsSnapshotLimit = true;
+
+    group.founder.createInvitation();
+    group.waitUntilQuiet();
+
+    assertThat(group.founder.getStatus().lastError().code()).isEqualTo("LIMIT_EXCEEDED");
+  }
+
+  @Test
   void snapshotOnOneOfThreeHostsIsNotReplicated() {
     TestGroup group = new TestGroup(3, 50);
     group.founder.writeRows("row", 30, 100_000);

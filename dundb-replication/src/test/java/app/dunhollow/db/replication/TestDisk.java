@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication;
 
+import app.dunhollow.db.error.LimitExceededException;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.state.ReplicatedState;
@@ -54,6 +55,7 @@ public final class TestDisk implements GroupStore, ReplicatedState {
   public long createdAtMillis = Long.MAX_VALUE;
   public boolean buildsNoSnapshots;
   public boolean buildsInvalidSnapshots;
+  boolean exceedsSnapshotLimit;
   public boolean acceptsInvalidSnapshots;
   public int commitCount;
   public int installedSnapshotCount;
@@ -213,6 +215,9 @@ public final class TestDisk implements GroupStore, ReplicatedState {
       @Override
       public ByteString writeChunks(Consumer<ByteString> sink) {
         builtSnapshotCount++;
+        if (exceedsSnapshotLimit) {
+          throw new LimitExceededException("The snapshot is too large");
+        }
         pinnedRows.forEach(row -> sink.accept(ByteString.copyFromUtf8(row)));
         return ByteString.copyFromUtf8(
             (upgraded ? LATER_FORMAT_PREFIX : "") + (buildsInvalidSnapshots ? "invalid" : "valid"));

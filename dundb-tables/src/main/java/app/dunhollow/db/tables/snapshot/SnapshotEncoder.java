@@ -91,9 +91,7 @@ public final class SnapshotEncoder implements SnapshotSource {
     }
     lossTimestamps.forEach((id, timestamp) -> header.addLossIds(id).addLossTimestamps(timestamp));
     Optional.ofNullable(store.readGroupName()).ifPresent(header::setGroupName);
-    HeaderBody body = header.build();
-    return SnapshotHeader.encodeHeader(
-        body, SnapshotHeader.selectVersion(body, store.getCatalog().getChanges()));
+    return SnapshotHeader.encodeHeader(header.build(), store.getCatalog().getChanges(), indexes);
   }
 
   @Override

@@ -1,5 +1,8 @@
 package app.dunhollow.db.tables.snapshot;
 
+import app.dunhollow.db.core.id.Bytes;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.row.BinaryReader;
@@ -25,7 +28,13 @@ public final class SnapshotHeader {
   /** The version of a snapshot with a migration or with increments. */
   private static final int REVISED_VERSION = 3;
 
+  /** The version of a snapshot whose catalog does not fit in the header's body. */
+  private static final int FRAMED_VERSION = 4;
+
   private static final int MAX_BODY_BYTES = 8 * 1024 * 1024;
+
+  /** A catalog frame ends once it reaches this size. */
+  private static final int CATALOG_FRAME_BYTES = 1024 * 1024;
 
   private SnapshotHeader() {}
 
@@ -38,7 +47,22 @@ public final class SnapshotHeader {
     return writer.toByteString();
   }
 
-  static List<SchemaChange> decodeCatalog(ByteString catalog, List<MachineId> authors) {
+  /**
+   * Returns the schema changes of {@code chunk}, whose decoded body is {@code body}. Only distinct
+   * changes take memory, as they do when commits deliver them.
+   */
+  static List<SchemaChange> decodeCatalog(ByteString chunk, HeaderBody body, List<MachineId> authors) {
+    Set<SchemaChange> changes = new LinkedHashSet<>(decodeChanges(body.getCatalog(), authors));
+    HeaderChunk header = parseChunk(chunk);
+    if (header.getFormatVersion() == FRAMED_VERSION) {
+      for (ByteString frame : header.getCatalogFramesList()) {
+        changes.addAll(decodeChanges(Bytes.wrap(Compression.decompressBytes(frame, MAX_BODY_BYTES)), authors));
+      }
+    }
+    return new ArrayList<>(changes);
+  }
+
+  private static List<SchemaChange> decodeChanges(ByteString catalog, List<MachineId> authors) {
     List<SchemaChange> changes = new ArrayList<>();
     BinaryReader reader = new BinaryReader(catalog);
     while (reader.hasRemaining()) {
@@ -47,17 +71,39 @@ public final class SnapshotHeader {
     return changes;
   }
 
+  /** Encodes {@code body}, whose catalog has {@code changes}, in the lowest possible version. */
+  static ByteString encodeHeader(HeaderBody body, List<SchemaChange> changes, HeaderIndexes indexes) {
+    if (body.getSerializedSize() <= MAX_BODY_BYTES) {
+      return encodeHeader(body, selectVersion(body, changes));
+    }
+
+    HeaderChunk.Builder chunk = createChunk(body.toBuilder().clearCatalog().build(), FRAMED_VERSION);
+    ByteString frame = ByteString.EMPTY;
+    for (SchemaChange change : changes) {
+      if (frame.size() >= CATALOG_FRAME_BYTES) {
+        chunk.addCatalogFrames(Compression.compressBytes(frame.toByteArray()));
+        frame = ByteString.EMPTY;
+      }
+      frame = frame.concat(encodeCatalog(List.of(change), indexes));
+    }
+    ByteString encoded = chunk.addCatalogFrames(Compression.compressBytes(frame.toByteArray())).build().toByteString();
+    Limits.checkLimit("Compressed snapshot header size in bytes", encoded.size(), ChunkLimits.MAX_ENCODED_BYTES);
+    return encoded;
+  }
+
   static ByteString encodeHeader(HeaderBody body, int formatVersion) {
+    return createChunk(body, formatVersion).build().toByteString();
+  }
+
+  private static HeaderChunk.Builder createChunk(HeaderBody body, int formatVersion) {
     Limits.checkLimit("Snapshot header size in bytes", body.getSerializedSize(), MAX_BODY_BYTES);
     return HeaderChunk.newBuilder()
         .setFormatVersion(formatVersion)
-        .setCompressedBody(Compression.compressBytes(body.toByteArray()))
-        .build()
-        .toByteString();
+        .setCompressedBody(Compression.compressBytes(body.toByteArray()));
   }
 
   /** Returns the lowest format version that can hold {@code body} and its {@code changes}. */
-  static int selectVersion(HeaderBody body, List<SchemaChange> changes) {
+  private static int selectVersion(HeaderBody body, List<SchemaChange> changes) {
     if (SchemaChange.hasRevision(changes)
         || body.getColumnIdsList().contains(Increments.COLUMN_ID)) {
       return REVISED_VERSION;
@@ -68,8 +114,7 @@ public final class SnapshotHeader {
   /** Returns whether {@code chunk} has the format version of a later release. */
   public static boolean hasUnknownFormat(ByteString chunk) {
     try {
-      return Integer.toUnsignedLong(HeaderChunk.parseFrom(chunk).getFormatVersion())
-          > REVISED_VERSION;
+      return Integer.toUnsignedLong(HeaderChunk.parseFrom(chunk).getFormatVersion()) > FRAMED_VERSION;
     } catch (InvalidProtocolBufferException e) {
       return false;
     }
@@ -77,20 +122,21 @@ public final class SnapshotHeader {
 
   /** Throws {@link MalformedDataException} if {@code chunk} is malformed or of another version. */
   static HeaderBody decodeHeader(ByteString chunk) {
+    HeaderChunk header = parseChunk(chunk);
+    if (header.getFormatVersion() < FORMAT_VERSION || header.getFormatVersion() > FRAMED_VERSION) {
+      throw new MalformedDataException("Format version is " + header.getFormatVersion() + ", expected " + FORMAT_VERSION + " to " + FRAMED_VERSION);
+    }
+
     try {
-      HeaderChunk header = HeaderChunk.parseFrom(chunk);
-      if (header.getFormatVersion() < FORMAT_VERSION
-          || header.getFormatVersion() > REVISED_VERSION) {
-        throw new MalformedDataException(
-            "Format version is "
-                + header.getFormatVersion()
-                + ", expected "
-                + FORMAT_VERSION
-                + " to "
-                + REVISED_VERSION);
-      }
-      return HeaderBody.parseFrom(
-          Compression.decompressBytes(header.getCompressedBody(), MAX_BODY_BYTES));
+      return HeaderBody.parseFrom(Compression.decompressBytes(header.getCompressedBody(), MAX_BODY_BYTES));
+    } catch (InvalidProtocolBufferException e) {
+      throw new MalformedDataException("Malformed header", e);
+    }
+  }
+
+  private static HeaderChunk parseChunk(ByteString chunk) {
+    try {
+      return HeaderChunk.parseFrom(chunk);
     } catch (InvalidProtocolBufferException e) {
       throw new MalformedDataException("Malformed header", e);
     }

@@ -50,7 +50,7 @@ public final class SnapshotVerifier {
       checkData(
           manifest.getGenesis().size() == CatalogTable.ID_LENGTH, "Genesis has a wrong length");
     }
-    schemaChanges = SnapshotHeader.decodeCatalog(header.getCatalog(), authors);
+    schemaChanges = SnapshotHeader.decodeCatalog(headerChunk, header, authors);
     schemaChanges.forEach(change -> change.version().checkCommitCount(commitCount));
     schemaChanges.forEach(store::checkChange);
     SnapshotCausality.checkLosses(header.getLossIdsList(), header.getLossTimestampsList());

@@ -254,7 +254,7 @@ class SnapshotTest {
   @Test
   void unknownFormatVersionIsReported() {
     TestDevice joiner = createDevice();
-    ByteString header = HeaderChunk.newBuilder().setFormatVersion(4).build().toByteString();
+    ByteString header = HeaderChunk.newBuilder().setFormatVersion(5).build().toByteString();
 
     assertThat(joiner.database.hasUnknownSnapshotFormat(header)).isTrue();
     assertThat(
@@ -266,7 +266,7 @@ class SnapshotTest {
     assertThat(new TestSnapshot(List.of(header)).installInto(joiner)).isFalse();
 
     assertThat(joiner.database.listConflicts().toString())
-        .contains("Format version is 4, expected 1 to 3");
+        .contains("Format version is 5, expected 1 to 4");
   }
 
   @Test
