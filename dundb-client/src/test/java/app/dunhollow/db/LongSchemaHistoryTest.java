@@ -7,7 +7,6 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A snapshot's header holds every schema change, also past the 8 MiB of its body. */
 class LongSchemaHistoryTest {
@@ -33,6 +32,6 @@ class LongSchemaHistoryTest {
       founder.execute("DROP VIEW report");
     }
     founder.execute("CREATE VIEW report AS SELECT title FROM chores WHERE title = 'Sweep'");
-return founder;
+    return founder;
   }
 }

@@ -93,6 +93,28 @@ class StatusClaimTest {
   }
 
   @Test
+  void departureDuringAShortOutageWaitsForTheMembersThatJoinedMeanwhile() {
+    TestGroup group = new TestGroup(3, 1);
+    TestMachine author = group.addMember();
+    group.addMember().applyEdit(MembershipEditor::createLeave);
+    group.waitUntilQuiet();
+
+    group.network.isolateMachine(author.transport);
+    author.writeRow("row");
+    author.applyEdit(MembershipEditor::createLeave);
+    TestMachine admin =
+        group.startJoin(
+            group.founder.createInvitation(new InvitationOptions(Role.ADMIN, 600_000, 0, false)));
+    group.assertWithin(1_000, admin::isWritable);
+    group.founder.powerOff();
+    group.network.healAllLinks();
+    group.assertWithin(TIMEOUT_MILLIS, () -> author.getStatus().delivered());
+    group.waitUntilQuiet();
+
+    assertThat(admin.disk.getRows()).contains("row");
+  }
+
+  @Test
   void writeIsReadableByAMemberThatAPartitionedHostAdmitted() {
     TestGroup group = new TestGroup(3, 50);
     Invitation invitation =
@@ -244,7 +266,6 @@ class StatusClaimTest {
   }
 
   @Test
-  
   void caughtUpDeviceHasAStandbyPeersLaterWrite() {
     TestGroup group = new TestGroup(0, 50);
     TestMachine writer = group.addMember();

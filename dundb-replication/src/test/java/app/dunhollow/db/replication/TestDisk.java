@@ -1,6 +1,5 @@
 package app.dunhollow.db.replication;
 
-import app.dunhollow.db.error.LimitExceededException;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.state.ReplicatedState;
@@ -8,6 +7,7 @@ import app.dunhollow.db.core.state.SnapshotInstaller;
 import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.core.storage.MemoryGroupStore;
+import app.dunhollow.db.error.LimitExceededException;
 import app.dunhollow.db.error.StorageException;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;

@@ -36,7 +36,7 @@ public final class ExchangeTracker {
     ExchangeTracker tracker = new ExchangeTracker(channels);
     tracker.requestedNumber = channels.getExchangeNumber();
     tracker.answeredNumber = tracker.requestedNumber;
- tracker.openingNumber = tracker.requestedNumber;
+    tracker.openingNumber = tracker.requestedNumber;
     return tracker;
   }
 

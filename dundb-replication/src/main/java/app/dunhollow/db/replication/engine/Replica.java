@@ -205,6 +205,10 @@ public final class Replica {
         engine -> {
           LocalCommit appended = engine.getState().appendControl(record);
           engine.getState().rotateKeyEarly();
+          if (engine.getState().getMembership().getRole(getId()) == null) {
+            // DepartureDelay needs the peers' present records.
+            loop.requestExchange();
+          }
           return appended;
         });
   }

@@ -1,12 +1,12 @@
 package app.dunhollow.db.replication.engine;
 
-import app.dunhollow.db.replication.session.StandbyExchange;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.session.DialTable;
 import app.dunhollow.db.replication.session.Session;
 import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.session.StandbyExchange;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,7 +47,9 @@ final class StandbyCheck {
     long number = Long.MAX_VALUE;
     for (Session session : sessions) {
       StandbyExchange standby = session.findStandbyExchange();
-      if (standby != null && session.isUsable() && state.getMembership().isWriter(session.getPeer())) {
+      if (standby != null
+          && session.isUsable()
+          && state.getMembership().isWriter(session.getPeer())) {
         number = Math.min(number, standby.getAnsweredNumber());
       }
     }

@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.session;
 
+import app.dunhollow.db.replication.channel.ExchangeTracker;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.membership.KeyAccess;
 import app.dunhollow.db.replication.membership.Membership;
@@ -33,12 +34,16 @@ final class DepartureDelay {
 
   /** Returns the last position that {@code session} may send now. */
   long computeSendLimit(Session session) {
+    ExchangeTracker exchanges = session.getChannel().getExchanges();
     findDeparture();
     if (departurePosition == 0) {
       return Long.MAX_VALUE;
     }
+    // A session stays caught up during an outage that it outlasts.
+    boolean caughtUp =
+        session.isCaughtUp() && exchanges.getAnsweredNumber() >= exchanges.getLatestNumber();
     if (progress.isKeyGrantOwed()
-        || (!session.isCaughtUp() && keyPosition > progress.getReplicatedPosition())) {
+        || (!caughtUp && keyPosition > progress.getReplicatedPosition())) {
       return departurePosition - 1;
     }
     session.getSender().attachEntries(departurePosition, laterRecords);

@@ -1,7 +1,5 @@
 package app.dunhollow.db.replication.session;
 
-import java.util.HashSet;
-import java.util.List;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.log.ChainId;
@@ -22,7 +20,9 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -337,12 +337,15 @@ public final class Progress {
   boolean areInvitationsServed(List<ByteString> invitationIds) {
     return invitationIds.isEmpty()
         || (new HashSet<>(record.getServedInvitationIdsList()).containsAll(invitationIds)
-            && listHostIds().stream().map(MachineId::bytes).allMatch(record.getServingHostIdsList()::contains));
+            && listHostIds().stream()
+                .map(MachineId::bytes)
+                .allMatch(record.getServingHostIdsList()::contains));
   }
 
   void recordServedInvitations(List<ByteString> invitationIds) {
     if (!areInvitationsServed(invitationIds)) {
-      ProgressRecord.Builder served = record.toBuilder().clearServedInvitationIds().clearServingHostIds();
+      ProgressRecord.Builder served =
+          record.toBuilder().clearServedInvitationIds().clearServingHostIds();
       state.getMembership().getHosts().forEach(host -> served.addServingHostIds(host.id().bytes()));
       updateRecord(served.addAllServedInvitationIds(invitationIds));
     }
@@ -359,8 +362,8 @@ public final class Progress {
   }
 
   long getStoredPosition() {
- return record.getStoredPosition();
-}
+    return record.getStoredPosition();
+  }
 
   public boolean isStoredByPeer(long position) {
     return position <= record.getStoredPosition();

@@ -1,6 +1,5 @@
 package app.dunhollow.db.replication.session;
 
-import java.util.stream.Stream;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.channel.Channel;
@@ -24,6 +23,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,7 +72,7 @@ public final class Session implements ChannelHandler {
   private final RefusedItems refusedItems;
   private final SendPolicy sendPolicy;
   private final StateExchange exchange;
- private final StandbyExchange standby;
+  private final StandbyExchange standby;
 
   private final long startMillis;
 
@@ -130,7 +130,7 @@ public final class Session implements ChannelHandler {
     receiver = receiving.log();
     refusedItems = sending.refusedItems();
     exchange = createExchange.apply(this);
- standby = new StandbyExchange(state, progress, channel);
+    standby = new StandbyExchange(state, progress, channel);
     orderedMessages.setHandler(this::handleOrderedMessage);
     channel.setHandler(this);
     channel.getStream().markAuthorized();
@@ -240,7 +240,9 @@ public final class Session implements ChannelHandler {
 
   /** Returns null unless this is a passive session between two devices. */
   public @Nullable StandbyExchange findStandbyExchange() {
-    return trusted && !isActive() && !state.isHost() && state.getMembership().getRole(peer) != null ? standby : null;
+    return trusted && !isActive() && !state.isHost() && state.getMembership().getRole(peer) != null
+        ? standby
+        : null;
   }
 
   /** Returns whether the peer has named an entry that this machine lacks and would accept. */
@@ -384,8 +386,8 @@ public final class Session implements ChannelHandler {
     if (isActive()) {
       channel.getExchanges().sendPendingRequest(channel);
     } else if (findStandbyExchange() != null) {
- standby.sendPending();
-}
+      standby.sendPending();
+    }
     if (holdFanOut
         && !peerIsHost
         && !isServingJoin()

@@ -31,7 +31,7 @@ public final class SnapshotDemand {
   private final EventLoop loop;
   private final SessionTable sessions;
   private final ExpiryClock expiryClock;
- private final Progress progress;
+  private final Progress progress;
   private final List<InvitationRecord> openInvitations = new ArrayList<>(0);
 
   /** Their invitations can be closed, if another donor has admitted the joiner. */
@@ -57,12 +57,16 @@ public final class SnapshotDemand {
   private long invitationPosition;
 
   public SnapshotDemand(
-      ReplicaState state, EventLoop loop, SessionTable sessions, ExpiryClock expiryClock, Progress progress) {
+      ReplicaState state,
+      EventLoop loop,
+      SessionTable sessions,
+      ExpiryClock expiryClock,
+      Progress progress) {
     this.state = state;
     this.loop = loop;
     this.sessions = sessions;
     this.expiryClock = expiryClock;
- this.progress = progress;
+    this.progress = progress;
   }
 
   public void recordJoin() {
@@ -175,7 +179,7 @@ public final class SnapshotDemand {
     }
     if (servedCount > state.getMembership().getHosts().size() / 2) {
       invitationPosition = 0;
- progress.recordServedInvitations(servedInvitationIds);
+      progress.recordServedInvitations(servedInvitationIds);
     }
   }
 
@@ -199,7 +203,10 @@ public final class SnapshotDemand {
         addOpenInvitation(Bytes.decodeText(view.invitationId()));
       }
     }
-    if (!openInvitations.isEmpty() || (invitationPosition == 0 && state.isHost() && !progress.areInvitationsServed(servedInvitationIds))) {
+    if (!openInvitations.isEmpty()
+        || (invitationPosition == 0
+            && state.isHost()
+            && !progress.areInvitationsServed(servedInvitationIds))) {
       invitationPosition = state.getLog().getEnd();
     }
   }
@@ -217,10 +224,10 @@ public final class SnapshotDemand {
     if (!invitation.getRequiresSnapshot()) {
       return;
     }
-    
+
     inviters.add(state.getMembership().getInviter(invitationId));
     if (SnapshotRequirement.isMetBySnapshot(invitation, snapshot)) {
- servedInvitationIds.add(invitationId);
+      servedInvitationIds.add(invitationId);
       return;
     }
     // A device builds a new snapshot instead.
@@ -230,7 +237,7 @@ public final class SnapshotDemand {
       openInvitations.add(invitation);
     } else {
       requiredSnapshots.add(other);
- servedInvitationIds.add(invitationId);
+      servedInvitationIds.add(invitationId);
     }
   }
 

@@ -1,13 +1,13 @@
 package app.dunhollow.db.replication.session;
 
-import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.channel.Channel;
+import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.EntryId;
-import java.util.List;
-import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.proto.StandbyQuery;
 import app.dunhollow.db.replication.proto.StandbyReport;
 import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.state.ReplicaState;
+import java.util.List;
 
 /** Names each device's latest commits on a passive session, which does not carry them. */
 public final class StandbyExchange {
@@ -36,7 +36,9 @@ public final class StandbyExchange {
     long number = channel.getExchanges().getLatestNumber();
     if (Math.max(requestedNumber, getAnsweredNumber()) < number) {
       requestedNumber = number;
-      channel.sendMessage(SyncMessage.newBuilder().setStandbyQuery(StandbyQuery.newBuilder().setExchangeNumber(number)));
+      channel.sendMessage(
+          SyncMessage.newBuilder()
+              .setStandbyQuery(StandbyQuery.newBuilder().setExchangeNumber(number)));
     }
 
     if (reportOwed || hasUnreportedBacklog()) {
@@ -72,6 +74,7 @@ public final class StandbyExchange {
   private boolean hasUnreportedBacklog() {
     long startPosition = Math.max(reportedPosition, progress.getStoredPosition());
     long endPosition = state.getLastOwnPosition(false);
-    return startPosition < endPosition && state.getLog().countBytes(startPosition, endPosition) > MAX_UNREPORTED_BYTES;
+    return startPosition < endPosition
+        && state.getLog().countBytes(startPosition, endPosition) > MAX_UNREPORTED_BYTES;
   }
 }

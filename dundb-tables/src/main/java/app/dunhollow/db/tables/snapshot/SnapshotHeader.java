@@ -1,8 +1,6 @@
 package app.dunhollow.db.tables.snapshot;
 
 import app.dunhollow.db.core.id.Bytes;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.row.BinaryReader;
@@ -16,7 +14,9 @@ import app.dunhollow.db.tables.snapshot.format.HeaderChunk;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The encoding of a snapshot's first chunk. */
 public final class SnapshotHeader {
@@ -51,12 +51,14 @@ public final class SnapshotHeader {
    * Returns the schema changes of {@code chunk}, whose decoded body is {@code body}. Only distinct
    * changes take memory, as they do when commits deliver them.
    */
-  static List<SchemaChange> decodeCatalog(ByteString chunk, HeaderBody body, List<MachineId> authors) {
+  static List<SchemaChange> decodeCatalog(
+      ByteString chunk, HeaderBody body, List<MachineId> authors) {
     Set<SchemaChange> changes = new LinkedHashSet<>(decodeChanges(body.getCatalog(), authors));
     HeaderChunk header = parseChunk(chunk);
     if (header.getFormatVersion() == FRAMED_VERSION) {
       for (ByteString frame : header.getCatalogFramesList()) {
-        changes.addAll(decodeChanges(Bytes.wrap(Compression.decompressBytes(frame, MAX_BODY_BYTES)), authors));
+        changes.addAll(
+            decodeChanges(Bytes.wrap(Compression.decompressBytes(frame, MAX_BODY_BYTES)), authors));
       }
     }
     return new ArrayList<>(changes);
@@ -72,12 +74,14 @@ public final class SnapshotHeader {
   }
 
   /** Encodes {@code body}, whose catalog has {@code changes}, in the lowest possible version. */
-  static ByteString encodeHeader(HeaderBody body, List<SchemaChange> changes, HeaderIndexes indexes) {
+  static ByteString encodeHeader(
+      HeaderBody body, List<SchemaChange> changes, HeaderIndexes indexes) {
     if (body.getSerializedSize() <= MAX_BODY_BYTES) {
       return encodeHeader(body, selectVersion(body, changes));
     }
 
-    HeaderChunk.Builder chunk = createChunk(body.toBuilder().clearCatalog().build(), FRAMED_VERSION);
+    HeaderChunk.Builder chunk =
+        createChunk(body.toBuilder().clearCatalog().build(), FRAMED_VERSION);
     ByteString frame = ByteString.EMPTY;
     for (SchemaChange change : changes) {
       if (frame.size() >= CATALOG_FRAME_BYTES) {
@@ -86,8 +90,13 @@ public final class SnapshotHeader {
       }
       frame = frame.concat(encodeCatalog(List.of(change), indexes));
     }
-    ByteString encoded = chunk.addCatalogFrames(Compression.compressBytes(frame.toByteArray())).build().toByteString();
-    Limits.checkLimit("Compressed snapshot header size in bytes", encoded.size(), ChunkLimits.MAX_ENCODED_BYTES);
+    ByteString encoded =
+        chunk
+            .addCatalogFrames(Compression.compressBytes(frame.toByteArray()))
+            .build()
+            .toByteString();
+    Limits.checkLimit(
+        "Compressed snapshot header size in bytes", encoded.size(), ChunkLimits.MAX_ENCODED_BYTES);
     return encoded;
   }
 
@@ -114,7 +123,8 @@ public final class SnapshotHeader {
   /** Returns whether {@code chunk} has the format version of a later release. */
   public static boolean hasUnknownFormat(ByteString chunk) {
     try {
-      return Integer.toUnsignedLong(HeaderChunk.parseFrom(chunk).getFormatVersion()) > FRAMED_VERSION;
+      return Integer.toUnsignedLong(HeaderChunk.parseFrom(chunk).getFormatVersion())
+          > FRAMED_VERSION;
     } catch (InvalidProtocolBufferException e) {
       return false;
     }
@@ -124,11 +134,18 @@ public final class SnapshotHeader {
   static HeaderBody decodeHeader(ByteString chunk) {
     HeaderChunk header = parseChunk(chunk);
     if (header.getFormatVersion() < FORMAT_VERSION || header.getFormatVersion() > FRAMED_VERSION) {
-      throw new MalformedDataException("Format version is " + header.getFormatVersion() + ", expected " + FORMAT_VERSION + " to " + FRAMED_VERSION);
+      throw new MalformedDataException(
+          "Format version is "
+              + header.getFormatVersion()
+              + ", expected "
+              + FORMAT_VERSION
+              + " to "
+              + FRAMED_VERSION);
     }
 
     try {
-      return HeaderBody.parseFrom(Compression.decompressBytes(header.getCompressedBody(), MAX_BODY_BYTES));
+      return HeaderBody.parseFrom(
+          Compression.decompressBytes(header.getCompressedBody(), MAX_BODY_BYTES));
     } catch (InvalidProtocolBufferException e) {
       throw new MalformedDataException("Malformed header", e);
     }
