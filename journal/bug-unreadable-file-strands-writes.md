@@ -1,6 +1,7 @@
 # An unreadable file never delivered its intact unsent writes
 
-- **Found by:** the developers, who documented it.
+- **Found by:** the developers, who documented it; a model that tested the operator's tools found that one damaged or
+  missing page suffices.
 - **Symptom:** After damage to a file's header, its schema or the first pages of its log, the group was unreadable. A new
   join restored only what the peers held.
 - **Cause:** A rebuild read the old file through SQLite's schema and needed the gate record, whose two copies usually

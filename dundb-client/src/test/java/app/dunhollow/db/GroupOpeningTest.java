@@ -11,6 +11,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -155,6 +156,34 @@ class GroupOpeningTest {
 
     assertThat(queryColumn(restored, SELECT_TITLES)).containsExactly("Sweep");
     assertThat(restored.getTableNames()).containsExactly("chores", "pets");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void groupOpensByItselfOnceSqliteCanReadIt(boolean looksDamaged) throws Exception {
+    String groupId = devices.foundGroup().getId();
+    devices.getDevice("founder").close();
+    Directories.copyTree(devices.getDirectory("founder"), devices.getDirectory("copy"));
+    Path database = findCopiedFile(".db");
+    Path intactFile = Files.move(database, directory.resolve("intact"));
+    if (looksDamaged) {
+      Files.write(database, new byte[8_192]);
+    } else {
+      Files.createDirectory(database);
+    }
+    Device device = devices.openDevice("copy");
+    assertThat(device.getUnreadableGroupIds()).containsExactly(groupId);
+
+    if (!looksDamaged) {
+      Files.delete(database);
+    }
+    Files.move(intactFile, database, StandardCopyOption.ATOMIC_MOVE);
+
+    Instant deadline = Instant.now().plus(TestDevices.TIMEOUT);
+    while (device.getGroups().isEmpty() && Instant.now().isBefore(deadline)) {
+      Thread.sleep(10);
+    }
+    assertThat(device.getGroups()).hasSize(1);
   }
 
   @Test

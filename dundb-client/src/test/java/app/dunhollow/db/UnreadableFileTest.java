@@ -6,8 +6,10 @@ import static app.dunhollow.db.TestDevices.queryColumn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -50,6 +52,18 @@ class UnreadableFileTest {
     Group joiner = devices.restartDevice("joiner");
 
     assertLocalContent(joiner);
+    assertDelivered(devices.restartDevice("founder"));
+  }
+
+  @Test
+  void fileWithoutItsLastPageIsRebuilt() throws Exception {
+    devices.restartDevice("joiner").execute("CREATE LOCAL INDEX by_title ON chores (title)");
+    devices.getDevice("joiner").close();
+    try (FileChannel channel = FileChannel.open(findDatabaseFile(), StandardOpenOption.WRITE)) {
+      channel.truncate(channel.size() - PAGE_BYTES);
+    }
+
+    assertLocalContent(devices.restartDevice("joiner"));
     assertDelivered(devices.restartDevice("founder"));
   }
 
@@ -139,11 +153,14 @@ class UnreadableFileTest {
   }
 
   private void zeroRange(int startOffset, int endOffset) throws IOException {
+    byte[] content = Files.readAllBytes(findDatabaseFile());
+    Arrays.fill(content, startOffset, endOffset, (byte) 0);
+    Files.write(findDatabaseFile(), content);
+  }
+
+  private Path findDatabaseFile() throws IOException {
     try (Stream<Path> files = Files.list(devices.getDirectory("joiner").resolve("groups"))) {
-      Path file = files.filter(path -> path.toString().endsWith(".db")).findAny().orElseThrow();
-      byte[] content = Files.readAllBytes(file);
-      Arrays.fill(content, startOffset, endOffset, (byte) 0);
-      Files.write(file, content);
+      return files.filter(path -> path.toString().endsWith(".db")).findAny().orElseThrow();
     }
   }
 }

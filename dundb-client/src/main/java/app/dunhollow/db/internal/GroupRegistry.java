@@ -19,6 +19,7 @@ import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import java.io.IOException;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -51,6 +52,7 @@ final class GroupRegistry {
   private final Map<GroupId, DunDbException> openFailures = new ConcurrentHashMap<>();
 
   private Cancellable reopenTimer = () -> {};
+  private long reopenDelayMillis = REOPEN_DELAY_MILLIS;
   private boolean closed;
 
   GroupRegistry(
@@ -84,13 +86,17 @@ final class GroupRegistry {
       }
     }
     reopenTimer.cancel();
-    if (openFailures.values().stream().anyMatch(GroupRegistry::isTemporary)) {
+    if (!openFailures.isEmpty()) {
+      // A failed read can also look like damage, so each failure is retried, with a backoff.
+      reopenDelayMillis =
+          openFailures.values().stream().anyMatch(GroupRegistry::isTemporary)
+              ? REOPEN_DELAY_MILLIS
+              : 2 * reopenDelayMillis;
       Scheduler scheduler = machine.environment().scheduler();
       reopenTimer =
           scheduler.schedule(
-              REOPEN_DELAY_MILLIS
-                  + REOPEN_DELAY_FACTOR * (clock.getMonotonicMillis() - startMillis),
-              () -> scheduler.executeInBackground(this::reopenGroups));
+              reopenDelayMillis + REOPEN_DELAY_FACTOR * (clock.getMonotonicMillis() - startMillis),
+              () -> scheduler.executeInBackground(() -> reopenGroups(openFailures.keySet())));
     }
   }
 
@@ -166,7 +172,7 @@ final class GroupRegistry {
 
   @Nullable DefaultGroup findGroup(GroupId groupId) {
     if (isTemporary(openFailures.get(groupId))) {
-      reopenGroups();
+      reopenGroups(Set.of(groupId));
     }
     DunDbException failure = openFailures.get(groupId);
     if (failure != null) {
@@ -221,11 +227,11 @@ final class GroupRegistry {
     }
   }
 
-  /** Retries the groups that failed reads kept closed, or a full disk: SQLite needs a WAL index. */
-  private synchronized void reopenGroups() {
+  /** Retries those of {@code candidates} that are still unreadable. */
+  private synchronized void reopenGroups(Set<GroupId> candidates) {
     if (!closed) {
-      List<GroupId> groupIds = new ArrayList<>(openFailures.keySet());
-      groupIds.removeIf(groupId -> !isTemporary(openFailures.get(groupId)));
+      List<GroupId> groupIds = new ArrayList<>(candidates);
+      groupIds.retainAll(openFailures.keySet());
       resumeGroups(groupIds);
     }
   }
@@ -235,7 +241,7 @@ final class GroupRegistry {
     while (cause instanceof StorageException storageFailure && !storageFailure.isDamage()) {
       cause = cause.getCause();
     }
-    return cause instanceof IOException || isFullDisk(failure);
+    return cause instanceof IOException || cause instanceof SQLException || isFullDisk(failure);
   }
 
   private static boolean isFullDisk(@Nullable RuntimeException failure) {

@@ -52,6 +52,7 @@ public final class DatabaseSalvage implements AutoCloseable {
   private final GroupDatabase target;
   private ByteString localSchema = ByteString.EMPTY;
   private boolean hasAllProperties;
+  private long copiedRowCount;
 
   /** The methods that copy need an empty {@code target}. */
   public DatabaseSalvage(Path sourceFile, GroupDatabase target, Environment environment) {
@@ -69,14 +70,18 @@ public final class DatabaseSalvage implements AutoCloseable {
     return insertRecords(source, isValid);
   }
 
-  /** Adds what no peer holds to a target in use: idempotency keys, conflicts and local tables. */
-  public void addLocalContent() {
+  /**
+   * Adds what no peer holds to a target in use: idempotency keys, conflicts and local tables.
+   * Returns false if the source has no readable row.
+   */
+  public boolean addLocalContent() {
     TableStore store = target.getTableStore();
     copyProperties(name -> IdempotencyStore.ownsProperty(name) && store.readProperty(name) == null);
     insertConflicts("NULL");
     if (store.getCatalog().getLocalSchema().definitions().isEmpty()) {
       copyLocalTables();
     }
+    return copiedRowCount > 0;
   }
 
   /** Like {@link #mergeIntactRows}, but returns whether the target has changed. */
@@ -165,6 +170,11 @@ public final class DatabaseSalvage implements AutoCloseable {
     return complete;
   }
 
+  /** Returns how many rows of any table it has taken from the source. */
+  public long getCopiedRowCount() {
+    return copiedRowCount;
+  }
+
   @Override
   public void close() {
     source.close();
@@ -178,6 +188,7 @@ public final class DatabaseSalvage implements AutoCloseable {
     AtomicBoolean allValid = new AtomicBoolean(true);
     BiConsumer<@Nullable Object, @Nullable Object> insertRecord =
         (key, value) -> {
+          copiedRowCount++;
           if (key instanceof ByteString keyBytes
               && value instanceof ByteString valueBytes
               && isValid.test(keyBytes, valueBytes)) {
@@ -201,6 +212,7 @@ public final class DatabaseSalvage implements AutoCloseable {
             source,
             "name, value FROM _dundb_properties",
             (name, value) -> {
+              copiedRowCount++;
               if (TableStore.LOCAL_SCHEMA_PROPERTY.equals(name)
                   && value instanceof ByteString bytes) {
                 localSchema = bytes;
@@ -225,6 +237,7 @@ public final class DatabaseSalvage implements AutoCloseable {
                   .getTableStore()
                   .getConnection()
                   .execute("REPLACE INTO _dundb_conflicts VALUES (?, ?, ?, ?, ?, ?)", row);
+              copiedRowCount++;
             }
           }
         });
@@ -270,6 +283,7 @@ public final class DatabaseSalvage implements AutoCloseable {
     try (RowCursor cursor = source.query(querySql, range.first(), range.last())) {
       for (@Nullable Object[] row = cursor.readValues(); row != null; row = cursor.readValues()) {
         target.getTableStore().getConnection().execute(insertSql, Arrays.copyOf(row, ids.size()));
+        copiedRowCount++;
         progress.set((Long) requireNonNull(row[ids.size()]));
       }
     }
@@ -289,11 +303,13 @@ public final class DatabaseSalvage implements AutoCloseable {
     store
         .getRows(tableId)
         .scanIntactStates(
-            (key, state) ->
-                target
-                    .getMerger()
-                    .mergeSortedRows(
-                        tableId, List.of(KeyedRow.fromEncodedKey(key, state)), causality));
+            (key, state) -> {
+              copiedRowCount++;
+              target
+                  .getMerger()
+                  .mergeSortedRows(
+                      tableId, List.of(KeyedRow.fromEncodedKey(key, state)), causality);
+            });
   }
 
   /** Visits the two columns of {@code selectionSql}; returns false if it had to skip a page. */

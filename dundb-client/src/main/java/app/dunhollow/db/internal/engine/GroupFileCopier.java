@@ -1,21 +1,17 @@
 package app.dunhollow.db.internal.engine;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.error.ErrorCode;
 import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.tables.storage.SectorInput;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -23,7 +19,6 @@ import java.util.List;
  * tells the pages that are damaged from those that are unreadable at present.
  */
 class GroupFileCopier {
-  private static final int PAGE_BYTES = 4_096;
 
   private final Path file;
   private final Environment environment;
@@ -48,25 +43,16 @@ class GroupFileCopier {
 
   /** Copies the file and its WAL, with zeros for unreadable pages, and returns their offsets. */
   List<Long> copyReadablePages(Path target) throws IOException {
-    List<Long> unreadableOffsets = new ArrayList<>();
-    try (FileChannel source = FileChannel.open(file, READ);
-        FileChannel copy = FileChannel.open(target, CREATE_NEW, WRITE)) {
-      OutputStream output = Channels.newOutputStream(copy);
-      for (long offset = 0; offset < source.size(); offset += PAGE_BYTES) {
-        byte[] page = new byte[PAGE_BYTES];
-        try {
-          page = readPage(source, offset);
-        } catch (IOException e) {
-          unreadableOffsets.add(offset);
-        }
-        output.write(page);
-      }
-      copy.force(true);
-    }
     if (Files.exists(getWal(file))) {
       Files.copy(getWal(file), getWal(target));
     }
-    return unreadableOffsets;
+    try (SectorInput input = new SectorInput(file, this::readPage)) {
+      Files.copy(input, target);
+      try (FileChannel copy = FileChannel.open(target, WRITE)) {
+        copy.force(true);
+      }
+      return input.getUnreadableOffsets();
+    }
   }
 
   /**
@@ -77,7 +63,8 @@ class GroupFileCopier {
     if (!offsets.isEmpty()) {
       try (FileChannel channel = FileChannel.open(file, WRITE)) {
         for (long offset : offsets) {
-          for (ByteBuffer zeros = ByteBuffer.allocate(PAGE_BYTES); zeros.hasRemaining(); ) {
+          for (ByteBuffer zeros = ByteBuffer.allocate(SectorInput.SECTOR_BYTES);
+              zeros.hasRemaining(); ) {
             channel.write(zeros, offset + zeros.position());
           }
         }
@@ -85,13 +72,8 @@ class GroupFileCopier {
     }
   }
 
-  @SuppressWarnings("ByteBufferBackingArray") // The buffer has a whole array.
   byte[] readPage(FileChannel source, long offset) throws IOException {
-    ByteBuffer page = ByteBuffer.allocate(PAGE_BYTES);
-    for (int byteCount = 0; byteCount >= 0 && page.hasRemaining(); ) {
-      byteCount = source.read(page, offset + page.position());
-    }
-    return page.array();
+    return SectorInput.readSector(source, offset);
   }
 
   static Path getWal(Path database) {

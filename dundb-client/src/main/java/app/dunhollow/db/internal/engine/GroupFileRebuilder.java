@@ -15,19 +15,18 @@ import app.dunhollow.db.tables.DatabaseSalvage;
 import app.dunhollow.db.tables.GroupDatabase;
 import app.dunhollow.db.tables.storage.ScannedRecords;
 import app.dunhollow.db.tables.storage.SchemaRecovery;
+import app.dunhollow.db.tables.storage.SectorInput;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import app.dunhollow.db.tables.storage.WalRecovery;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.FileTime;
-import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,11 +38,22 @@ import org.slf4j.LoggerFactory;
 record GroupFileRebuilder(Machine machine, GroupId groupId, Path file, GroupFileCopier copier) {
   private static final Logger LOG = LoggerFactory.getLogger(GroupFileRebuilder.class);
 
-  /** Pages that stay unreadable for this long count as bad sectors, whose content is lost. */
-  private static final long READ_FAILURE_TIMEOUT_MILLIS = 120_000;
+  /**
+   * What one salvage has read. SQLite reports a failed read as damage, also in a copy, so damage
+   * counts only if a second salvage has an equal result.
+   */
+  private record SalvageResult(
+      Completeness completeness,
+      boolean hasRestoredSchema,
+      long rowCount,
+      List<Long> unreadableOffsets) {}
 
-  /** More unreadable pages indicate an outage of the disk, which destroys no content. */
-  private static final int MAX_BAD_PAGES = 64;
+  private enum Completeness {
+    COMPLETE,
+    /** No write is lost, but conflicts or rows were unreadable. */
+    SKIPPED_ROWS,
+    MAY_LACK_WRITES
+  }
 
   GroupFileRebuilder(Machine machine, GroupId groupId, Path file) {
     this(machine, groupId, file, new GroupFileCopier(file, machine.environment()));
@@ -71,7 +81,7 @@ record GroupFileRebuilder(Machine machine, GroupId groupId, Path file, GroupFile
   /** See {@link WalRecovery#repairWal}. */
   void repairWal() {
     try {
-      WalRecovery.repairWal(file);
+      WalRecovery.repairWal(file, copier::readPage, machine.environment().clock());
     } catch (IOException e) {
       throw createFailure(e);
     }
@@ -85,15 +95,19 @@ record GroupFileRebuilder(Machine machine, GroupId groupId, Path file, GroupFile
     Path copy = getSibling("-rebuild-source");
     Path newFile = getSibling("-rebuild");
     try {
-      deleteDatabase(newFile);
       try {
-        List<Long> unreadableOffsets = copyFile(copier, copy);
-        if (!buildFile(copy, newFile, unreadableOffsets)) {
+        SalvageResult result = buildFile(copy, newFile);
+        if (result.completeness() != Completeness.COMPLETE || result.hasRestoredSchema()) {
+          checkRepeated(result.equals(buildFile(copy, newFile)));
+        }
+        if (result.completeness() == Completeness.MAY_LACK_WRITES) {
           keepDamagedCopy(copy);
         }
         deleteDatabase(copy);
-        copier.overwritePages(unreadableOffsets);
-        SchemaRecovery.restoreSchema(file, machine.environment());
+        copier.overwritePages(result.unreadableOffsets());
+        if (result.hasRestoredSchema()) {
+          SchemaRecovery.restoreSchema(file, machine.environment());
+        }
         try (SqlConnection connection = new SqlConnection(file, false, machine.environment())) {
           connection.replaceContent(newFile);
         }
@@ -114,21 +128,28 @@ record GroupFileRebuilder(Machine machine, GroupId groupId, Path file, GroupFile
    * Durably adds the content of {@code pending} to {@code target}, which no replica may be using.
    */
   void importContent(PendingImport pending, GroupDatabase target) {
-    Environment environment = machine.environment();
     Path copy = getSibling("-import-source");
+    boolean importsWrites = pending.content() == PendingImport.Content.WRITES;
+    Predicate<DatabaseSalvage> addRows =
+        importsWrites ? DatabaseSalvage::addMissingRows : DatabaseSalvage::addLocalContent;
     try {
       try {
-        List<Long> unreadableOffsets =
-            copyFile(new GroupFileCopier(pending.source(), environment), copy);
-        if (!unreadableOffsets.isEmpty() && !areBadSectors(unreadableOffsets)) {
-          throw createReadFailure(unreadableOffsets);
+        long trialRowCount;
+        try (DatabaseSalvage trial = openImportSource(pending, copy, target)) {
+          boolean unusedChanged = addRows.test(trial);
+          trialRowCount = trial.getCopiedRowCount();
+          target.rollback();
         }
-        SchemaRecovery.restoreSchema(copy, environment);
-        try (DatabaseSalvage salvage = new DatabaseSalvage(copy, target, environment)) {
-          if (pending.content() == PendingImport.Content.WRITES) {
-            recoverWrites(copy, salvage, target, salvage::addMissingRows);
-          } else {
-            salvage.addLocalContent();
+        try (DatabaseSalvage salvage = openImportSource(pending, copy, target)) {
+          BooleanSupplier addCheckedRows =
+              () -> {
+                boolean hasChanged = addRows.test(salvage);
+                checkRepeated(salvage.getCopiedRowCount() == trialRowCount);
+                return hasChanged;
+              };
+          if (importsWrites) {
+            recoverWrites(copy, salvage, target, addCheckedRows);
+          } else if (addCheckedRows.getAsBoolean()) {
             target.commit(new TreeMap<>(Bytes.ORDER));
           }
         }
@@ -164,14 +185,39 @@ record GroupFileRebuilder(Machine machine, GroupId groupId, Path file, GroupFile
     return copier.copyReadablePages(copy);
   }
 
-  /** Returns false if a write may be lost. Throws if later reads might prevent that. */
-  private boolean buildFile(Path copy, Path newFile, List<Long> unreadableOffsets)
+  private DatabaseSalvage openImportSource(PendingImport pending, Path copy, GroupDatabase target)
       throws IOException {
+    Environment environment = machine.environment();
+    List<Long> unreadableOffsets =
+        copyFile(new GroupFileCopier(pending.source(), environment), copy);
+    if (!unreadableOffsets.isEmpty() && !areBadSectors(unreadableOffsets)) {
+      throw createReadFailure(unreadableOffsets);
+    }
+    SchemaRecovery.restoreSchema(copy, environment);
+    return new DatabaseSalvage(copy, target, environment);
+  }
+
+  private void checkRepeated(boolean hasEqualResults) {
+    if (!hasEqualResults) {
+      throw createFailure(new IOException("Reads fail for varying pages"));
+    }
+  }
+
+  /** Throws if later reads might prevent a loss. */
+  private SalvageResult buildFile(Path copy, Path newFile) throws IOException {
+    Environment environment = machine.environment();
+    deleteDatabase(newFile);
+    List<Long> unreadableOffsets = copyFile(copier, copy);
     boolean acceptsLoss = unreadableOffsets.isEmpty() || areBadSectors(unreadableOffsets);
-    try {
-      boolean isComplete = salvageFile(copy, newFile, acceptsLoss);
-      if (isComplete || acceptsLoss) {
-        return isComplete;
+    boolean hasRestoredSchema = SchemaRecovery.restoreSchema(copy, environment);
+    try (GroupDatabase target =
+            new GroupDatabase(
+                newFile, groupId, machine.identity().getId(), environment, changes -> {});
+        DatabaseSalvage salvage = new DatabaseSalvage(copy, target, environment)) {
+      Completeness completeness = salvageFile(copy, salvage, target, acceptsLoss);
+      if (completeness == Completeness.COMPLETE || acceptsLoss) {
+        return new SalvageResult(
+            completeness, hasRestoredSchema, salvage.getCopiedRowCount(), unreadableOffsets);
       }
     } catch (StorageException e) {
       if (acceptsLoss || !e.isDamage()) {
@@ -181,42 +227,32 @@ record GroupFileRebuilder(Machine machine, GroupId groupId, Path file, GroupFile
     throw createReadFailure(unreadableOffsets);
   }
 
-  private static IOException createReadFailure(List<Long> unreadableOffsets) {
-    return new IOException("Reads fail for " + unreadableOffsets.size() + " pages");
-  }
-
-  private boolean salvageFile(Path copy, Path newFile, boolean acceptsLoss) throws IOException {
-    Environment environment = machine.environment();
-    SchemaRecovery.restoreSchema(copy, environment);
-    try (GroupDatabase target =
-            new GroupDatabase(
-                newFile, groupId, machine.identity().getId(), environment, changes -> {});
-        DatabaseSalvage salvage = new DatabaseSalvage(copy, target, environment)) {
-      TableRebuild rebuild = new TableRebuild(machine, groupId, target, target);
-      boolean hasAllRecords = salvage.copyRecords(RecordStore::hasValidChecksum);
-      new GateBackup(file).restoreRecord(target);
-      boolean logIntact =
-          hasAllRecords && !Files.exists(WalRecovery.getLossMarker(file)) && rebuild.isLogIntact();
-      if (!logIntact && !acceptsLoss) {
-        return false;
-      }
-      if (!logIntact) {
-        salvage.addCheckpointedRecords(file, RecordStore::hasValidChecksum);
-      }
-      if (!rebuild.rebuildTables(logIntact) && !salvage.mergeIntactRows()) {
-        if (!acceptsLoss) {
-          return false;
-        }
-        recoverWrites(copy, salvage, target, () -> false);
-      }
-      if (!salvage.copyConflicts() && !acceptsLoss) {
-        return false;
-      }
-      boolean localTablesIntact = salvage.copyLocalTables();
-      target.commit(new TreeMap<>(Bytes.ORDER));
-      target.eraseReplacedRecords();
-      return logIntact && localTablesIntact;
+  private Completeness salvageFile(
+      Path copy, DatabaseSalvage salvage, GroupDatabase target, boolean acceptsLoss)
+      throws IOException {
+    TableRebuild rebuild = new TableRebuild(machine, groupId, target, target);
+    boolean hasAllRecords = salvage.copyRecords(RecordStore::hasValidChecksum);
+    new GateBackup(file).restoreRecord(target);
+    boolean logIntact =
+        hasAllRecords && !Files.exists(WalRecovery.getLossMarker(file)) && rebuild.isLogIntact();
+    if (!logIntact && !acceptsLoss) {
+      return Completeness.MAY_LACK_WRITES;
     }
+    if (!logIntact) {
+      salvage.addCheckpointedRecords(file, RecordStore::hasValidChecksum);
+    }
+    boolean rowsIntact = rebuild.rebuildTables(logIntact) || salvage.mergeIntactRows();
+    if (!rowsIntact) {
+      recoverWrites(copy, salvage, target, () -> false);
+    }
+    rowsIntact &= salvage.copyConflicts();
+    boolean localTablesIntact = salvage.copyLocalTables();
+    target.commit(new TreeMap<>(Bytes.ORDER));
+    target.eraseReplacedRecords();
+    if (!logIntact || !localTablesIntact) {
+      return Completeness.MAY_LACK_WRITES;
+    }
+    return rowsIntact ? Completeness.COMPLETE : Completeness.SKIPPED_ROWS;
   }
 
   private void recoverWrites(
@@ -230,18 +266,9 @@ record GroupFileRebuilder(Machine machine, GroupId groupId, Path file, GroupFile
     }
   }
 
-  /** Records the failed reads in a file, so that their timeout also spans restarts. */
   private boolean areBadSectors(List<Long> unreadableOffsets) throws IOException {
-    Path marker = getReadFailureMarker();
-    byte[] offsets = unreadableOffsets.toString().getBytes(StandardCharsets.US_ASCII);
-    long nowMillis = machine.environment().clock().getWallMillis();
-    if (Files.notExists(marker) || !Arrays.equals(Files.readAllBytes(marker), offsets)) {
-      PrivateFiles.writeAtomically(marker, offsets);
-      Files.setLastModifiedTime(marker, FileTime.fromMillis(nowMillis));
-    }
-    return unreadableOffsets.size() <= MAX_BAD_PAGES
-        && Math.abs(nowMillis - Files.getLastModifiedTime(marker).toMillis())
-            >= READ_FAILURE_TIMEOUT_MILLIS;
+    return SectorInput.areBadSectors(
+        unreadableOffsets, getReadFailureMarker(), machine.environment().clock());
   }
 
   private void keepDamagedCopy(Path copy) throws IOException {

@@ -1,7 +1,10 @@
 package app.dunhollow.db.internal.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import app.dunhollow.db.tables.storage.SectorInput;
+import app.dunhollow.db.tables.storage.WalRecovery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -106,11 +109,45 @@ class DamagedWalTest extends VirtualGroupFixture {
   }
 
   @Test
+  void badSectorAfterTheCommittedFramesIsNoDamage() throws IOException {
+    Files.write(getFile("-wal"), Arrays.copyOf(walBytes, walBytes.length + 10 * PAGE_BYTES));
+
+    repairWithBadSector(walBytes.length / PAGE_BYTES + 5);
+
+    assertThat(directory).isDirectoryNotContaining(DAMAGED_COPY);
+  }
+
+  @Test
+  void badSectorOfACommittedFrameIsGivenUpAfterATimeout() throws IOException {
+    Files.write(getFile("-wal"), walBytes);
+
+    assertThatThrownBy(() -> repairWithBadSector(2)).hasMessageContaining("Reads fail");
+    assertThat(getFile("-wal")).hasBinaryContent(walBytes);
+    scheduler.advanceTime(120_000);
+    repairWithBadSector(2);
+
+    restartWithWal(Files.readAllBytes(getFile("-wal")));
+    assertAllDevicesHave("a=1", "b=1", "c=1", "rent=amount-10");
+  }
+
+  @Test
   void intactWalIsNoDamage() throws IOException {
     restartWithWal(walBytes);
 
     assertAllDevicesHave("a=1", "b=1", "c=1", "rent=amount-10");
     assertThat(directory).isDirectoryNotContaining(DAMAGED_COPY);
+  }
+
+  private void repairWithBadSector(long sectorIndex) throws IOException {
+    WalRecovery.repairWal(
+        writer.file,
+        (source, offset) -> {
+          if (offset == sectorIndex * SectorInput.SECTOR_BYTES) {
+            throw new IOException("Input/output error");
+          }
+          return SectorInput.readSector(source, offset);
+        },
+        environment.clock());
   }
 
   private void restartWithWal(byte[] content) throws IOException {

@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongPredicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +38,35 @@ class ReadFailureTest extends VirtualGroupFixture {
 
     assertThat(writer.file).hasBinaryContent(content);
     rebuildFile(pageNumber -> false);
+    assertUnsentWritesAreDelivered();
+    assertThat(writer.queryColumn("SELECT body FROM drafts")).containsExactly("draft");
+  }
+
+  /** To SQLite, a page of the copy whose read fails is like a zeroed one. */
+  @Test
+  void failedReadOfTheCopyLosesNoRow() throws Exception {
+    long pageNumber = writer.findRootPage("drafts");
+    AtomicBoolean failsRead = new AtomicBoolean(true);
+    GroupFileCopier copier =
+        new GroupFileCopier(writer.file, environment) {
+          @Override
+          boolean tryCopyDatabase(Path target) {
+            return false;
+          }
+
+          @Override
+          List<Long> copyReadablePages(Path target) throws IOException {
+            List<Long> unreadableOffsets = super.copyReadablePages(target);
+            if (failsRead.getAndSet(false)) {
+              zeroPage(target, pageNumber);
+            }
+            return unreadableOffsets;
+          }
+        };
+
+    assertThatThrownBy(() -> rebuildWithCopier(copier)).hasMessageContaining("Reads fail");
+    rebuildWithCopier(copier);
+
     assertUnsentWritesAreDelivered();
     assertThat(writer.queryColumn("SELECT body FROM drafts")).containsExactly("draft");
   }
@@ -79,21 +110,27 @@ class ReadFailureTest extends VirtualGroupFixture {
   }
 
   private void rebuildFile(LongPredicate isUnreadable) {
-    GroupFileCopier copier =
-        new GroupFileCopier(writer.file, environment) {
-          @Override
-          boolean tryCopyDatabase(Path target) {
-            return false;
-          }
+    rebuildWithCopier(createCopier(isUnreadable));
+  }
 
-          @Override
-          byte[] readPage(FileChannel source, long offset) throws IOException {
-            if (isUnreadable.test(offset / PAGE_BYTES + 1)) {
-              throw new IOException("Input/output error");
-            }
-            return super.readPage(source, offset);
-          }
-        };
+  private GroupFileCopier createCopier(LongPredicate isUnreadable) {
+    return new GroupFileCopier(writer.file, environment) {
+      @Override
+      boolean tryCopyDatabase(Path target) {
+        return false;
+      }
+
+      @Override
+      byte[] readPage(FileChannel source, long offset) throws IOException {
+        if (isUnreadable.test(offset / PAGE_BYTES + 1)) {
+          throw new IOException("Input/output error");
+        }
+        return super.readPage(source, offset);
+      }
+    };
+  }
+
+  private void rebuildWithCopier(GroupFileCopier copier) {
     Machine machine =
         new Machine(
             writer.identity,

@@ -55,11 +55,12 @@ public final class SchemaRecovery {
 
   /**
    * Replaces the header of {@code file}, or else its whole schema, unless SQLite finds the internal
-   * tables. A new schema has no replicated table, so only a salvage may read the result.
+   * tables. A new schema has no replicated table, so only a salvage may read the result. Returns
+   * whether it changed the file.
    */
-  public static void restoreSchema(Path file, Environment environment) throws IOException {
+  public static boolean restoreSchema(Path file, Environment environment) throws IOException {
     if (hasInternalTables(file, true, environment)) {
-      return;
+      return false;
     }
     byte[] firstPage = createFirstPage(file, environment);
     overwriteStart(file, Arrays.copyOf(firstPage, HEADER_BYTES));
@@ -68,6 +69,7 @@ public final class SchemaRecovery {
       overwriteStart(file, firstPage);
       SqlErrors.runUntilDamage(() -> restoreLocalRoots(file, environment));
     }
+    return true;
   }
 
   private static boolean hasInternalTables(Path file, boolean readOnly, Environment environment) {

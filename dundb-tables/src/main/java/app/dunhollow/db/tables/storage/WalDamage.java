@@ -11,6 +11,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +21,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param frameCount the number of frames that the WAL is known to have committed
  * @param salt identifies the frames that were written since the WAL's latest reset
+ * @param unreadableOffsets the sectors whose reads have failed
  */
 @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array.
-record WalDamage(Path wal, long frameCount, long salt) {
+record WalDamage(Path wal, long frameCount, long salt, List<Long> unreadableOffsets) {
   private static final int PAGE_BYTES = 4_096;
   private static final int HEADER_BYTES = 32;
   private static final int HEADER_SALT_OFFSET = 16;
@@ -42,25 +44,27 @@ record WalDamage(Path wal, long frameCount, long salt) {
   /**
    * Returns null if no commit is known to be missing. No connection to {@code file} may be open.
    */
-  static @Nullable WalDamage findDamage(Path file) throws IOException {
+  static @Nullable WalDamage findDamage(Path file, SectorInput.SectorReader reader)
+      throws IOException {
     Path wal = file.resolveSibling(file.getFileName() + "-wal");
     ByteBuffer index = readIndexHeader(file.resolveSibling(file.getFileName() + "-shm"));
     if (Files.notExists(wal) || Files.size(wal) < HEADER_BYTES) {
       // A clean close deletes the index before the WAL, and a commit follows each truncation.
-      return countIndexedFrames(index) > 0 ? new WalDamage(wal, 0, 0) : null;
+      return countIndexedFrames(index) > 0 ? new WalDamage(wal, 0, 0, List.of()) : null;
     }
-    return scanFrames(wal, index);
+    return scanFrames(wal, index, reader);
   }
 
   /**
-   * Durably writes the committed frames to the empty file {@code target}, with valid checksums. The
-   * pages stay as they are, so only a rebuild may read the result.
+   * Durably writes the committed frames of {@code copy}, a copy of the WAL, to the empty file
+   * {@code target}, with valid checksums. The pages stay as they are, so only a rebuild may read
+   * the result.
    */
-  void writeRepairedWal(Path target) throws IOException {
+  void writeRepairedWal(Path copy, Path target) throws IOException {
     if (frameCount == 0) {
       return;
     }
-    try (DataInputStream input = new DataInputStream(Files.newInputStream(wal));
+    try (DataInputStream input = new DataInputStream(Files.newInputStream(copy));
         FileChannel channel = FileChannel.open(target, WRITE)) {
       OutputStream output = Channels.newOutputStream(channel);
       ByteBuffer header = readBuffer(input, HEADER_BYTES);
@@ -85,8 +89,10 @@ record WalDamage(Path wal, long frameCount, long salt) {
    * checksum continues the stored one of its predecessor, so it can be verified after a damaged
    * one.
    */
-  private static @Nullable WalDamage scanFrames(Path wal, ByteBuffer index) throws IOException {
-    try (DataInputStream input = new DataInputStream(Files.newInputStream(wal))) {
+  private static @Nullable WalDamage scanFrames(
+      Path wal, ByteBuffer index, SectorInput.SectorReader reader) throws IOException {
+    try (SectorInput sectors = new SectorInput(wal, reader);
+        DataInputStream input = new DataInputStream(sectors)) {
       ByteBuffer header = readBuffer(input, HEADER_BYTES);
       ByteOrder order =
           header.getInt(0) == LITTLE_ENDIAN_MAGIC + 1
@@ -105,6 +111,8 @@ record WalDamage(Path wal, long frameCount, long salt) {
       boolean isPrefixValid = isHeaderValid;
       boolean isTransactionValid = false;
       long recoveredCount = 0;
+      // SQLite reads up to the first invalid frame.
+      long readCount = 0;
       long committedCount = 0;
       long lastCommitNumber = -1;
       long totalCount = countFrames(wal);
@@ -118,6 +126,7 @@ record WalDamage(Path wal, long frameCount, long salt) {
         }
         isValid &= salt != null && salt == frame.getLong(FRAME_SALT_OFFSET);
         checksum = storedChecksum;
+        readCount = isPrefixValid ? number : readCount;
         isPrefixValid &= isValid;
         if (isValid && lastCommitNumber == number - 1) {
           committedCount = lastCommitNumber;
@@ -134,7 +143,12 @@ record WalDamage(Path wal, long frameCount, long salt) {
         salt = index.getLong(INDEX_SALT_OFFSET);
         committedCount = Math.max(committedCount, countIndexedFrames(index));
       }
-      return committedCount > recoveredCount ? new WalDamage(wal, committedCount, salt) : null;
+      long neededBytes = HEADER_BYTES + Math.max(readCount, committedCount) * FRAME_BYTES;
+      List<Long> offsets = sectors.getUnreadableOffsets();
+      return committedCount > recoveredCount
+              || offsets.stream().anyMatch(offset -> offset < neededBytes)
+          ? new WalDamage(wal, committedCount, salt, offsets)
+          : null;
     }
   }
 

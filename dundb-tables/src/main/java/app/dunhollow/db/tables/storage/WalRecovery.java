@@ -1,12 +1,14 @@
 package app.dunhollow.db.tables.storage;
 
 import app.dunhollow.db.core.files.PrivateFiles;
+import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.error.StorageException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +35,7 @@ public final class WalRecovery {
    */
   public static void recoverFile(Path file, Path temporaryFile, Environment environment)
       throws IOException {
-    repairWal(file);
+    repairWal(file, SectorInput::readSector, environment.clock());
     long byteCount = Files.notExists(file) ? 0 : Files.size(file);
     if (byteCount > INITIAL_FILE_BYTES) {
       return;
@@ -54,23 +56,38 @@ public final class WalRecovery {
    * Makes the commits of a damaged WAL readable, keeps a copy of it, and creates {@link
    * #getLossMarker}. No connection to {@code file} may be open.
    */
-  public static void repairWal(Path file) throws IOException {
-    WalDamage damage = WalDamage.findDamage(file);
-    if (damage == null) {
-      return;
+  public static void repairWal(Path file, SectorInput.SectorReader reader, Clock clock)
+      throws IOException {
+    WalDamage damage = WalDamage.findDamage(file, reader);
+    Path failureMarker = file.resolveSibling(file.getFileName() + "-wal-read-failures");
+    if (damage != null) {
+      List<Long> offsets = damage.unreadableOffsets();
+      if (!offsets.isEmpty() && !SectorInput.areBadSectors(offsets, failureMarker, clock)) {
+        throw new IOException("Reads fail for " + offsets.size() + " sectors of the WAL");
+      }
+      replaceWal(file, damage, reader);
     }
+    Files.deleteIfExists(failureMarker);
+  }
+
+  private static void replaceWal(Path file, WalDamage damage, SectorInput.SectorReader reader)
+      throws IOException {
     LOG.error("The WAL is damaged or missing, so the latest writes may be lost: {}", damage.wal());
+    Path copy = damage.wal();
     if (Files.exists(damage.wal())) {
       String suffix = DAMAGED_COPY_SUFFIX + Files.getLastModifiedTime(damage.wal()).toMillis();
-      Files.copy(
-          damage.wal(),
-          file.resolveSibling(file.getFileName() + suffix + ".wal"),
-          StandardCopyOption.REPLACE_EXISTING);
+      copy = file.resolveSibling(file.getFileName() + suffix + ".wal");
+      try (SectorInput input = new SectorInput(damage.wal(), reader)) {
+        Files.copy(input, copy, StandardCopyOption.REPLACE_EXISTING);
+        if (!input.getUnreadableOffsets().equals(damage.unreadableOffsets())) {
+          throw new IOException("Reads fail for varying sectors of the WAL");
+        }
+      }
     }
     Path repaired = file.resolveSibling(file.getFileName() + "-wal-repaired");
     Files.deleteIfExists(repaired);
     PrivateFiles.createFile(repaired);
-    damage.writeRepairedWal(repaired);
+    damage.writeRepairedWal(copy, repaired);
     PrivateFiles.writeAtomically(getLossMarker(file), new byte[0]);
     Files.deleteIfExists(file.resolveSibling(file.getFileName() + "-shm"));
     Files.move(repaired, damage.wal(), StandardCopyOption.ATOMIC_MOVE);
