@@ -57,6 +57,7 @@ decision: the options that were tried, their numbers, and what failed.
 - [A false claim of a later format](later-formats.md)
 - [Merges past the limits](oversized-merges.md)
 - [Detecting and repairing damaged tables](table-repair.md)
+- [Limits of tables and files that are no bugs](table-limits.md)
 
 ## Membership and security
 

@@ -6,5 +6,4 @@
 - **Fix:** The statement looks up its row as an upsert without a target does, and sets `last_insert_rowid()`. A written
   key that differs becomes an update of the key.
 - **Test:** `UpsertTest.replaceUpdatesTheRowThatMatchesByAUniqueKey`.
-- **Cost:** One execution per row. With a different written key, children without an ON UPDATE action now fail the
-  statement; they were deleted.
+- **Cost:** One execution per row.

@@ -253,6 +253,38 @@ class LostRecordTest {
   }
 
   @Test
+  void lostCommitArrivesAfterAnotherBranchHasReleasedItsDependent() {
+    TestGroup group = new TestGroup(1, 50);
+    TestMachine host = group.hosts.get(0);
+    TestMachine author = group.addMember();
+    TestMachine holder = group.addMember();
+    TestDisk backup = author.disk.copy();
+    group.founder.powerOff();
+    author.writeRow("lost");
+    LogItem lost = findLastItem(author);
+    group.waitUntilQuiet();
+    holder.writeRow("dependent");
+    group.waitUntilQuiet();
+    holder.powerOff();
+    group.network.isolateMachine(author.transport);
+    restartWithCorruptRecord(host, findItemKey(host, lost));
+    group.founder.start();
+    author.restartWith(backup);
+    author.writeRow("branch");
+    ByteString key = findLastItemKey(author);
+    author.writeRow("branch tip");
+    restartWithCorruptRecord(author, key);
+    group.healAfterQuietPeriod();
+    group.waitUntilQuiet();
+    assertThat(group.founder.disk.getRows()).contains("dependent").doesNotContain("lost");
+
+    holder.start();
+
+    group.assertConvergence(RECOVERY_TIMEOUT_MILLIS, List.of(group.founder, author, holder));
+    assertThat(group.founder.disk.getRows()).contains("lost");
+  }
+
+  @Test
   void chunkThatIsDamagedDuringItsSnapshotsDownloadLeavesNoRowMissing() {
     TestGroup group = new TestGroup(0, 50);
     TestMachine receiver = group.addMember();

@@ -1,45 +1,54 @@
 package app.dunhollow.db.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
+import app.dunhollow.db.tables.merge.TableConflict;
 import app.dunhollow.db.tables.snapshot.TestSnapshot;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The limits of assigned keys, counters, conflicts and merged values that are not solved. */
+/** The limits of assigned keys, counters, conflicts and merged values. */
 class OpenLimitTest extends TwoDeviceFixture {
   @Test
-  @ExpectedToFail(
-      "A 63-bit key without coordination can collide; the loser is listed as OVERWRITTEN")
-  void devicesThatDrawTheSameOffsetKeepBothRows(@TempDir Path directory) {
+  void rowThatLosesToAnEqualAssignedKeyIsListed(@TempDir Path directory) {
+    AtomicBoolean hasDeviceIds = new AtomicBoolean();
     Random equalOffsets =
         new Random(1) {
           @Override
           public int nextInt() {
-            return 7;
+            return hasDeviceIds.get() ? 7 : super.nextInt();
           }
         };
     Environment environment = new Environment(clock, equalOffsets, new VirtualScheduler());
     try (TestDevice left = new TestDevice(directory, environment);
         TestDevice right = new TestDevice(directory, environment)) {
+      hasDeviceIds.set(true);
       left.execute("CREATE TABLE notes (body)", "INSERT INTO notes VALUES ('left')");
+      clock.wallMillis++;
       right.execute("CREATE TABLE notes (body)", "INSERT INTO notes VALUES ('right')");
       left.receiveFrom(right);
-      assertThat(left.query("SELECT count(*) FROM notes")).isEqualTo("[[2]]");
+      assertThat(left.query("SELECT body FROM notes")).isEqualTo("[[right]]");
+      assertThat(left.database.listConflicts())
+          .extracting(TableConflict::lostValues)
+          .containsExactly(Map.of("body", "left"));
     }
   }
 
   @Test
-  @ExpectedToFail("Copies of one process's memory continue the same session total")
-  void incrementsOfMemoryClonesBothCount(@TempDir Path leftDirectory, @TempDir Path rightDirectory)
-      throws IOException {
+  void concurrentIncrementsOfMemoryClonesCountOnce(
+      @TempDir Path leftDirectory, @TempDir Path rightDirectory) throws IOException {
     first.execute(
         "CREATE TABLE scores (points INTEGER COUNTER DEFAULT 0)", "INSERT INTO scores VALUES (0)");
     for (Path directory : List.of(leftDirectory, rightDirectory)) {
@@ -48,10 +57,12 @@ class OpenLimitTest extends TwoDeviceFixture {
               directory, new Environment(clock, new Random(2), new VirtualScheduler()))) {
         clock.wallMillis += 1000;
         clone.execute("UPDATE scores SET points = points + 1");
+
         second.receiveFrom(clone);
       }
     }
-    assertSyncedRows("SELECT points FROM scores", "[[2]]");
+    second.receiveFrom(first);
+    assertThat(second.query("SELECT points FROM scores")).isEqualTo("[[1]]");
   }
 
   @Test
@@ -74,13 +85,16 @@ class OpenLimitTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail("SQL cannot catch the error of a generated column")
-  void generatedColumnThatOverflowsForAMergedValueIsReadable() {
+  void generatedColumnThatOverflowsFailsOnlyItsReadsUntilItIsRepaired() {
     first.execute("CREATE TABLE readings (amount)");
     second.receiveFrom(first);
     first.execute("ALTER TABLE readings ADD size AS (abs(amount))");
     second.execute("INSERT INTO readings VALUES (-9223372036854775807 - 1)");
-    assertSyncedRows("SELECT size FROM readings", "[[null]]");
+    assertSyncedRows("SELECT amount FROM readings", "[[-9223372036854775808]]");
+    assertThatThrownBy(() -> first.query("SELECT size FROM readings"))
+        .hasMessageContaining("integer overflow");
+    first.execute("UPDATE readings SET amount = -5");
+    assertSyncedRows("SELECT size FROM readings", "[[5]]");
   }
 
   @Test
@@ -96,5 +110,37 @@ class OpenLimitTest extends TwoDeviceFixture {
     // The limit stands for a heap that holds each value, but not their sum.
     second.database.getTableStore().getConnection().setLengthLimit(Limits.MAX_ROW_BYTES);
     assertSyncedRows("SELECT length(a) + length(b) FROM albums", "[[10000000]]");
+  }
+
+  @Test
+  void dismissalRevealsTheConflictsBeyondTheLimitOfTheList() {
+    for (TestDevice device : List.of(first, second)) {
+      clock.wallMillis += 1000;
+      device.execute(
+          "CREATE TABLE notes (id INTEGER PRIMARY KEY, body)",
+          withNumbers(10_001)
+              + "INSERT INTO notes SELECT n, "
+              + clock.wallMillis
+              + " FROM numbers");
+    }
+    first.receiveFrom(second);
+    assertThat(listConflicts(first)).hasSize(10_000).endsWith("OVERWRITTEN [10000]");
+
+    first.database.dismissConflict(first.database.listConflicts().get(0).id());
+    first.database.commit(new TreeMap<>(Bytes.ORDER));
+
+    assertThat(listConflicts(first)).hasSize(10_000).endsWith("OVERWRITTEN [10001]");
+  }
+
+  @Test
+  void mergedCounterWrapsAndAPlainColumnKeepsOneIncrement() {
+    first.execute(
+        "CREATE TABLE scores (points INTEGER COUNTER DEFAULT 0, plain)",
+        "INSERT INTO scores VALUES (9223372036854775806, 0)");
+    second.receiveFrom(first);
+    for (TestDevice device : List.of(first, second)) {
+      device.execute("UPDATE scores SET points = points + 1, plain = plain + 1");
+    }
+    assertSyncedRows("SELECT * FROM scores", "[[-9223372036854775808, 1]]");
   }
 }

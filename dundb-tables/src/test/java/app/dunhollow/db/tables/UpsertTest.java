@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The INSERTs that DunDB rewrites store what SQLite would store. */
 class UpsertTest extends TwoDeviceFixture {
@@ -218,5 +219,76 @@ class UpsertTest extends TwoDeviceFixture {
     assertSyncedRows(
         "SELECT id, note, title FROM lists JOIN entries ON id = list_id ORDER BY title",
         "[[2, for Sunday, eggs], [2, for Sunday, milk]]");
+  }
+
+  @Test
+  void childrenWithOnlyADeleteActionFollowAReplacedKey() {
+    first.execute(
+        "CREATE TABLE lists (id INTEGER PRIMARY KEY, name TEXT UNIQUE)",
+        "CREATE TABLE covers (id INTEGER PRIMARY KEY REFERENCES lists ON DELETE CASCADE)",
+        "CREATE TABLE images (cover_id REFERENCES covers ON DELETE SET NULL ON UPDATE RESTRICT)",
+        "INSERT INTO lists VALUES (1, 'food')",
+        "INSERT INTO covers VALUES (1)",
+        "INSERT INTO images VALUES (1)");
+
+    first.execute("REPLACE INTO lists (id, name) VALUES (2, 'food')");
+
+    assertSyncedRows("SELECT * FROM lists, covers, images", "[[2, food, 2, 2]]");
+    assertThatThrownBy(() -> first.execute("UPDATE lists SET id = 3"))
+        .isInstanceOf(ConstraintViolationException.class);
+  }
+
+  @Test
+  void uncorrelatedSubqueryOfAnUpsertRunsOnce() {
+    first.execute(
+        "CREATE TABLE lists (id INTEGER PRIMARY KEY, name TEXT UNIQUE, rank)",
+        "INSERT INTO lists VALUES (1, 'a', 1), (2, 'b', 2)");
+
+    first.execute(
+        "INSERT INTO lists (name) VALUES ('a'), ('b'), ('c') ON CONFLICT (name) DO UPDATE SET rank = (SELECT max(rank) + 1 FROM lists)");
+
+    assertSyncedRows("SELECT name, rank FROM lists ORDER BY name", "[[a, 3], [b, 3], [c, null]]");
+  }
+
+  @Test
+  void rowsOfAnUpsertWithASubqueryFindEachOther() {
+    first.execute(
+        "CREATE TABLE lists (id INTEGER PRIMARY KEY, name TEXT UNIQUE)",
+        "INSERT INTO lists VALUES (1, 'a')");
+
+    for (String rows : List.of("('a'), ('a')", "('b'), ('b')")) {
+      first.execute(
+          "INSERT OR IGNORE INTO lists (name) VALUES "
+              + rows
+              + " ON CONFLICT DO UPDATE SET name = name || (SELECT '2')");
+    }
+
+    assertSyncedRows("SELECT name FROM lists ORDER BY name", "[[a], [a2], [b2]]");
+  }
+
+  @Test
+  void skippedRowWithAnInvalidValueIsNeitherStoredNorReplicated() {
+    first.execute(
+        "CREATE TABLE lists (id INTEGER PRIMARY KEY, name TEXT UNIQUE, rank INTEGER NOT NULL) STRICT",
+        "INSERT INTO lists VALUES (1, 'a', 1)");
+    int commitCount = first.commits.size();
+
+    first.execute(
+        "INSERT OR IGNORE INTO lists VALUES (2, 'b', 'text')",
+        "INSERT INTO lists VALUES (3, 'a', NULL) ON CONFLICT DO NOTHING");
+
+    assertThat(first.commits).hasSize(commitCount);
+    assertSyncedRows("SELECT * FROM lists", "[[1, a, 1]]");
+  }
+
+  @Test
+  @ExpectedToFail("Rows that affect each other's lookups run as separate statements")
+  void uncorrelatedSubqueryRunsOnceForRowsThatFindEachOther() {
+    first.execute("CREATE TABLE lists (id INTEGER PRIMARY KEY, name TEXT UNIQUE, rank DEFAULT 1)");
+
+    first.execute(
+        "INSERT INTO lists (name) VALUES ('a'), ('a'), ('a') ON CONFLICT (name) DO UPDATE SET rank = (SELECT max(rank) + 1 FROM lists)");
+
+    assertSyncedRows("SELECT rank FROM lists", "[[2]]");
   }
 }

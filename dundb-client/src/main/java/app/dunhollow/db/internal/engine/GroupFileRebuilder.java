@@ -197,6 +197,10 @@ record GroupFileRebuilder(Machine machine, GroupId groupId, Path file, GroupFile
     return new DatabaseSalvage(copy, target, environment);
   }
 
+  private static IOException createReadFailure(List<Long> unreadableOffsets) {
+    return new IOException("Reads fail for " + unreadableOffsets.size() + " pages");
+  }
+
   private void checkRepeated(boolean hasEqualResults) {
     if (!hasEqualResults) {
       throw createFailure(new IOException("Reads fail for varying pages"));

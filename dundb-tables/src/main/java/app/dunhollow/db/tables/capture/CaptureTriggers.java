@@ -163,8 +163,17 @@ final class CaptureTriggers {
                 toChangedSql(childColumns)));
       }
       if (relation.parent() == table) {
-        afterDelete.append(toActionSql(number, false));
-        afterUpdate.append(toActionSql(number, true));
+        afterDelete.append(toActionSql(number, false, relation.foreignKey().onDelete(), "1"));
+        if (followsReplacedKey(relation)) {
+          afterUpdate.append(
+              toActionSql(
+                  number,
+                  true,
+                  ForeignKey.Action.CASCADE,
+                  relation.toChangedSql() + " AND " + ConflictPolicies.IN_REPLACE_FUNCTION + "()"));
+        }
+        afterUpdate.append(
+            toActionSql(number, true, relation.foreignKey().onUpdate(), relation.toChangedSql()));
         ensureTriggers(relation.child());
       }
     }
@@ -281,10 +290,24 @@ final class CaptureTriggers {
                 Names.quote(name), event, Names.quote(table.getName()), condition, body));
   }
 
-  private String toActionSql(int number, boolean update) {
+  /**
+   * A REPLACE that finds its row by a unique key can change the primary key. SQLite would run the
+   * ON DELETE action, so the lack of an ON UPDATE action must not fail it.
+   */
+  private boolean followsReplacedKey(Relation relation) {
+    CatalogTable parent = requireNonNull(relation.parent());
+    return relation.foreignKey().onDelete().writesChildren()
+        && !relation.foreignKey().onUpdate().writesChildren()
+        && (!UniqueKey.listKeys(catalog, parent).isEmpty()
+            || parent.getDefinition().foreignKeys().stream()
+                .anyMatch(key -> !Collections.disjoint(key.columns(), relation.parentColumns())));
+  }
+
+  private String toActionSql(
+      int number, boolean update, ForeignKey.Action action, String keyChanged) {
     Relation relation = relations.get(number);
     String child = Names.quote(relation.child().getName());
-    String keyChanged = update ? relation.toChangedSql() : "1";
+
     String applies = keyChanged + toLastParentSql(relation);
     // In a subquery, OLD and NEW cannot be mistaken for a child table of that name.
     String children =
@@ -301,8 +324,7 @@ final class CaptureTriggers {
                 number,
                 qualify("OLD", relation.parentColumns()),
                 applies);
-    ForeignKey.Action action =
-        update ? relation.foreignKey().onUpdate() : relation.foreignKey().onDelete();
+
     if (action == ForeignKey.Action.NO_ACTION) {
       return checkFormerKey;
     }

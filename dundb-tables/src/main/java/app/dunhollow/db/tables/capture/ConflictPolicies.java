@@ -26,11 +26,17 @@ final class ConflictPolicies {
    */
   static final String TARGET_FUNCTION = Names.INTERNAL_PREFIX + "target";
 
+  /** Takes a signature, and returns whether the upsert has that target or none. */
+  static final String HANDLES_FUNCTION = Names.INTERNAL_PREFIX + "handles";
+
   /** Takes whether to finish a probe, and returns whether one was running. */
   static final String PROBE_FUNCTION = Names.INTERNAL_PREFIX + "probe";
 
   /** Returns whether the running write is a foreign key action. */
   static final String IN_ACTION_FUNCTION = Names.INTERNAL_PREFIX + "in_action";
+
+  /** See {@link TriggerStack#isInReplace}. */
+  static final String IN_REPLACE_FUNCTION = Names.INTERNAL_PREFIX + "in_replace";
 
   private final TriggerStack stack;
 
@@ -68,6 +74,25 @@ final class ConflictPolicies {
             result(stack.getFrame().isAction() ? 1 : 0);
           }
         });
+    connection.createFunction(
+        IN_REPLACE_FUNCTION,
+        new Function() {
+          @Override
+          protected void xFunc() throws SQLException {
+            result(stack.isInReplace() ? 1 : 0);
+          }
+        });
+    connection.createFunction(
+        InsertRewriter.VERIFY_LOOKUPS_FUNCTION,
+        new Function() {
+          @Override
+          protected void xFunc() throws SQLException {
+            if (args() > 0) {
+              stack.getFrame().enableLookupChecks();
+            }
+            result(stack.getFrame().checksLookups() ? 1 : 0);
+          }
+        });
     registerUpsertFunctions(connection);
   }
 
@@ -95,6 +120,15 @@ final class ConflictPolicies {
           protected void xFunc() throws SQLException {
             WriteFrame frame = stack.getFrame();
             result((value_int(0) != 0 ? frame.finishProbe() : frame.isProbing()) ? 1 : 0);
+          }
+        });
+    connection.createFunction(
+        HANDLES_FUNCTION,
+        new Function() {
+          @Override
+          protected void xFunc() throws SQLException {
+            InsertClauses.Upsert upsert = stack.getFrame().findUpsert();
+            result(upsert != null && upsert.handlesKey(value_text(0)) ? 1 : 0);
           }
         });
     connection.createFunction(InsertRewriter.WRITTEN_KEY_FUNCTION, new WrittenKeyFunction());

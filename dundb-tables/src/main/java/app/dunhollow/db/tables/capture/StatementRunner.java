@@ -1,5 +1,6 @@
 package app.dunhollow.db.tables.capture;
 
+import app.dunhollow.db.error.ConstraintViolationException;
 import app.dunhollow.db.error.LimitExceededException;
 import app.dunhollow.db.tables.guard.GuardCache;
 import app.dunhollow.db.tables.guard.GuardCache.CheckedStatement;
@@ -115,6 +116,17 @@ final class StatementRunner {
     if (source == null) {
       return runSingleStatement(statement, checked, parameters, memory, markEvents);
     }
+    if (source.optimisticSql() != null) {
+      CheckedStatement optimistic =
+          new CheckedStatement(source.optimisticSql(), checked.maxValueBytes());
+      Runnable prepareRestart = markState(markEvents);
+      try {
+        return store.runAtomically(
+            () -> runSingleStatement(statement, optimistic, parameters, memory, markEvents));
+      } catch (ConstraintViolationException e) {
+        prepareRestart.run();
+      }
+    }
     UpsertLoop loop =
         new UpsertLoop(
             connection,
@@ -128,19 +140,23 @@ final class StatementRunner {
     return store.runAtomically(() -> loop.runRows(source, checked.plan().statements(), parameters));
   }
 
+  /** Returns an action that prepares the restart of the statement that starts now. */
+  private Runnable markState(Supplier<Runnable> markEvents) {
+    Runnable restoreRecorder = recorder.markState();
+    Runnable discardEvents = markEvents.get();
+    return () -> {
+      restoreRecorder.run();
+      discardEvents.run();
+    };
+  }
+
   private StatementResult runSingleStatement(
       ParsedStatement statement,
       CheckedStatement checked,
       List<? extends @Nullable Object> parameters,
       MemoryBudget.Reservation memory,
       Supplier<Runnable> markEvents) {
-    Runnable restoreRecorder = recorder.markState();
-    Runnable discardEvents = markEvents.get();
-    Runnable prepareRestart =
-        () -> {
-          restoreRecorder.run();
-          discardEvents.run();
-        };
+    Runnable prepareRestart = markState(markEvents);
     try {
       return StatementResult.readFrom(
           SearchIndexes.callWithIndexes(

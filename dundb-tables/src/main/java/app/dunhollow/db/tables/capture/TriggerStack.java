@@ -151,6 +151,15 @@ final class TriggerStack {
     return enabled;
   }
 
+  /** Returns whether the running write is a REPLACE with a column list, or an action of one. */
+  boolean isInReplace() {
+    int index = frames.size() - 1;
+    while (index >= 0 && frames.get(index).isAction()) {
+      index--;
+    }
+    return index >= 0 && frames.get(index).getStatement().replacesColumns();
+  }
+
   ParsedStatement getCurrent() {
     return getFrame().getStatement();
   }

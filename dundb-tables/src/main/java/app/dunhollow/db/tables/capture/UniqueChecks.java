@@ -36,6 +36,7 @@ final class UniqueChecks {
             isInsert && hasProbe
                 ? "SELECT RAISE(IGNORE) WHERE " + ConflictPolicies.PROBE_FUNCTION + "(1);"
                 : "");
+    List<String> lookups = new ArrayList<>();
     StringBuilder ignoreSql = new StringBuilder();
     StringBuilder replaceSql = new StringBuilder();
     String isNewKey = "NOT EXISTS (SELECT 1" + toSameKeySql() + ")";
@@ -51,6 +52,13 @@ final class UniqueChecks {
           .append(" AND " + toPolicySql(key, isInsert, "ignore") + ";");
       if (isInsert) {
         upsertSql.append(toPrimaryKeyCheckSql(key, matches));
+        lookups.add(
+            matches
+                + " AND "
+                + ConflictPolicies.HANDLES_FUNCTION
+                + "("
+                + Names.quoteText(key.terms().signature())
+                + ")");
         replaceSql.append(
             toDeleteSql(
                 String.format(
@@ -62,7 +70,22 @@ final class UniqueChecks {
                     isNewKey)));
       }
     }
-    return upsertSql.append(ignoreSql).append(replaceSql).toString();
+    return toLookupCheckSql(lookups) + upsertSql + ignoreSql + replaceSql;
+  }
+
+  /** Fails unless {@code lookups} find exactly the row with the key of NEW, if there is one. */
+  private String toLookupCheckSql(List<String> lookups) {
+    return lookups.isEmpty()
+        ? ""
+        : String.format(
+            "SELECT RAISE(ABORT, 'A lookup is outdated') WHERE CASE WHEN %s() THEN %s OR (EXISTS (SELECT 1%s) AND %s) END;",
+            InsertRewriter.VERIFY_LOOKUPS_FUNCTION,
+            Names.joinSql(
+                lookups,
+                " OR ",
+                sql -> "EXISTS (SELECT 1" + sql + " AND NOT (" + toSameKeyCondition() + "))"),
+            toSameKeySql(),
+            Names.joinSql(lookups, " AND ", sql -> "NOT EXISTS (SELECT 1" + sql + ")"));
   }
 
   /**

@@ -32,6 +32,7 @@ final class WriteFrame {
   private final Map<String, @Nullable Object> writtenKey = new HashMap<>();
 
   private int clauseIndex = NO_CLAUSE;
+  private boolean checksLookups;
   private ProbeState probeState = ProbeState.NONE;
 
   /** With {@code isAction}, {@code statement} describes a foreign key action. */
@@ -75,6 +76,15 @@ final class WriteFrame {
     return true;
   }
 
+  /** See {@link InsertRewriter#VERIFY_LOOKUPS_FUNCTION}. */
+  void enableLookupChecks() {
+    checksLookups = true;
+  }
+
+  boolean checksLookups() {
+    return checksLookups;
+  }
+
   void startProbe() {
     probeState = ProbeState.RUNNING;
   }
@@ -114,6 +124,7 @@ final class WriteFrame {
 
     return () -> {
       clauseIndex = initialClauseIndex;
+      checksLookups = false;
       unchangedColumnIds.clear();
     };
   }

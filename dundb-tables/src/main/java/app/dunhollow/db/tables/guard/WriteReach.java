@@ -34,8 +34,8 @@ public final class WriteReach {
       CatalogTable table = pendingTables.pop();
       for (Relation relation : relations) {
         if (relation.parent() == table
-            && (writesChildren(relation.foreignKey().onDelete())
-                || writesChildren(relation.foreignKey().onUpdate()))) {
+            && (relation.foreignKey().onDelete().writesChildren()
+                || relation.foreignKey().onUpdate().writesChildren())) {
           addTable(relation.child(), ParsedStatement.Kind.UPDATE);
           if (relation.foreignKey().onDelete() == ForeignKey.Action.SET_DEFAULT
               || relation.foreignKey().onUpdate() == ForeignKey.Action.SET_DEFAULT) {
@@ -95,9 +95,5 @@ public final class WriteReach {
     if (reachedTables.add(table)) {
       pendingTables.add(table);
     }
-  }
-
-  private static boolean writesChildren(ForeignKey.Action action) {
-    return action != ForeignKey.Action.NO_ACTION && action != ForeignKey.Action.RESTRICT;
   }
 }

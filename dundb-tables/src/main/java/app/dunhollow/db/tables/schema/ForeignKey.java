@@ -24,6 +24,10 @@ public record ForeignKey(
     SET_DEFAULT,
     CASCADE;
 
+    public boolean writesChildren() {
+      return this != NO_ACTION && this != RESTRICT;
+    }
+
     String toSql() {
       return name().replace('_', ' ');
     }

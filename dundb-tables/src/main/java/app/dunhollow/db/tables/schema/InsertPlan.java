@@ -19,13 +19,16 @@ public record InsertPlan(@Nullable Source source, List<String> statements) {
    * @param commonTablesSql the WITH clause that precedes the INSERT
    * @param parameterCount how many of the upsert's first parameters the two texts take
    * @param totalParameterCount how many parameters the upsert takes
+   * @param optimisticSql the upsert as one statement, in which SQLite evaluates each uncorrelated
+   *     subquery once; it fails if its rows affect each other's lookups
    */
   public record Source(
       String commonTablesSql,
       String querySql,
       int columnCount,
       int parameterCount,
-      int totalParameterCount) {
+      int totalParameterCount,
+      @Nullable String optimisticSql) {
     public String toInsertSql(String tableName) {
       return commonTablesSql + " INSERT INTO " + tableName + querySql;
     }

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Produces the text that SQLite runs for an INSERT. It counts the source's rows, and supplies each
@@ -42,6 +43,12 @@ public final class InsertRewriter {
    * id, it returns that value, or NULL if the INSERT omits the column.
    */
   public static final String WRITTEN_KEY_FUNCTION = Names.INTERNAL_PREFIX + "written_key";
+
+  /**
+   * With an argument, it makes the statement fail for a row whose lookup an earlier row has
+   * outdated. Returns whether that is in effect.
+   */
+  public static final String VERIFY_LOOKUPS_FUNCTION = Names.INTERNAL_PREFIX + "verify_lookups";
 
   private final ParsedStatement statement;
   private final InsertClauses clauses;
@@ -102,7 +109,7 @@ public final class InsertRewriter {
             || (!rewriter.listLookups(0).isEmpty() && (statement.source() != null || hasProbe));
     return isPerRow
         ? rewriter.createRowPlan(hasProbe, toRowSql)
-        : InsertPlan.forStatement(rewriter.toSql());
+        : InsertPlan.forStatement(rewriter.toSql("1"));
   }
 
   /** Returns whether the plan of an upsert on a unique key of {@code table} has a probe. */
@@ -115,7 +122,8 @@ public final class InsertRewriter {
                     && catalog.findTable(trigger.table()) == table);
   }
 
-  private String toSql() {
+  /** With a lookup, each source row evaluates {@code conditionSql}, which must be true. */
+  private String toSql(String conditionSql) {
     String sql = statement.sql();
     List<IndexTerms> lookups = listLookups(0);
     String tail = toTailSql(0, sql::substring);
@@ -131,7 +139,7 @@ public final class InsertRewriter {
     } else {
       int columnCount = columnIds.size();
       addSourceValues();
-      String condition = lookups.isEmpty() ? "" : "AND " + toSelectionSql(0, "1");
+      String condition = lookups.isEmpty() ? "" : "AND " + toSelectionSql(0, conditionSql);
       supplyKey(lookups);
       source = getSource().toCountedSql(columnCount, String.join(", ", values)) + condition;
     }
@@ -185,7 +193,8 @@ public final class InsertRewriter {
             getSource().toCountedSql(writtenCount, String.join(", ", results)),
             results.size(),
             placeholders.countParameters(clauses.sourceEnd()),
-            placeholders.countParameters(statement.sql().length())),
+            placeholders.countParameters(statement.sql().length()),
+            hasProbe ? null : toOptimisticSql()),
         statements);
   }
 
@@ -199,6 +208,17 @@ public final class InsertRewriter {
     rewriter.addSourceValues();
     rewriter.assignedKeySql = InsertSource.getColumnSql(columnIds.size());
     return rewriter;
+  }
+
+  private @Nullable String toOptimisticSql() {
+    if (clauses.upserts().size() != 1) {
+      return null;
+    }
+    InsertClauses.Upsert upsert = clauses.upserts().get(0);
+    return new TokenStream(statement.sql().substring(upsert.actionStart(), upsert.end()))
+            .containsKeyword("SELECT")
+        ? new InsertRewriter(statement, table, uniqueKeys).toSql(VERIFY_LOOKUPS_FUNCTION + "(1)")
+        : null;
   }
 
   private String toRowInsertSql(String head, String rowSql, String condition) {
