@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import app.dunhollow.db.error.BusyException;
+import app.dunhollow.db.replication.invitation.InvitationOptions;
+import app.dunhollow.db.replication.membership.Role;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -86,6 +88,18 @@ class JdbcConnectionStateTest {
     }
     assertThat(queryColumn(group, "SELECT parent FROM children ORDER BY 1"))
         .containsExactly(42L, 42L, 42L, 43L, 43L);
+  }
+
+  @Test
+  void upsertThatUpdatesLeavesTheLastRowid() {
+    Group group = devices.foundGroup();
+    group.execute("CREATE TABLE lists (id INTEGER PRIMARY KEY, parent)");
+    try (Handle handle = Jdbi.open(group.getDataSource())) {
+      handle.execute("INSERT INTO lists (id) VALUES (1), (42)");
+      handle.execute("INSERT INTO lists (id) VALUES (1) ON CONFLICT DO UPDATE SET parent = 0");
+      handle.execute("UPDATE lists SET parent = last_insert_rowid()");
+    }
+    assertThat(queryColumn(group, "SELECT parent FROM lists")).containsExactly(42L, 42L);
   }
 
   @Test

@@ -2,8 +2,9 @@ package app.dunhollow.db.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.tables.snapshot.TestSnapshot;
+import java.io.IOException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An offline write to a column that a migration reads and drops is listed as a conflict. */
 class MissedConversionTest extends TwoDeviceFixture {
@@ -13,7 +14,6 @@ class MissedConversionTest extends TwoDeviceFixture {
           + DROP_EUROS;
 
   @Test
-  @ExpectedToFail("Statements before the transaction's first DDL are not recorded")
   void conversionBeforeTheFirstDdlListsTheWrite() {
     createCosts("euros INTEGER, cents INTEGER");
     second.execute("UPDATE costs SET euros = 77");
@@ -22,7 +22,6 @@ class MissedConversionTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail("A read through a generated column is not recorded")
   void conversionThroughAGeneratedColumnListsTheWrite() {
     createCosts("euros INTEGER, total INTEGER AS (euros * 100)");
     second.execute("UPDATE costs SET euros = 77");
@@ -34,7 +33,6 @@ class MissedConversionTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail("A read through a view is not recorded")
   void conversionThroughAViewListsTheWrite() {
     createCosts("euros INTEGER");
     first.execute("CREATE VIEW totals AS SELECT euros * 100 AS total FROM costs");
@@ -47,7 +45,6 @@ class MissedConversionTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail("Only the author of the latest increment gets a conflict")
   void incrementBeforeAConvertedOneIsListed() {
     createCosts("euros INTEGER COUNTER DEFAULT 0");
     second.execute("UPDATE costs SET euros = euros + 5");
@@ -58,7 +55,6 @@ class MissedConversionTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail("The conflict has the sum of all increments, including converted ones")
   void convertedIncrementIsNotListed() {
     createCosts("euros INTEGER COUNTER DEFAULT 0");
     first.execute("UPDATE costs SET euros = euros + 50");
@@ -67,6 +63,65 @@ class MissedConversionTest extends TwoDeviceFixture {
     second.execute("UPDATE costs SET euros = euros + 5");
     executeScript(first, CONVERT_COUNTER);
     assertLostValues("{euros=5}");
+  }
+
+  @Test
+  void onlyTheUnconvertedPartOfASessionIsListed() throws IOException {
+    createCosts("euros INTEGER COUNTER DEFAULT 0");
+    second.execute("UPDATE costs SET euros = euros + 50");
+    first.receiveFrom(second);
+    second.execute("UPDATE costs SET euros = euros - 5");
+    executeScript(first, CONVERT_COUNTER);
+    assertThat(TestSnapshot.build(first, 100).installInto(second)).isTrue();
+    assertLostValues("{euros=-5}");
+  }
+
+  @Test
+  void insertedCounterIsListedWithItsIncrements() {
+    createCosts("euros INTEGER COUNTER DEFAULT 0");
+    second.execute("INSERT INTO costs VALUES ('b', 2)");
+    second.execute("UPDATE costs SET euros = euros + 5 WHERE id = 'b'");
+    executeScript(first, CONVERT_COUNTER);
+    assertLostValues("{euros=7}");
+  }
+
+  @Test
+  void unconvertedResetIsListed() {
+    createCosts("euros INTEGER COUNTER DEFAULT 0");
+    second.execute("UPDATE costs SET euros = 0");
+    executeScript(first, CONVERT_COUNTER);
+    assertLostValues("{euros=0}");
+  }
+
+  @Test
+  void syncedIncrementsAboveTheLimitOfSumsAreNotListed() {
+    createCosts("euros INTEGER COUNTER DEFAULT 0");
+    second.execute(withNumbers(10_100) + "INSERT INTO costs SELECT n, 0 FROM numbers");
+    second.execute("UPDATE costs SET euros = euros + 5");
+    first.receiveFrom(second);
+    executeScript(first, CONVERT_COUNTER);
+    second.receiveFrom(first);
+    assertThat(listConflicts(second)).isEmpty();
+  }
+
+  @Test
+  void conversionByATriggerListsTheWrite() {
+    createCosts("euros INTEGER, cents INTEGER, converted INTEGER");
+    first.execute(
+        "CREATE TRIGGER convert AFTER UPDATE OF converted ON costs BEGIN UPDATE costs SET cents = new.euros * 100; END");
+    second.execute("UPDATE costs SET euros = 77");
+    executeScript(first, "UPDATE costs SET converted = 1; DROP TRIGGER convert;" + DROP_EUROS);
+    assertLostValues("{euros=77}");
+  }
+
+  @Test
+  void generatedColumnThatReplacesItsInputListsTheWrite() {
+    createCosts("euros INTEGER, total INTEGER AS (euros * 100)");
+    second.execute("UPDATE costs SET euros = 77");
+    executeScript(
+        first,
+        "CREATE TABLE copy (id TEXT PRIMARY KEY NOT NULL, euros INTEGER); INSERT INTO copy SELECT id, total FROM costs; DROP TABLE costs");
+    assertLostValues("{euros=77}");
   }
 
   private void createCosts(String columnsSql) {

@@ -94,6 +94,11 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
     return GroupReader.toQueryResult(transaction.getInsertedKeys());
   }
 
+  /** See {@link LocalTransaction#getLastInsertKey}. */
+  public synchronized @Nullable Long getLastInsertKey() {
+    return transaction.getLastInsertKey();
+  }
+
   /** See {@link LocalTransaction#markKeyRead}. */
   public synchronized void markKeyRead(long key) {
     transaction.markKeyRead(key);

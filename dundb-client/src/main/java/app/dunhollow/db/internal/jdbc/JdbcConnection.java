@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class JdbcConnection extends JdbcObject<Connection> {
   /** The {@code result} of a statement, and the primary keys that it wrote if it is an INSERT. */
-  record Execution(QueryResult result, QueryResult insertedKeys) {}
+  record Execution(QueryResult result, QueryResult insertedKeys, long lastRowid) {}
 
   static final QueryResult EMPTY_RESULT = new QueryResult(List.of(), List.of(), 0);
 
@@ -304,8 +304,10 @@ final class JdbcConnection extends JdbcObject<Connection> {
           for (SqlStatement statement : statements) {
             QueryResult result = target.execute(replaceRowidCalls(statement, rowid, target));
             QueryResult insertedKeys = target.getInsertedKeys();
-            executions.add(new Execution(result, insertedKeys));
-            rowid = getLastRowid(insertedKeys, rowid);
+            // A key that is no rowid leaves the last one, as a table WITHOUT ROWID does in SQLite.
+            Long lastInsertKey = target.getLastInsertKey();
+            rowid = lastInsertKey == null ? rowid : lastInsertKey;
+            executions.add(new Execution(result, insertedKeys, rowid));
           }
         };
     if (autoCommit) {
@@ -318,7 +320,7 @@ final class JdbcConnection extends JdbcObject<Connection> {
     for (Execution execution : executions) {
       if (!execution.insertedKeys().columns().isEmpty()) {
         lastInsertedKeys = execution.insertedKeys();
-        lastRowid = getLastRowid(lastInsertedKeys, lastRowid);
+        lastRowid = execution.lastRowid();
       }
     }
     return executions;
@@ -412,17 +414,6 @@ final class JdbcConnection extends JdbcObject<Connection> {
       token = tokenizer.readToken();
     }
     return token.type() != Token.Type.END;
-  }
-
-  /** A key that is no rowid leaves the last one, as a table WITHOUT ROWID does in SQLite. */
-  private static long getLastRowid(QueryResult insertedKeys, long previousRowid) {
-    long rowid = previousRowid;
-    for (Row key : insertedKeys.rows()) {
-      if (key.getValues().size() == 1 && key.getValue(0) instanceof Long number) {
-        rowid = number;
-      }
-    }
-    return rowid;
   }
 
   private static void checkResultSetKind(int type, int concurrency) throws SQLException {

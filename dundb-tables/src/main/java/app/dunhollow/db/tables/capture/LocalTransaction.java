@@ -135,6 +135,11 @@ public final class LocalTransaction {
     replay.markKeyRead(key);
   }
 
+  /** Returns this transaction's {@code last_insert_rowid()}, or null if it has none. */
+  public @Nullable Long getLastInsertKey() {
+    return connection.getLastInsert().getKey();
+  }
+
   /** Runs one query, row change or schema change. */
   public StatementResult execute(
       ParsedStatement statement, List<? extends @Nullable Object> parameters) {

@@ -102,6 +102,7 @@ final class PendingSchema {
   }
 
   void changeSchema(SchemaStatement statement) {
+    conversions.resolveNames();
     if (statement instanceof SchemaStatement.Alteration alteration) {
       savepoints.runAtomically(() -> alterTable(alteration));
     } else if (statement instanceof SchemaStatement.Drop drop) {
@@ -139,9 +140,7 @@ final class PendingSchema {
   /** Call before each query and row change. */
   void recordStatement(ParsedStatement statement) {
 
-    if (!schemaChanges.isEmpty()) {
-      conversions.recordStatement(statement);
-    }
+    conversions.recordStatement(statement);
   }
 
   /** Runs the deferred drops that {@code next} depends on, or all if that is null. */
@@ -291,6 +290,7 @@ final class PendingSchema {
   }
 
   void editSchema(Consumer<SchemaEditor> edit) {
+    conversions.resolveNames();
     references.runDeferredChecks();
     savePendingRows.run();
     SchemaEditor editor = new SchemaEditor(store, versions, violations);

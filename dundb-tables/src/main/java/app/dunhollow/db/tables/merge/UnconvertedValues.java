@@ -1,7 +1,7 @@
 package app.dunhollow.db.tables.merge;
 
-import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.tables.row.Cell;
+import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.ColumnConversion;
@@ -10,21 +10,21 @@ import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Lists as conflicts the values of this device that another's migration has not converted. */
 final class UnconvertedValues {
   private final TableStore store;
-  private final Predicate<MachineId> isOwnAuthor;
+  private final OwnAuthors isOwnAuthor;
   private final ConflictLog conflicts;
 
-  UnconvertedValues(TableStore store, Predicate<MachineId> isOwnAuthor, ConflictLog conflicts) {
+  UnconvertedValues(TableStore store, OwnAuthors isOwnAuthor, ConflictLog conflicts) {
     this.store = store;
     this.isOwnAuthor = isOwnAuthor;
     this.conflicts = conflicts;
@@ -52,21 +52,60 @@ final class UnconvertedValues {
 
   private void scanTable(ByteString tableId, List<ColumnConversion> conversions) {
     CatalogTable table = store.getCatalog().findTableById(tableId);
-    if (table != null) {
-      store.getRows(tableId).scanStates((key, state) -> checkRow(table, key, state, conversions));
+    if (table == null) {
+      return;
     }
+    Map<String, Map<Long, Long>> heldCounts = new HashMap<>();
+    for (ColumnConversion conversion : conversions) {
+      if (!conversion.hasAllSums()) {
+        Map<Long, Long> counts = new HashMap<>();
+        store
+            .getRows(tableId)
+            .scanStates((key, state) -> conversion.addIncrementCounts(state, counts));
+        heldCounts.put(conversion.storedId(), counts);
+      }
+    }
+    store
+        .getRows(tableId)
+        .scanStates((key, state) -> checkRow(table, key, state, conversions, heldCounts));
   }
 
   private void checkRow(
-      CatalogTable table, ByteString key, RowState state, List<ColumnConversion> conversions) {
+      CatalogTable table,
+      ByteString key,
+      RowState state,
+      List<ColumnConversion> conversions,
+      Map<String, Map<Long, Long>> heldCounts) {
     Map<String, @Nullable Object> values = new LinkedHashMap<>();
+    List<Increments.SessionTotal> ownTotals =
+        isOwnAuthor.selectOwnTotals(Increments.listTotals(state.cells().get(Increments.COLUMN_ID)));
     for (ColumnConversion conversion : conversions) {
-      for (Cell cell : conversion.listCells(state)) {
-        if (isOwnAuthor.test(cell.version().author())
-            && !conversion.hasReadVersion(cell.version())
-            && (cell.value() != null || state.cells().containsKey(conversion.storedId()))) {
-          values.put(conversion.columnName(), cell.value());
+      String storedId = conversion.storedId();
+      long amount = 0;
+      for (Increments.SessionTotal total : conversion.listTotals(state)) {
+        Long unread =
+            ownTotals.contains(total)
+                ? conversion.findUnreadAmount(
+                    key, total, heldCounts.getOrDefault(storedId, Map.of()))
+                : null;
+        if (unread != null) {
+          amount += unread;
+          values.put(conversion.columnName(), amount);
         }
+      }
+      Cell cell = state.findVisibleCell(storedId);
+      if (cell == null
+          || !state.isVisible()
+          || !isOwnAuthor.test(cell.version().author())
+          || conversion.hasReadVersion(cell.version())) {
+        continue;
+      }
+      if (state.cells().containsKey(storedId)) {
+        values.put(conversion.columnName(), Increments.addSum(state, storedId, cell.value()));
+      } else if (cell.value() != null) {
+        values.put(
+            conversion.columnName(),
+            cell.value() instanceof Long number ? (Object) (number + amount) : cell.value());
       }
     }
     if (!values.isEmpty()) {

@@ -1,5 +1,6 @@
 package app.dunhollow.db.tables.schema;
 
+import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.RowState;
@@ -21,13 +22,29 @@ import org.jspecify.annotations.Nullable;
  * change is the DROP_COLUMN of a column that cannot exist, so no catalog depends on it.
  *
  * @param timestamps by author, the latest of the column's values that the migration has read
+ * @param sums by {@link #computeTotalId}, the sums of the first session totals that it has read
+ * @param incrementCounts by the author's part of a session id, how many increments it has read
  */
 public record ColumnConversion(
-    ByteString tableId, String storedId, String columnName, Map<String, BigInteger> timestamps) {
+    ByteString tableId,
+    String storedId,
+    String columnName,
+    Map<String, BigInteger> timestamps,
+    Map<Long, Sum> sums,
+    Map<Long, Long> incrementCounts) {
+  /** The {@code amount} of a session's first {@code count} increments. */
+  public record Sum(long count, long amount) {}
+
   /** No stored id has an upper-case ASCII letter. */
   private static final String MARKER = "CONVERTED";
 
   private static final Pattern TIMESTAMP_ENTRY = Pattern.compile("(.+):([0-9]+)");
+
+  private static final Pattern COUNTER_ENTRY =
+      Pattern.compile("([0-9a-f]{1,16})=([0-9a-f]{1,16})(?:,([0-9a-f]{1,16}))?");
+
+  /** The sums stay in every catalog. */
+  private static final int MAX_SUM_COUNT = 10_000;
 
   /** Returns null unless {@code change} is a conversion. */
   public static @Nullable ColumnConversion parse(SchemaChange change) {
@@ -38,19 +55,36 @@ public record ColumnConversion(
       return null;
     }
     Map<String, BigInteger> timestamps = new HashMap<>();
+    Map<Long, Sum> sums = new HashMap<>();
+    Map<Long, Long> incrementCounts = new HashMap<>();
     for (String entry : ids.subList(2, ids.size())) {
+      Matcher counter = COUNTER_ENTRY.matcher(entry);
+      if (counter.matches()) {
+        long id = Long.parseUnsignedLong(counter.group(1), 16);
+        long count = Long.parseUnsignedLong(counter.group(2), 16);
+        if (counter.group(3) == null) {
+          incrementCounts.put(id, count);
+        } else {
+          sums.put(id, new Sum(count, Long.parseUnsignedLong(counter.group(3), 16)));
+        }
+      }
       Matcher matcher = TIMESTAMP_ENTRY.matcher(entry);
       if (matcher.matches()) {
         timestamps.put(matcher.group(1), new BigInteger(matcher.group(2)));
       }
     }
     String columnName = ((Definition.Table) change.definition()).columns().get(0).name();
-    return new ColumnConversion(change.tableId(), ids.get(1), columnName, timestamps);
+    return new ColumnConversion(
+        change.tableId(), ids.get(1), columnName, timestamps, sums, incrementCounts);
   }
 
   public SchemaChange toChange(Version version, int revision) {
     List<String> ids = new ArrayList<>(List.of(MARKER, storedId));
     new TreeMap<>(timestamps).forEach((author, timestamp) -> ids.add(author + ":" + timestamp));
+    new TreeMap<>(sums)
+        .forEach((id, sum) -> ids.add(String.format("%x=%x,%x", id, sum.count(), sum.amount())));
+    new TreeMap<>(incrementCounts)
+        .forEach((author, count) -> ids.add(String.format("%x=%x", author, count)));
     return new SchemaChange(
         version,
         SchemaStatement.parseDefinition("CREATE TABLE _ (" + Names.quote(columnName) + ")"),
@@ -61,22 +95,70 @@ public record ColumnConversion(
         ids);
   }
 
-  /** Returns the column's value in {@code state}, and the sum of its increments. */
-  public List<Cell> listCells(RowState state) {
-    List<Cell> cells = new ArrayList<>();
-    Cell value = state.findVisibleCell(storedId);
-    Cell sum = Increments.findSum(state, storedId);
-    if (value != null && state.isVisible()) {
-      cells.add(value);
-    }
-    if (sum != null && state.isVisible()) {
-      cells.add(sum);
-    }
-    return cells;
+  /** Returns the session totals that the column shows in {@code state}. */
+  public List<Increments.SessionTotal> listTotals(RowState state) {
+    List<Increments.SessionTotal> totals =
+        Increments.listTotals(state.cells().get(Increments.COLUMN_ID));
+    totals.removeIf(
+        total ->
+            !state.isVisible()
+                || !total.columnId().equals(storedId)
+                || !total.anchor().equals(state.base().anchor()));
+    return totals;
   }
 
-  public void addReadVersion(Version version) {
-    timestamps.merge(version.author().toString(), toTimestamp(version), BigInteger::max);
+  public void addReadRow(ByteString key, RowState state) {
+    Cell cell = state.findVisibleCell(storedId);
+    if (cell != null && state.isVisible()) {
+      timestamps.merge(
+          cell.version().author().toString(), toTimestamp(cell.version()), BigInteger::max);
+    }
+    for (Increments.SessionTotal total : listTotals(state)) {
+      if (hasAllSums()) {
+        sums.put(computeTotalId(key, total), total.sum());
+      }
+    }
+    addIncrementCounts(state, incrementCounts);
+  }
+
+  public boolean hasAllSums() {
+    return sums.size() < MAX_SUM_COUNT;
+  }
+
+  /**
+   * Adds the increments of {@code state} to {@code counts}, which is like {@link #incrementCounts}.
+   */
+  public void addIncrementCounts(RowState state, Map<Long, Long> counts) {
+    listTotals(state)
+        .forEach(total -> counts.merge(getAuthorBits(total), total.count(), Long::sum));
+  }
+
+  /**
+   * Returns the part of {@code total} that the migration has not read, or null if it has read all.
+   *
+   * @param heldCounts unless {@link #hasAllSums}, this device's {@link #addIncrementCounts} of all
+   *     rows
+   */
+  public @Nullable Long findUnreadAmount(
+      ByteString key, Increments.SessionTotal total, Map<Long, Long> heldCounts) {
+    Sum read = sums.get(computeTotalId(key, total));
+    if (read != null) {
+      return read.count() < total.count() ? total.sum() - read.amount() : null;
+    }
+    Long heldCount = heldCounts.get(getAuthorBits(total));
+    boolean hasReadAuthor =
+        heldCount != null && heldCount.equals(incrementCounts.get(getAuthorBits(total)));
+    return hasReadAuthor ? null : total.sum();
+  }
+
+  private static long getAuthorBits(Increments.SessionTotal total) {
+    return total.sessionId() >>> Integer.SIZE;
+  }
+
+  private static long computeTotalId(ByteString key, Increments.SessionTotal total) {
+    return Hashes.computeHash("dundb/converted-total/1", key, total.toVersion().author().bytes())
+        .asReadOnlyByteBuffer()
+        .getLong();
   }
 
   public boolean hasReadVersion(Version version) {

@@ -4,8 +4,10 @@ import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.Token;
 import app.dunhollow.db.tables.sql.TokenStream;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** An expression that fills a column of a {@link TableCopy}, without its alias. */
@@ -80,7 +82,7 @@ final class CopyTerm {
     return column;
   }
 
-  /** Returns the source's columns that the term reads. */
+  /** Returns the source's columns that the term reads, also through generated ones. */
   List<Column> listInputs(Catalog catalog) {
     List<Column> inputs = new ArrayList<>();
     for (int index = 0; index < tokens.size(); index++) {
@@ -91,7 +93,11 @@ final class CopyTerm {
         inputs.add(column);
       }
     }
-    return inputs;
+    Set<String> inputIds = new HashSet<>();
+    inputs.forEach(input -> inputIds.add(input.id()));
+    return GeneratedColumn.addInputs(source.getDefinition(), inputIds).stream()
+        .map(source::resolveColumn)
+        .collect(Collectors.toList());
   }
 
   private boolean hasOtherTableWith(Column column, Catalog catalog) {
