@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import app.dunhollow.db.error.BusyException;
-import app.dunhollow.db.replication.invitation.InvitationOptions;
-import app.dunhollow.db.replication.membership.Role;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;

@@ -1,6 +1,7 @@
 package app.dunhollow.db.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import app.dunhollow.db.tables.storage.SqlConnection;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,7 +60,6 @@ class ConcurrentMigrationTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail("The receiver copies every row into a new table")
   void mergeOfAColumnRenameCopiesNoRow() {
     String sql = "SELECT rootpage FROM sqlite_schema WHERE name = 'costs'";
     second.execute("INSERT INTO costs VALUES (1, 7)");
@@ -117,5 +117,22 @@ class ConcurrentMigrationTest extends TwoDeviceFixture {
     first.execute("DELETE FROM costs");
     second.receiveFrom(first);
     assertThat(second.query("SELECT * FROM notes")).isEqualTo("[]");
+  }
+
+  @Test
+  void renamedColumnKeepsItsConstraintsAndARollbackRestoresItsName() {
+    first.execute(
+        "CREATE TABLE tags (id TEXT PRIMARY KEY, name TEXT NOT NULL UNIQUE, size AS (length(name)))",
+        "INSERT INTO tags VALUES ('a', 'red')");
+    String rename = "ALTER TABLE tags RENAME name TO label; ALTER TABLE tags RENAME id TO code;";
+    assertThatThrownBy(() -> executeScript(first, rename + "INSERT INTO tags VALUES ('b', NULL)"))
+        .hasMessageContaining("label");
+    assertSyncedRows("SELECT id, size FROM tags WHERE name = 'red'", "[[a, 3]]");
+    executeScript(first, rename);
+    assertSyncedRows("SELECT code, size FROM tags WHERE label = 'red'", "[[a, 3]]");
+    assertThatThrownBy(() -> second.execute("INSERT INTO tags VALUES ('b', 'red')"))
+        .hasMessageContaining("UNIQUE");
+    assertThat(second.database.getTableStore().getConnection().queryValue("PRAGMA integrity_check"))
+        .isEqualTo("ok");
   }
 }

@@ -4,13 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.tables.storage.SqlConnection;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A generated column in a file of version 3 behaves like a new one after the upgrade. */
 class GeneratedColumnUpgradeTest extends TwoDeviceFixture {
 
   @Test
-  @ExpectedToFail("The upgrade does not add the JSON check to the stored CREATE TABLE")
   void mergedValueThatIsNotJsonCountsAsNull() {
     first.execute("CREATE TABLE notes (id TEXT PRIMARY KEY NOT NULL, body TEXT)");
     second.receiveFrom(first);

@@ -190,6 +190,49 @@ class RenameReferenceTest extends TwoDeviceFixture {
     assertThat(first.query("SELECT * FROM result")).isEqualTo("[[100, 200]]");
   }
 
+  @Test
+  void localObjectsReturnAfterARebuildOverSeveralTransactions() {
+    String index = "CREATE LOCAL INDEX by_n ON third (n)";
+    first.execute(index, "CREATE UNIQUE INDEX unique_n ON third (n)");
+    second.receiveFrom(first);
+    second.execute(
+        index,
+        "CREATE LOCAL VIEW result AS SELECT n FROM third INDEXED BY by_n",
+        "CREATE LOCAL TABLE notes (n REFERENCES third (n))",
+        "INSERT INTO notes VALUES (NULL)");
+    first.execute("ALTER TABLE third RENAME TO former");
+    second.receiveFrom(first);
+    second = second.reopen();
+    first.execute("CREATE TABLE third (n UNIQUE)", "INSERT INTO third SELECT n + 1 FROM former");
+    first.execute("DROP TABLE former");
+    first.execute(index);
+    second.receiveFrom(first);
+    assertThat(second.query("SELECT * FROM result")).isEqualTo("[[101]]");
+    second.execute("INSERT INTO notes VALUES (101)");
+    assertThat(second.query("SELECT count(*) FROM notes")).isEqualTo("[[2]]");
+  }
+
+  @Test
+  void localViewOfARenamedTableDoesNotMoveToItsFormerName() {
+    first.execute("ALTER TABLE third RENAME TO archive", "CREATE TABLE third (n)");
+    first.execute("CREATE LOCAL VIEW result AS SELECT n FROM archive");
+    first.execute(
+        "DROP TABLE archive", "CREATE TABLE archive (n)", "INSERT INTO archive VALUES (5)");
+    assertThat(first.query("SELECT * FROM result")).isEqualTo("[[5]]");
+  }
+
+  @Test
+  void localViewFollowsAColumnThatARebuildRenames() {
+    second.receiveFrom(first);
+    for (TestDevice device : List.of(first, second)) {
+      device.execute("CREATE LOCAL VIEW result AS SELECT n FROM third");
+    }
+    executeScript(
+        first,
+        "CREATE TABLE copy (m); INSERT INTO copy SELECT n FROM third; DROP TABLE third; ALTER TABLE copy RENAME TO third");
+    assertSyncedRows("SELECT * FROM result", "[[100]]");
+  }
+
   private static void renameEverything(TestDevice device) {
     device.execute(
         "ALTER TABLE t RENAME COLUMN a TO b",

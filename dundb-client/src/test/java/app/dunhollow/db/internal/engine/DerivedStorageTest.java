@@ -51,7 +51,6 @@ class DerivedStorageTest extends VirtualGroupFixture {
   }
 
   @Test
-  @ExpectedToFail("The merge copies every row while it holds the write lock")
   void mergedColumnRenameDoesNotCopyTheTable() {
     String rootPageSql = "SELECT rootpage FROM sqlite_master WHERE name = 'files'";
     List<List<Object>> rootPage = queryStorage(rootPageSql);

@@ -283,7 +283,11 @@ final class SchemaEditor {
         table,
         createTableChange(table, table.getDefinition().toMinimalTable(), SchemaChange.Action.DROP));
     for (Definition dependent : store.getCatalog().listDependents(table)) {
-      changes.add(factory.createChange(dependent, SchemaChange.Action.DROP));
+      if (store.getCatalog().isLocal(dependent.name())) {
+        store.setLocalSchema(store.getCatalog().getLocalSchema().withoutObject(dependent.name()));
+      } else {
+        changes.add(factory.createChange(dependent, SchemaChange.Action.DROP));
+      }
     }
   }
 

@@ -115,7 +115,7 @@ public record ColumnConversion(
     }
     for (Increments.SessionTotal total : listTotals(state)) {
       if (hasAllSums()) {
-        sums.put(computeTotalId(key, total), total.sum());
+        sums.put(computeTotalId(key, total), new Sum(total.count(), total.sum()));
       }
     }
     addIncrementCounts(state, incrementCounts);

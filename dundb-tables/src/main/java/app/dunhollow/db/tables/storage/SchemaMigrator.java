@@ -1,5 +1,7 @@
 package app.dunhollow.db.tables.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.tables.guard.SqlGuard;
 import app.dunhollow.db.tables.row.DropMarks;
 import app.dunhollow.db.tables.schema.Affinity;
@@ -10,6 +12,7 @@ import app.dunhollow.db.tables.schema.Definition;
 import app.dunhollow.db.tables.schema.UniqueKey;
 import app.dunhollow.db.tables.sql.Names;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -82,17 +85,27 @@ final class SchemaMigrator {
   }
 
   /**
-   * Gives a file of an earlier release the views and the names of dropped tables of {@code
-   * catalog}.
+   * Gives a file of an earlier release the views, the generated columns and the names of dropped
+   * tables of {@code catalog}.
    */
   void upgradeObjects(Catalog catalog) {
+    boolean mayDiffer = catalog.getRevision() > 0 || !catalog.getDroppedTables().isEmpty();
+    hasMigrations = catalog.getRevision() > 0;
     for (CatalogTable table : catalog.getVisibleTables()) {
       if (table.isDropped()
           && !connection.hasObject(table.getDefinition().withName(table.getName()))) {
         renameTable(table.withName(table.getDefinition().name()), table);
       }
+      if (hasOutdatedGenerator(table)) {
+        dropIndexes(table);
+        replaceStoredSql(table);
+        mayDiffer = true;
+      }
     }
-    migrate(catalog, catalog);
+    if (mayDiffer) {
+      migrate(catalog, catalog);
+      connection.commit();
+    }
   }
 
   /** Appends columns without writing a row; returns false if the table differs in another way. */
@@ -131,8 +144,11 @@ final class SchemaMigrator {
 
   /** Creates {@code table} from the authored values, so its rows do not depend on arrival order. */
   private void buildTable(CatalogTable table, @Nullable CatalogTable oldTable) {
-    if (oldTable != null && oldTable.describeColumns().equals(table.describeColumns())) {
+    if (oldTable != null && describeRecords(oldTable).equals(describeRecords(table))) {
       renameTable(oldTable, table);
+      if (!oldTable.describeColumns().equals(table.describeColumns())) {
+        replaceStoredSql(table);
+      }
       return;
     }
     createTable(table);
@@ -147,8 +163,63 @@ final class SchemaMigrator {
     }
   }
 
+  /** Returns all that the records of {@code table} and their metadata depend on. */
+  private static List<Object> describeRecords(CatalogTable table) {
+    Definition.Table definition = table.getDefinition();
+    List<Object> descriptions = new ArrayList<>(List.of(definition.hasHiddenKey()));
+    for (Column column : definition.columns()) {
+      descriptions.add(
+          List.of(
+              table.getStoredId(column),
+              column.type(),
+              column.isGenerated(),
+              column.defaultSql(),
+              table.getReplicatedColumn(column).defaultSql(),
+              definition.keyIds().indexOf(column.id())));
+    }
+    return descriptions;
+  }
+
+  /**
+   * Uses SQLite's procedure for changes that leave all records valid. The table must have no index.
+   */
+  private void replaceStoredSql(CatalogTable table) {
+    String sql = toCreateSql(table);
+    long schemaVersion = (Long) requireNonNull(connection.queryValue("PRAGMA schema_version"));
+    connection.setPragma("writable_schema", 1);
+    try {
+      connection.execute(
+          "UPDATE sqlite_master SET sql = ? WHERE type = 'table' AND name = ? COLLATE NOCASE",
+          sql,
+          table.getName());
+    } finally {
+      connection.setPragma("writable_schema", 0);
+    }
+    connection.setPragma("schema_version", schemaVersion + 1);
+    // SQLite reloads the schema only when a statement runs, and the next one may merely be
+    // compiled.
+    connection.queryValue("SELECT 1 FROM sqlite_master");
+  }
+
   private void createTable(CatalogTable table) {
-    connection.execute((canCreate(table) ? table : table.withoutExpressions()).toStorageSql());
+    connection.execute(toCreateSql(table));
+  }
+
+  private String toCreateSql(CatalogTable table) {
+    return (canCreate(table) ? table : table.withoutExpressions()).toStorageSql();
+  }
+
+  private boolean hasOutdatedGenerator(CatalogTable table) {
+    return table.getDefinition().columns().stream()
+            .filter(Column::isGenerated)
+            .anyMatch(
+                column ->
+                    connection.queryValue(
+                            "SELECT 1 FROM sqlite_master WHERE type = 'table' AND name = ? COLLATE NOCASE AND NOT instr(sql, ?)",
+                            table.getName(),
+                            table.toColumnSql(column))
+                        != null)
+        && canCreate(table);
   }
 
   /** An index belongs to a table name, which another history may take. */

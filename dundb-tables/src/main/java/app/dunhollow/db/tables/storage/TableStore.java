@@ -38,6 +38,7 @@ public final class TableStore {
   public static final String LOCAL_SCHEMA_PROPERTY = "local schema";
   public static final String DEPENDENCIES_PREFIX = "dependencies:";
   public static final String LOCAL_REVISION_PROPERTY = "local schema revision";
+  private static final String MOVED_OBJECTS_PROPERTY = "moved local objects";
   private static final String VOID_DROPS_PROPERTY = "void drops";
 
   private final GroupId groupId;
@@ -104,10 +105,7 @@ public final class TableStore {
 
   /** Call once after opening the file for writing. See {@link SchemaMigrator#upgradeObjects}. */
   public void upgradeObjects() {
-    if (catalog.getRevision() > 0 || !catalog.getDroppedTables().isEmpty()) {
-      new SchemaMigrator(connection, ids, checksums).upgradeObjects(catalog);
-      connection.commit();
-    }
+    new SchemaMigrator(connection, ids, checksums).upgradeObjects(catalog);
   }
 
   /** Throws if a VACUUM has renumbered the hidden keys of a table from 1. */
@@ -543,7 +541,10 @@ public final class TableStore {
     }
     writeProperty(
         LOCAL_REVISION_PROPERTY, (long) Math.max(oldCatalog.getRevision(), catalog.getRevision()));
-    SchemaOverride renamed = LocalReferences.followRenames(oldCatalog, catalog);
+    LocalReferences.Result result =
+        LocalReferences.followRenames(oldCatalog, catalog, readSchema(MOVED_OBJECTS_PROPERTY));
+    writeProperty(MOVED_OBJECTS_PROPERTY, result.moved().toByteString());
+    SchemaOverride renamed = result.schema();
     if (!renamed.equals(catalog.getLocalSchema())) {
       writeProperty(LOCAL_SCHEMA_PROPERTY, renamed.toByteString());
       catalog = applyOverride(catalog.getReplicated(), catalog.getOverride());
