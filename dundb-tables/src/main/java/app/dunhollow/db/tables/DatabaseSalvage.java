@@ -15,14 +15,13 @@ import app.dunhollow.db.tables.storage.ChecksumTotals;
 import app.dunhollow.db.tables.storage.DatabaseFormat;
 import app.dunhollow.db.tables.storage.KeyValueTable;
 import app.dunhollow.db.tables.storage.RowCursor;
+import app.dunhollow.db.tables.storage.RowRange;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import app.dunhollow.db.tables.storage.TableStore;
 import app.dunhollow.db.tables.storage.VerifiedScan;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -30,6 +29,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -40,12 +40,6 @@ public final class DatabaseSalvage implements AutoCloseable {
 
   /** The search for the end of an unreadable range overshoots it by at most this fraction. */
   private static final int SKIP_DIVISOR = 256;
-
-  /** Bounds the queries for one damaged local table. */
-  private static final int MAX_RANGE_COUNT = 4_096;
-
-  /** Includes both row numbers. */
-  private record RowRange(long first, long last) {}
 
   private final Environment environment;
   private final SqlConnection source;
@@ -129,7 +123,7 @@ public final class DatabaseSalvage implements AutoCloseable {
           TableStore store = new TableStore(target.getTableStore().getGroupId(), source);
           runStep.accept(() -> mergeSchema(store));
           VerifiedScan.listTableIds(store)
-              .forEach(tableId -> runStep.accept(() -> mergeTable(store, tableId)));
+              .forEach(tableId -> hasSkipped.compareAndSet(false, !mergeTable(store, tableId)));
         });
     target.getTableStore().updateDroppedTables();
     return !hasSkipped.get();
@@ -165,7 +159,9 @@ public final class DatabaseSalvage implements AutoCloseable {
     store.setLocalSchema(schema);
     boolean complete = hasAllProperties;
     for (CatalogTable table : store.getCatalog().getVisibleTables()) {
-      complete &= !table.isLocal() || copyReadableRows(table);
+      complete &=
+          !table.isLocal()
+              || RowRange.scanReadableRows((range, progress) -> copyRows(table, range, progress));
     }
     return complete;
   }
@@ -243,48 +239,23 @@ public final class DatabaseSalvage implements AutoCloseable {
         });
   }
 
-  /**
-   * Bisects each unreadable range of row numbers, which can contain intact pages. Returns whether
-   * it met none.
-   */
-  private boolean copyReadableRows(CatalogTable table) {
-    Deque<RowRange> ranges =
-        new ArrayDeque<>(List.of(new RowRange(Long.MIN_VALUE, Long.MAX_VALUE)));
-    boolean isComplete = true;
-    for (int count = 0; count < MAX_RANGE_COUNT && !ranges.isEmpty(); count++) {
-      RowRange range = ranges.remove();
-      AtomicLong first = new AtomicLong(range.first());
-      AtomicLong last = new AtomicLong(range.last());
-      if (!runUntilDamage(() -> copyRows(table, range, "ASC", first))) {
-        isComplete = false;
-        runUntilDamage(() -> copyRows(table, range, "DESC", last));
-        long middle = first.get() + ((last.get() - first.get()) >>> 1);
-        if (first.get() < middle && middle < last.get()) {
-          ranges.add(new RowRange(first.get(), middle));
-          ranges.add(new RowRange(middle, last.get()));
-        }
-      }
-    }
-    return isComplete;
-  }
-
-  /** Sets {@code progress} to the row number of each copied row. */
-  private void copyRows(CatalogTable table, RowRange range, String direction, AtomicLong progress) {
+  private void copyRows(CatalogTable table, RowRange range, LongConsumer progress) {
     List<String> ids = table.listWritableIds();
     String name = Names.quote(table.getName());
     String insertSql =
         String.format(
             "INSERT OR IGNORE INTO %s (%s) VALUES (%s)",
             name, Names.quoteAll(ids), Names.joinSql(ids, ", ", id -> "?"));
+    String rowNumberSql = table.getRowNumberColumn();
     String querySql =
         String.format(
-            "SELECT %1$s, %3$s FROM %2$s WHERE %3$s BETWEEN ? AND ? ORDER BY %3$s %4$s",
-            Names.quoteAll(ids), name, table.getRowNumberColumn(), direction);
+            "SELECT %s, %s FROM %s%s",
+            Names.quoteAll(ids), rowNumberSql, name, range.toClausesSql(rowNumberSql));
     try (RowCursor cursor = source.query(querySql, range.first(), range.last())) {
       for (@Nullable Object[] row = cursor.readValues(); row != null; row = cursor.readValues()) {
         target.getTableStore().getConnection().execute(insertSql, Arrays.copyOf(row, ids.size()));
         copiedRowCount++;
-        progress.set((Long) requireNonNull(row[ids.size()]));
+        progress.accept((Long) requireNonNull(row[ids.size()]));
       }
     }
   }
@@ -297,10 +268,10 @@ public final class DatabaseSalvage implements AutoCloseable {
     Optional.ofNullable(store.readGroupName()).ifPresent(target.getMerger()::mergeGroupName);
   }
 
-  private void mergeTable(TableStore store, ByteString tableId) {
+  private boolean mergeTable(TableStore store, ByteString tableId) {
     SnapshotCausality causality = target.getMerger().createSnapshotCausality();
     causality.markSalvaged();
-    store
+    return store
         .getRows(tableId)
         .scanIntactStates(
             (key, state) -> {

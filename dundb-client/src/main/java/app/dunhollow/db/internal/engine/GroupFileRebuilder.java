@@ -78,10 +78,11 @@ record GroupFileRebuilder(Machine machine, GroupId groupId, Path file, GroupFile
     return Files.exists(getSibling("-wal"));
   }
 
-  /** See {@link WalRecovery#repairWal}. */
-  void repairWal() {
+  /** Protects the content that SQLite would drop at the open. */
+  void prepareOpen() {
     try {
       WalRecovery.repairWal(file, copier::readPage, machine.environment().clock());
+      SchemaRecovery.clearOutdatedPageCount(file, this::markRebuildDue);
     } catch (IOException e) {
       throw createFailure(e);
     }

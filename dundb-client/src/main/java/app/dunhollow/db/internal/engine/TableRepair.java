@@ -60,7 +60,7 @@ final class TableRepair implements DamageListener {
 
   /** Opens or creates the file, and first rebuilds it if that is due. */
   GroupDatabase openDatabase(Consumer<TableChanges> listener) {
-    rebuilder.repairWal();
+    rebuilder.prepareOpen();
     if (Files.exists(rebuilder.file()) && (rebuilder.isRebuildDue() || isRestoredWithWal())) {
       rebuildFile();
     }

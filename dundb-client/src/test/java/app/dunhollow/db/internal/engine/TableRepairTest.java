@@ -6,14 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import app.dunhollow.db.Conflict;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.membership.MembershipEditor;
+import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.replication.store.RecordType;
 import app.dunhollow.db.tables.capture.LocalTransaction;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -58,6 +63,41 @@ class TableRepairTest extends VirtualGroupFixture {
 
     assertThat(writer.queryColumn("SELECT trim(body) FROM drafts ORDER BY rowid"))
         .containsExactly("first", "middle", "last");
+  }
+
+  @Test
+  void unsentWriteSurvivesAnOutdatedFirstPage() throws Exception {
+    founder.stop();
+    writer.stop();
+    byte[] firstPage = Arrays.copyOf(Files.readAllBytes(writer.file), PAGE_BYTES);
+    writer.start();
+    writer.execute("INSERT INTO files VALUES ('large', randomblob(40000))");
+    writer.stop();
+    Files.write(writer.file, firstPage, StandardOpenOption.WRITE);
+
+    writer.start();
+    founder.start();
+    scheduler.advanceTime(120_000);
+
+    assertThat(founder.queryColumn("SELECT length(content) FROM files")).containsExactly(40_000L);
+  }
+
+  @Test
+  void rowsOfLostCommitsSurviveADamagedIndexOfTheirTable() throws Exception {
+    founder.stop();
+    long position = new EntryLog(new RecordStore(writer.database)).getEnd() + 1;
+    writer.execute("INSERT INTO items VALUES ('unsent', '1', hex(randomblob(4000)))");
+    RecordStore store = new RecordStore(writer.database);
+    store.deleteRecord(RecordType.LOG.createKey(position));
+    store.commit();
+    writer.stop();
+    zeroPage(writer.file, writer.findRootPage("sqlite_autoindex_items_1"));
+
+    writer.start();
+    founder.start();
+    scheduler.advanceTime(120_000);
+
+    assertAllDevicesHave("rent=amount-10", "unsent=1");
   }
 
   @Test

@@ -72,9 +72,19 @@ final class RowQueries {
   }
 
   String toScanSql(CatalogTable table) {
-    String key = Names.joinSql(table.getDefinition().keyIds(), ", ", RowQueries::qualify);
-    return String.format(
-        "SELECT %s, %s FROM %s ORDER BY %s", toColumnsSql(table), key, toSourceSql(table), key);
+    return toSelectSql(table) + " ORDER BY " + toKeySql(table);
+  }
+
+  String toScanSql(CatalogTable table, RowRange range) {
+    return toSelectSql(table) + range.toClausesSql(ROW + "." + table.getRowNumberColumn());
+  }
+
+  private String toSelectSql(CatalogTable table) {
+    return "SELECT " + toColumnsSql(table) + ", " + toKeySql(table) + " FROM " + toSourceSql(table);
+  }
+
+  private static String toKeySql(CatalogTable table) {
+    return Names.joinSql(table.getDefinition().keyIds(), ", ", RowQueries::qualify);
   }
 
   private String toColumnsSql(CatalogTable table) {

@@ -6,6 +6,7 @@ import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.sql.Names;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,6 +71,27 @@ public final class SchemaRecovery {
       SqlErrors.runUntilDamage(() -> restoreLocalRoots(file, environment));
     }
     return true;
+  }
+
+  /**
+   * Clears a page count that omits pages of {@code file}, which SQLite would ignore and then
+   * overwrite. No connection to {@code file} may be open.
+   *
+   * @param beforeChange must ensure a rebuild, because the rest of the first page is outdated too
+   */
+  public static void clearOutdatedPageCount(Path file, Runnable beforeChange) throws IOException {
+    long pageCount = file.toFile().length() / PageScanner.PAGE_BYTES;
+    if (pageCount > 1 && Files.notExists(file.resolveSibling(file.getFileName() + "-wal"))) {
+      try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rwd")) {
+        content.seek(PAGE_COUNT_OFFSET);
+        int storedCount = content.readInt();
+        if (storedCount > 0 && storedCount < pageCount) {
+          beforeChange.run();
+          content.seek(PAGE_COUNT_OFFSET);
+          content.write(new byte[Integer.BYTES]);
+        }
+      }
+    }
   }
 
   private static boolean hasInternalTables(Path file, boolean readOnly, Environment environment) {

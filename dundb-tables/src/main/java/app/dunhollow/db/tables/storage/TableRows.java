@@ -257,16 +257,43 @@ public final class TableRows {
     }
   }
 
-  /** Like {@link #scanStates}, but skips the rows that do not match their checksums. */
-  public void scanIntactStates(BiConsumer<ByteString, RowState> visitor) {
+  /**
+   * Visits the states that match their checksums, in any order. Returns false if it met a damaged
+   * page.
+   */
+  public boolean scanIntactStates(BiConsumer<ByteString, RowState> visitor) {
+    BiConsumer<ByteString, RowState> filter =
+        (key, state) -> {
+          if (!state.isEmpty()) {
+            visitor.accept(key, state);
+          }
+        };
     skipsDamagedRows = true;
     try {
-      scanStates(
-          (key, state) -> {
-            if (!state.isEmpty()) {
-              visitor.accept(key, state);
-            }
-          });
+      boolean isComplete =
+          SqlErrors.runUntilDamage(
+              () -> {
+                try (RowCursor cursor =
+                    connection.query(SELECT_HIDDEN, ids.findNumber(tableId), ByteString.EMPTY)) {
+                  new HiddenScan(cursor, filter).visitStatesBefore(null);
+                }
+              });
+      CatalogTable source = table;
+      if (source != null && hasStates()) {
+        isComplete &=
+            RowRange.scanReadableRows(
+                (range, progress) ->
+                    scanRows(
+                        source,
+                        getQueries().toScanSql(source, range),
+                        (row, rowNumber) -> {
+                          filter.accept(row.key(), row.state());
+                          progress.accept(rowNumber);
+                        },
+                        range.first(),
+                        range.last()));
+      }
+      return isComplete;
     } finally {
       skipsDamagedRows = false;
     }
@@ -356,9 +383,10 @@ public final class TableRows {
     }
   }
 
-  private void scanRows(CatalogTable source, String sql, BiConsumer<KeyedRow, Long> visitor) {
+  private void scanRows(
+      CatalogTable source, String sql, BiConsumer<KeyedRow, Long> visitor, Object... parameters) {
     int keyStart = RowQueries.FIRST_VALUE_INDEX + columns.size();
-    try (RowCursor cursor = connection.query(sql)) {
+    try (RowCursor cursor = connection.query(sql, parameters)) {
       for (@Nullable Object[] row = cursor.readValues(); row != null; row = cursor.readValues()) {
         List<Object> key = new ArrayList<>();
         for (int index = keyStart; index < keyStart + source.getKeyColumns().size(); index++) {
