@@ -5,5 +5,6 @@
   DROP and its RENAME.
 - **Cause:** That statement ended the deferral of the DROP, and the copy with the most columns was the backup.
 - **Fix:** The choice prefers the copy that the statement indexes, and then the latest.
-- **Test:** `RebuildRecognitionTest#backupDoesNotContinueTheSource`.
-- **Cost:** A backup that follows the copy still gets the transaction refused, if a query of the schema intervenes.
+  If another copy then takes the name, the transaction [runs again](bug-rebuild-stores-temporary-keys.md) from that statement.
+- **Test:** `RebuildRecognitionTest#backupDoesNotContinueTheSource` and `#laterBackupDoesNotContinueTheSource`.
+- **Cost:** The RENAME is refused if the second run changes a result, such as the root pages or the unspecified order of tables, if a query of the schema intervenes.

@@ -5,7 +5,7 @@
   could lose its names.
 - **Cause:** Every INSERT ... SELECT into a table of the same transaction counted as a migration.
 - **Fix:** It uses the group's names only if it has two meanings and the process has not called `ensureSchema`. The
-  transaction is refused if a later statement contradicts the choice, or none confirms the group's names.
+  transaction runs again if a later statement contradicts the declared names, and is refused if none confirms the group's names.
 - **Test:** `AppVersionTest#runningOldVersionCopiesItsOwnColumns`, `#rebuildBeforeTheDeclarationCopiesTheGroupColumns`
-  and `#migrationThatHasUsedADeclaredNameIsRefused`.
+  and `#migrationThatHasUsedADeclaredNameRunsAgain`.
 - **Cost:** A refused transaction needs a call of `ensureSchema` first.

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first device migrates, while the second has declared an older schema. */
 class AppVersionTest extends TwoDeviceFixture {
@@ -96,15 +95,18 @@ class AppVersionTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      "Without a migration tool or a schema statement, the UPDATE equals an old version's")
-  void updateAfterASkippedVersionUsesTheGroupColumn() {
+  void updateAfterARestartUsesTheDeclaredColumnUntilItsRemoval() {
     declareOnBoth(TASKS);
     migrateFirst(REPLACE_COLOR);
     second = second.reopen();
-    second.execute("UPDATE tasks SET color = color * 2");
+    second.execute("UPDATE tasks SET color = 'blue'");
     first.receiveFrom(second);
-    assertThat(first.query("SELECT color FROM tasks")).isEqualTo("[[6]]");
+    assertThat(first.query("SELECT color FROM tasks")).isEqualTo("[[3]]");
+    assertThat(second.query("SELECT color FROM tasks")).isEqualTo("[[blue]]");
+
+    ensureSchema(second);
+    second.execute("UPDATE tasks SET color = color * 2");
+    assertSyncedRows("SELECT color FROM tasks", "[[6]]");
   }
 
   @Test
@@ -135,12 +137,12 @@ class AppVersionTest extends TwoDeviceFixture {
         EXCHANGE_COLUMNS + "|" + COPY_ALL + REPLACE_TASKS + "| [[a, Cook, red]]",
         REPLACE_COLOR + "| UPDATE tasks SET color = color * 2;" + RENAME_TITLE + "| [[a, Cook, 6]]"
       })
-  void migrationThatHasUsedADeclaredNameIsRefused(
+  void migrationThatHasUsedADeclaredNameRunsAgain(
       String skippedScript, String script, String expectedRows) {
     declareOnBoth(TASKS);
     migrateFirst(skippedScript);
-    assertThatThrownBy(() -> executeScript(second, script)).hasMessageContaining("two meanings");
-    ensureSchema(second);
+    assertThatThrownBy(() -> executeScript(second, "SELECT *, color FROM tasks;" + script))
+        .hasMessageContaining("two meanings");
     executeScript(second, script);
     ensureSchema(first);
     assertSyncedRows("SELECT * FROM tasks", expectedRows);

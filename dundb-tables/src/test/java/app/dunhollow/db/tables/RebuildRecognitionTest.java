@@ -328,6 +328,26 @@ class RebuildRecognitionTest extends TwoDeviceFixture {
     assertSyncedRows("SELECT * FROM contacts", "[[3, Cem]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT name FROM sqlite_schema WHERE name = 'contacts'",
+        "CREATE TABLE calls (contact REFERENCES contacts)"
+      })
+  void laterBackupDoesNotContinueTheSource(String interveningSql) {
+    createContacts();
+    executeScript(
+        first,
+        COPY_NAMES
+            + CONTACTS.replace("contacts", "backup")
+            + "; INSERT INTO backup SELECT * FROM contacts WHERE id = 1; DROP TABLE contacts;"
+            + interveningSql
+            + "; ALTER TABLE copy RENAME TO contacts");
+    second.execute("UPDATE contacts SET name = upper(name)");
+    assertSyncedRows("SELECT * FROM contacts ORDER BY id", "[[1, ANN], [2, BEN]]");
+    assertSyncedRows("SELECT name FROM backup", "[[Ann]]");
+  }
+
   @Test
   void rebuildThatStartsWithARenameKeepsSearchesAndLocalObjects() {
     createContacts();

@@ -102,7 +102,8 @@ public final class LocalTransaction {
             store, versions, merger, copies, references, savepoints, this::savePendingRows);
     migrationNames = new MigrationNames(store, savepoints, copies, schema);
     replay =
-        new TransactionReplay(connection, savepoints, copies.getOmittedKeys(), () -> insertedKeys);
+        new TransactionReplay(
+            connection, savepoints, copies, this::hasOpenChoices, () -> insertedKeys);
     merger.applyDrops();
     connection.getLastInsert().setKey(null);
     store.prepareForLocalWrites();
@@ -153,7 +154,9 @@ public final class LocalTransaction {
       ParsedStatement statement,
       List<? extends @Nullable Object> parameters,
       MemoryBudget.Reservation memory) {
-    if (copies.fillsNewTable(statement)) {
+    if (copies.fillsNewTable(statement)
+        || schema.hasOpenChoices()
+        || migrationNames.isAmbiguous(statement)) {
       replay.startRecording();
     }
     List<? extends @Nullable Object> values = replay.retainParameters(parameters);
@@ -388,6 +391,12 @@ public final class LocalTransaction {
             migrationNames.markState(),
             references.markState());
     return () -> parts.forEach(Runnable::run);
+  }
+
+  private boolean hasOpenChoices() {
+    return copies.getOmittedKeys().hasNewKeys()
+        || schema.hasOpenChoices()
+        || migrationNames.hasOpenChoices();
   }
 
   private void addRow(RowUpdate row) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Lets a migration use the group's names while the device still has the declarations of its
  * previous app version. They differ if another device has run the migrations between the two
  * versions. The declarations apply until a statement shows that the app is newer. A transaction
- * that has resolved an ambiguous name for the wrong version is refused.
+ * that has resolved an ambiguous name for the wrong version runs again, or else is refused.
  */
 final class MigrationNames {
   private final TableStore store;
@@ -39,6 +39,9 @@ final class MigrationNames {
 
   /** Whether the app has a result that the group's names would have changed. */
   private boolean dependsOnDeclarations;
+
+  /** Those of the first statement that would have had another effect with the group's names. */
+  private @Nullable StatementChoices ambiguousChoices;
 
   MigrationNames(
       TableStore store, SavepointStack savepoints, PendingCopies copies, PendingSchema schema) {
@@ -57,13 +60,19 @@ final class MigrationNames {
     if (outdated.getObjectNames().isEmpty()) {
       return run.apply(statement);
     }
+    if (copies.getChoices().usesGroupNames) {
+      ambiguousChoices = null;
+      return runWithGroupNames(statement, run, false);
+    }
     SchemaStatement parsed = parseSchemaStatement(statement);
     boolean isAmbiguous = outdated.isAmbiguous(statement);
     Supplier<StatementResult> withDeclaredNames =
         () -> {
           StatementResult result =
               run.apply(StatementNames.replaceDoubleQuotes(statement, outdated.getHiddenNames()));
-          dependsOnDeclarations |= isAmbiguous;
+          if (isAmbiguous && ambiguousChoices == null) {
+            ambiguousChoices = copies.getChoices();
+          }
           return result;
         };
     if ((isMigration(parsed)
@@ -81,6 +90,15 @@ final class MigrationNames {
             || StatementNames.containsAny(statement.sql(), outdated.getHiddenNames())
         ? runFirstValid(withDeclaredNames, () -> runWithGroupNames(statement, run, false))
         : withDeclaredNames.get();
+  }
+
+  boolean isAmbiguous(ParsedStatement statement) {
+    return removed == null && store.getCatalog().getOutdatedDeclarations().isAmbiguous(statement);
+  }
+
+  /** Returns whether a later statement can give an earlier one the group's names. */
+  boolean hasOpenChoices() {
+    return ambiguousChoices != null;
   }
 
   /** See {@link LocalTransaction#useGroupNames}. */
@@ -101,6 +119,7 @@ final class MigrationNames {
     removed = null;
     isRemovalTentative = false;
     dependsOnDeclarations = false;
+    ambiguousChoices = null;
   }
 
   /** Call at the end of the transaction. */
@@ -132,6 +151,12 @@ final class MigrationNames {
           results.add(runAfterRemoval(statement, outdated, run));
           if (dependsOnDeclarations) {
             throw createRefusal(outdated);
+          }
+          if (ambiguousChoices != null) {
+            throw new ReplayRequest(
+                List.of(ambiguousChoices),
+                (choices, isApplied) -> choices.usesGroupNames = isApplied,
+                createRefusal(outdated));
           }
         });
     return results.get(0);

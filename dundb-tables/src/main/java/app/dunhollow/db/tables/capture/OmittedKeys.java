@@ -1,5 +1,6 @@
 package app.dunhollow.db.tables.capture;
 
+import app.dunhollow.db.error.UnsupportedSchemaException;
 import app.dunhollow.db.tables.schema.TableCopy;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -11,66 +12,36 @@ import java.util.List;
  * {@link TransactionReplay} runs its copies again.
  */
 final class OmittedKeys {
-  /** Says which keys the copy of one statement gets. It outlasts a replay. */
-  static final class Choice {
-    boolean keepsKeys;
-  }
-
-  /** Interrupts a rebuild until the statements of its choices have run with the source's keys. */
-  static final class ReplayRequest extends RuntimeException {
-    private static final long serialVersionUID = 1L;
-
-    private final String tableName;
-    private final transient List<Choice> choices;
-
-    private ReplayRequest(String tableName, List<Choice> choices) {
-      this.tableName = tableName;
-      this.choices = choices;
-    }
-
-    String getTableName() {
-      return tableName;
-    }
-
-    List<Choice> getChoices() {
-      return choices;
-    }
-  }
-
   /** One statement's rows, which have new keys. */
-  private record Part(ByteString sourceId, ByteString targetId, Choice choice) {}
+  private record Part(ByteString sourceId, ByteString targetId, StatementChoices choice) {}
 
   private List<Part> parts = new ArrayList<>();
-  private Choice choice = new Choice();
-
-  /** Call before each statement that can be a copy. */
-  void setChoice(Choice statementChoice) {
-    choice = statementChoice;
-  }
-
-  boolean keepsKeys() {
-    return choice.keepsKeys;
-  }
 
   boolean hasNewKeys() {
     return !parts.isEmpty();
   }
 
   /** Call after {@code copy} has assigned new keys. */
-  void addCopy(TableCopy copy) {
+  void addCopy(TableCopy copy, StatementChoices choice) {
     parts.add(new Part(copy.sourceId(), copy.targetId(), choice));
   }
 
   /** Throws {@link ReplayRequest} unless the rows of {@code copy} have the keys of its source. */
   void checkSourceKeys(TableCopy copy, String sourceName) {
-    List<Choice> choices = new ArrayList<>();
+    List<StatementChoices> choices = new ArrayList<>();
     for (Part part : parts) {
       if (part.sourceId().equals(copy.sourceId()) && part.targetId().equals(copy.targetId())) {
         choices.add(part.choice());
       }
     }
     if (!choices.isEmpty()) {
-      throw new ReplayRequest(sourceName, choices);
+      throw new ReplayRequest(
+          choices,
+          (choice, isApplied) -> choice.keepsKeys = isApplied,
+          new UnsupportedSchemaException(
+              String.format(
+                  "The rebuild of %1$s would change rows or generated keys that the transaction has returned since its copy; copy the key or rowid of %1$s in the INSERT ... SELECT",
+                  sourceName)));
     }
   }
 

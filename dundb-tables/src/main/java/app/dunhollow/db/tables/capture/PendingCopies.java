@@ -32,6 +32,7 @@ final class PendingCopies {
   private final Consumer<RowUpdate> payload;
   private List<TableCopy> copies = new ArrayList<>();
   private List<RowUpdate> rows = new ArrayList<>();
+  private StatementChoices choices = new StatementChoices();
 
   PendingCopies(TableStore store, Consumer<RowUpdate> payload) {
     this.store = store;
@@ -53,8 +54,7 @@ final class PendingCopies {
         statement,
         catalog,
         store.getConnection()::canCompile,
-        source ->
-            omittedKeys.keepsKeys() || hasTakenName(source, catalog.getTable(statement.table())));
+        source -> choices.keepsKeys || hasTakenName(source, catalog.getTable(statement.table())));
   }
 
   /** Returns whether {@code statement} inserts a query's rows into a table of this transaction. */
@@ -66,7 +66,7 @@ final class PendingCopies {
 
   void addCopy(TableCopy copy) {
     if (copy.assignsKeys()) {
-      omittedKeys.addCopy(copy);
+      omittedKeys.addCopy(copy, choices);
     }
     for (int index = 0; index < copies.size(); index++) {
       TableCopy earlier = copies.get(index);
@@ -106,6 +106,15 @@ final class PendingCopies {
             && localCopies.listLocalSources(insert).contains(Names.normalize(table.getName()))
         ? table
         : null;
+  }
+
+  /** Returns those of the running statement. */
+  StatementChoices getChoices() {
+    return choices;
+  }
+
+  void setChoices(StatementChoices statementChoices) {
+    choices = statementChoices;
   }
 
   OmittedKeys getOmittedKeys() {

@@ -35,8 +35,15 @@ final class PendingRebuilds {
    *
    * @param reservesName whether another table of that name would lack concurrent values or
    *     references
+   * @param otherCopyIds the copies that were not chosen
+   * @param choices those of the statement that ran the DROP
    */
-  private record Rebuild(ByteString tableId, List<String> sourceNames, boolean reservesName) {}
+  private record Rebuild(
+      ByteString tableId,
+      List<String> sourceNames,
+      boolean reservesName,
+      List<ByteString> otherCopyIds,
+      StatementChoices choices) {}
 
   /** The DROP of {@code source}, which is an ordinary one without a {@code copy}. */
   record DeferredDrop(CatalogTable source, @Nullable TableCopy copy) {}
@@ -86,9 +93,12 @@ final class PendingRebuilds {
         return new DeferredDrop(
             getTable(sourceId),
             candidates.stream()
-                .filter(copy -> hasSingleSource(copy) || getsSourceName(copy, statement))
+                .filter(
+                    copy ->
+                        isChosen(copy) || hasSingleSource(copy) || getsSourceName(copy, statement))
                 .max(
-                    Comparator.comparing((TableCopy copy) -> getsSourceName(copy, statement))
+                    Comparator.comparing(this::isChosen)
+                        .thenComparing(copy -> getsSourceName(copy, statement))
                         .thenComparing(this::hasPreviousName)
                         .thenComparing(copy -> definesObjectOf(statement, copy))
                         // While the name can still be taken, a backup is the earlier copy.
@@ -118,16 +128,45 @@ final class PendingRebuilds {
   }
 
   /** Call before {@code copy} replaces its source. */
-  void addRebuild(TableCopy copy, boolean dropsColumns) {
+  void addRebuild(TableCopy copy, boolean dropsColumns, boolean wasDeferred) {
     ByteString tableId = copy.sourceId();
     boolean isAmbiguous = copies.listCopies(tableId).size() > 1;
+    List<ByteString> otherCopyIds = new ArrayList<>();
+    if (wasDeferred && !isChosen(copy)) {
+      copies.listCopies(tableId).forEach(other -> otherCopyIds.add(other.targetId()));
+      otherCopyIds.remove(copy.targetId());
+    }
     unverified.add(
         new Rebuild(
             tableId,
             List.of(getInitialName(tableId), getName(tableId)),
             isAmbiguous
                 || dropsColumns
-                || store.getCatalog().wasRenamedFrom(getTable(tableId), getName(copy.targetId()))));
+                || store.getCatalog().wasRenamedFrom(getTable(tableId), getName(copy.targetId())),
+            otherCopyIds,
+            copies.getChoices()));
+  }
+
+  boolean hasOpenChoices() {
+    return hasDeferredDrops()
+        || unverified.stream().anyMatch(rebuild -> !rebuild.otherCopyIds().isEmpty());
+  }
+
+  /**
+   * Throws {@link ReplayRequest} if a copy that was not chosen has taken the name of its source.
+   */
+  void checkOtherCopies() {
+    for (Rebuild rebuild : unverified) {
+      for (ByteString copyId : rebuild.otherCopyIds()) {
+        if (store.getCatalog().findTableById(copyId) != null
+            && rebuild.sourceNames().contains(getName(copyId))) {
+          throw new ReplayRequest(
+              List.of(rebuild.choices()),
+              (choices, isApplied) -> choices.continuesSource.put(copyId, isApplied),
+              createRefusal(rebuild));
+        }
+      }
+    }
   }
 
   /** Accepts the rebuilds whose tables have their names again. */
@@ -143,12 +182,20 @@ final class PendingRebuilds {
     verifyNames();
     for (Rebuild rebuild : unverified) {
       if (rebuild.reservesName() && rebuild.sourceNames().stream().anyMatch(this::isTableName)) {
-        throw new UnsupportedSchemaException(
-            String.format(
-                "The rebuild of %1$s would move concurrent writes and references to %2$s. Give the name %1$s to a table that a plain INSERT ... SELECT has filled with the same key, or use RENAME TO and DROP COLUMN",
-                rebuild.sourceNames().get(0), getTable(rebuild.tableId()).getDefinition().name()));
+        throw createRefusal(rebuild);
       }
     }
+  }
+
+  private UnsupportedSchemaException createRefusal(Rebuild rebuild) {
+    return new UnsupportedSchemaException(
+        String.format(
+            "The rebuild of %1$s would move concurrent writes and references to %2$s. Give the name %1$s to a table that a plain INSERT ... SELECT has filled with the same key, or use RENAME TO and DROP COLUMN",
+            rebuild.sourceNames().get(0), getTable(rebuild.tableId()).getDefinition().name()));
+  }
+
+  private boolean isChosen(TableCopy copy) {
+    return copies.getChoices().continuesSource.getOrDefault(copy.targetId(), false);
   }
 
   /** Returns an action that restores the present rebuilds. */

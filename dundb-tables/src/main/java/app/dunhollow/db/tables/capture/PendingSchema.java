@@ -74,6 +74,11 @@ final class PendingSchema {
     return precedingPayloads;
   }
 
+  /** Returns whether a later statement can decide which copy continues a dropped table. */
+  boolean hasOpenChoices() {
+    return rebuilds.hasOpenChoices();
+  }
+
   MergedViolations getViolations() {
     return violations;
   }
@@ -104,7 +109,11 @@ final class PendingSchema {
   void changeSchema(SchemaStatement statement) {
     conversions.resolveNames();
     if (statement instanceof SchemaStatement.Alteration alteration) {
-      savepoints.runAtomically(() -> alterTable(alteration));
+      savepoints.runAtomically(
+          () -> {
+            alterTable(alteration);
+            rebuilds.checkOtherCopies();
+          });
     } else if (statement instanceof SchemaStatement.Drop drop) {
       savepoints.runAtomically(() -> dropObject(drop));
     } else if (statement instanceof SchemaStatement.Create create && isRedefinition(create)) {
@@ -152,7 +161,7 @@ final class PendingSchema {
                 drop != null;
                 drop = rebuilds.takeDeferredDrop(next)) {
               if (drop.copy() != null) {
-                rebuildDroppedTable(drop.copy());
+                rebuildDroppedTable(drop.copy(), true);
               } else {
                 runOrdinaryDrop(
                     new SchemaStatement.Drop(
@@ -234,7 +243,8 @@ final class PendingSchema {
       rebuildReplacedTables(table.getId()::equals);
       CatalogTable source = store.getCatalog().getTable(drop.name());
       rebuilds.recordName(source);
-      Optional.ofNullable(rebuilds.chooseOrDefer(source)).ifPresent(this::rebuildDroppedTable);
+      Optional.ofNullable(rebuilds.chooseOrDefer(source))
+          .ifPresent(copy -> rebuildDroppedTable(copy, false));
       return;
     }
     runOrdinaryDrop(drop);
@@ -335,8 +345,9 @@ final class PendingSchema {
     }
   }
 
-  private void rebuildDroppedTable(TableCopy copy) {
-    rebuilds.addRebuild(copy, new TableRebuilder(store, versions, copy).dropsColumns());
+  private void rebuildDroppedTable(TableCopy copy, boolean wasDeferred) {
+    rebuilds.addRebuild(
+        copy, new TableRebuilder(store, versions, copy).dropsColumns(), wasDeferred);
     rebuildTable(copy);
   }
 

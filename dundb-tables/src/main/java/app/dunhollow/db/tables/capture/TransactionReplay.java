@@ -3,7 +3,6 @@ package app.dunhollow.db.tables.capture;
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.error.LimitExceededException;
-import app.dunhollow.db.error.UnsupportedSchemaException;
 import app.dunhollow.db.tables.query.StatementResult;
 import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.storage.GeneratedValues;
@@ -16,13 +15,14 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records the calls of a transaction while it has {@link OmittedKeys}. If a rebuild then needs the
- * source's keys, the calls run again with those, so no other key remains in any table. See
+ * Records the calls of a transaction while a later statement can still change their {@link
+ * StatementChoices}, and runs them again if one does. See
  * journal/bug-rebuild-stores-temporary-keys.md.
  */
 final class TransactionReplay {
@@ -38,7 +38,7 @@ final class TransactionReplay {
     final Function<MemoryBudget.Reservation, StatementResult> action;
     final GeneratedValues<Long> keys = new GeneratedValues<>();
     final GeneratedValues<String> uuids = new GeneratedValues<>();
-    final OmittedKeys.Choice choice = new OmittedKeys.Choice();
+    final StatementChoices choice = new StatementChoices();
     ByteString resultHash = ByteString.EMPTY;
     List<ByteString> insertedKeys = List.of();
 
@@ -49,22 +49,26 @@ final class TransactionReplay {
 
   private final SqlConnection connection;
   private final SavepointStack savepoints;
-  private final OmittedKeys omittedKeys;
+  private final PendingCopies copies;
+  private final BooleanSupplier hasOpenChoices;
   private final Supplier<List<ByteString>> getInsertedKeys;
   private final List<Call> calls = new ArrayList<>();
   private final Set<ByteString> readKeys = new HashSet<>();
   private @Nullable Long initialInsertKey;
   private long recordedBytes;
+  private boolean hasExceededLimit;
   private boolean isRunning;
 
   TransactionReplay(
       SqlConnection connection,
       SavepointStack savepoints,
-      OmittedKeys omittedKeys,
+      PendingCopies copies,
+      BooleanSupplier hasOpenChoices,
       Supplier<List<ByteString>> getInsertedKeys) {
     this.connection = connection;
     this.savepoints = savepoints;
-    this.omittedKeys = omittedKeys;
+    this.copies = copies;
+    this.hasOpenChoices = hasOpenChoices;
     this.getInsertedKeys = getInsertedKeys;
   }
 
@@ -72,9 +76,9 @@ final class TransactionReplay {
     return savepoints.hasReplayStart();
   }
 
-  /** Call before a statement that can be a copy. */
+  /** Call before a statement that can have open choices. */
   void startRecording() {
-    if (!isRecording()) {
+    if (!isRecording() && !hasExceededLimit) {
       clearCalls();
       initialInsertKey = connection.getLastInsert().getKey();
       savepoints.addReplayStart(
@@ -123,10 +127,11 @@ final class TransactionReplay {
       MemoryBudget.Reservation memory,
       Function<MemoryBudget.Reservation, StatementResult> action) {
     if (!isRecording()) {
+      copies.setChoices(new StatementChoices());
       try {
         return action.apply(memory);
-      } catch (OmittedKeys.ReplayRequest request) {
-        throw createLimitFailure();
+      } catch (ReplayRequest request) {
+        throw createRefusal(request);
       }
     }
     Call call = new Call(action);
@@ -148,7 +153,8 @@ final class TransactionReplay {
   private void addCall(Call call, long byteCount) {
     calls.add(call);
     recordedBytes += CALL_BYTES + byteCount;
-    if (!omittedKeys.hasNewKeys() || recordedBytes > MAX_RECORDED_BYTES) {
+    hasExceededLimit = recordedBytes > MAX_RECORDED_BYTES;
+    if (!hasOpenChoices.getAsBoolean() || hasExceededLimit) {
       savepoints.releaseReplayStart();
       clearCalls();
     }
@@ -163,19 +169,19 @@ final class TransactionReplay {
   private StatementResult runWithReplays(Call call, MemoryBudget.Reservation memory) {
     try {
       return runCall(call, memory);
-    } catch (OmittedKeys.ReplayRequest request) {
-      List<OmittedKeys.Choice> choices = request.getChoices();
+    } catch (ReplayRequest request) {
+      List<StatementChoices> choices = request.getChoices();
       if (calls.stream().filter(earlier -> choices.contains(earlier.choice)).count()
           < choices.size()) {
-        throw createLimitFailure();
+        throw createRefusal(request);
       }
-      choices.forEach(choice -> choice.keepsKeys = true);
+      request.setApplied(true);
       try {
-        replayCalls(request.getTableName());
+        replayCalls(request);
         return runWithReplays(call, memory);
       } catch (DunDbException e) {
-        choices.forEach(choice -> choice.keepsKeys = false);
-        undoReplay(request.getTableName(), e);
+        request.setApplied(false);
+        undoReplay(request, e);
         throw e;
       }
     }
@@ -184,27 +190,26 @@ final class TransactionReplay {
   /**
    * A failed statement has no effect. If the earlier results cannot be restored, nothing commits.
    */
-  private void undoReplay(String tableName, DunDbException failure) {
+  private void undoReplay(ReplayRequest request, DunDbException failure) {
     try {
       if (!connection.isAborted()) {
-        replayCalls(tableName);
+        replayCalls(request);
       }
     } catch (DunDbException e) {
-      failure.addSuppressed(e);
+      if (!e.equals(failure)) {
+        failure.addSuppressed(e);
+      }
       connection.markAborted();
     }
   }
 
-  private void replayCalls(String tableName) {
+  private void replayCalls(ReplayRequest request) {
     savepoints.rollBackToReplayStart();
     connection.getLastInsert().setKey(initialInsertKey);
     for (Call call : calls) {
       try (MemoryBudget.Reservation memory = MemoryBudget.RESULTS.createReservation()) {
         if (!hashRows(runCall(call, memory)).equals(call.resultHash) || changesReadKey(call)) {
-          throw new UnsupportedSchemaException(
-              String.format(
-                  "The rebuild of %1$s would change rows or generated keys that the transaction has returned since its copy; copy the key or rowid of %1$s in the INSERT ... SELECT",
-                  tableName));
+          throw request.getRefusal();
         }
       }
     }
@@ -217,15 +222,17 @@ final class TransactionReplay {
   }
 
   private StatementResult runCall(Call call, MemoryBudget.Reservation memory) {
-    omittedKeys.setChoice(call.choice);
+    copies.setChoices(call.choice);
     return connection.callWithValues(call.keys, call.uuids, () -> call.action.apply(memory));
   }
 
-  private static LimitExceededException createLimitFailure() {
-    return new LimitExceededException(
-        "The statements between a rebuild's copy and its DROP exceed "
-            + MAX_RECORDED_BYTES
-            + " bytes; copy the key or rowid in the INSERT ... SELECT");
+  private DunDbException createRefusal(ReplayRequest request) {
+    return hasExceededLimit
+        ? new LimitExceededException(
+            "The statements that the migration must run again exceed "
+                + MAX_RECORDED_BYTES
+                + " bytes; copy the key in a rebuild, and first call ensureSchema with no statements")
+        : request.getRefusal();
   }
 
   private static ByteString hashRows(StatementResult result) {
