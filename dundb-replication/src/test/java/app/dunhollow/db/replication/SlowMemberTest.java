@@ -28,7 +28,6 @@ class SlowMemberTest {
   }
 
   @Test
-  @ExpectedToFail("The author sends its backlog to every member at once")
   void offlineWritesCrossASlowUplinkInTime() {
     group.useRelay();
     List<TestMachine> members = group.addMembers(17);

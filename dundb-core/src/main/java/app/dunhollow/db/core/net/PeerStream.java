@@ -32,6 +32,9 @@ public interface PeerStream {
   /** Returns the smoothed round-trip time, or an upper bound while it is unknown. */
   long getRoundTripMillis();
 
+  /** Returns whether the round trips show a queue of about a second or more. */
+  boolean isCongested();
+
   /** Returns a key for the peer's public IP address, or null if a relay or a proxy may hide it. */
   @Nullable Object getPublicAddressKey();
 

@@ -52,6 +52,7 @@ import app.dunhollow.db.replication.session.SessionTable;
 import app.dunhollow.db.replication.session.SnapshotDemand;
 import app.dunhollow.db.replication.session.SnapshotReceiver;
 import app.dunhollow.db.replication.session.StateExchange;
+import app.dunhollow.db.replication.session.UploadWindow;
 import app.dunhollow.db.replication.state.ObjectLookup;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
@@ -102,6 +103,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
 
   final FetchScheduler fetchScheduler;
 
+  private final UploadWindow uploads;
   private final HostQuota quota;
   private final SnapshotDemand snapshotDemand;
   private final HiddenAncestors hiddenAncestors;
@@ -142,6 +144,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
     repair = new RecordRepair(state, loop, fetchScheduler);
     quota = new HostQuota(state, hostPolicy);
     sources = new BacklogSources(state, loop, sessions, dials);
+    uploads = new UploadWindow(loop);
     expiryClock = new ExpiryClock(state, loop, hostPolicy, progress);
     snapshotDemand = new SnapshotDemand(state, loop, sessions, expiryClock, progress);
     hiddenAncestors = new HiddenAncestors(state, sessions);
@@ -312,6 +315,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
     }
     dials.getHandshakes().forEach(OutgoingHandshake::refreshOpeningMessage);
     sources.update();
+    uploads.removeEndedUploads();
   }
 
   /** Sends what is due, and asks for the confirmation of {@code awaitedPosition}. */
@@ -390,6 +394,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
             this::handleGroupMessage);
     if (sessions.isEmpty()) {
       sources.recordReconnect();
+      uploads.recordReconnect();
     }
     sessions.add(session);
     loop.markTopologyChanged();
@@ -407,7 +412,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
             state, loop, sessions, snapshotDemand, hiddenAncestors, channel, confirmations, offers);
     return new Session.Sending(
         sender,
-        new SendPolicy(state, loop, sessions, dials, progress, sender),
+        new SendPolicy(state, loop, sessions, dials, progress, uploads, sender),
         offers,
         server,
         confirmations,

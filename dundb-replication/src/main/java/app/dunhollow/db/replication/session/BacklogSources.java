@@ -12,6 +12,8 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 
 /**
  * Chooses the peers from which a machine receives a backlog.
@@ -37,18 +39,27 @@ public final class BacklogSources {
   /** A source that delivers no batch for a round trip and a margin no longer excludes others. */
   private static final long STALL_TIMEOUT_MILLIS = 3_000;
 
+  /** After a full queue has dropped a flight, its retransmission can take this long. */
+  private static final long ARRIVAL_TIMEOUT_MILLIS = 10_000;
+
+  private static final int MIN_ARRIVAL_BYTES = 4 * 1024;
+
+  /** If this many sources are slow, the cause is probably this machine's downlink. */
+  private static final int MAX_SLOW_SOURCE_COUNT = 2;
+
   /** A peer without a known backlog waits at most this long, because its entries may be new. */
   private static final long MAX_SUSPENSION_MILLIS = 6_000;
 
   private static final long UPSTREAM_WAIT_MILLIS = 1_000;
 
+  private static final long ROOT_WAIT_MILLIS = 2_500;
   private static final int MIN_SOLE_AUTHOR_COUNT = 3;
 
   /** One sweep of low-priority dials, and the delay of an answer. */
   private static final long AUTHORS_WAIT_MILLIS = 3_500;
 
-  /** A source may send this much more than it has named, because its log keeps growing. */
-  private static final int MARGIN_BYTES = 64 * 1024;
+  /** A source may exceed its backlog by that size, up to this, because its log keeps growing. */
+  private static final int MAX_MARGIN_BYTES = 64 * 1024;
 
   private static final int AUTHOR_MARGIN_BYTES = 2 * 1024;
 
@@ -61,6 +72,10 @@ public final class BacklogSources {
     boolean selected;
     long receivedPosition;
     long progressMillis;
+    long initialArrivedBytes;
+    long arrivedBytes;
+    long arrivalMillis;
+    long initialMissingBytes;
 
     Backlog(List<EntryId> tips, LogSummary summary) {
       this.tips = tips;
@@ -108,6 +123,10 @@ public final class BacklogSources {
       tips.removeIf(tip -> countMissingEntries(tip, Map.of()) == 0);
       if (!tips.isEmpty()) {
         Backlog backlog = new Backlog(tips, summary);
+        backlog.initialMissingBytes = estimateMissingBytes(backlog, Map.of());
+        backlog.initialArrivedBytes = session.getChannel().getStream().getArrivedBytes();
+        backlog.arrivedBytes = backlog.initialArrivedBytes;
+        backlog.arrivalMillis = loop.getNowMillis();
         backlog.progressMillis = loop.getNowMillis();
         backlog.selected =
             session.getExchange().isReceivingUnasked()
@@ -156,6 +175,7 @@ public final class BacklogSources {
       return;
     }
     removeFinishedBacklogs();
+    backlogs.forEach(this::recordArrivedBytes);
     selectSources();
     suspending =
         (expectedBytes >= getDuplicateAllowanceBytes() || (suspending && isAwaitingAuthors()))
@@ -202,18 +222,116 @@ public final class BacklogSources {
           }
         });
     for (Map.Entry<Session, Backlog> entry : backlogs.entrySet()) {
+      Session session = entry.getKey();
       Backlog backlog = entry.getValue();
       if (!backlog.selected
-          && canBeSource(entry.getKey())
-          && (entry.getKey().getChannel().isBidirectional()
-              || entry.getKey().isAwaitingConfirmation())
-          && isWorthReceiving(entry.getKey(), backlog, expectedSequences)) {
+          && canBeSource(session)
+          && (session.getChannel().isBidirectional() || session.isAwaitingConfirmation())
+          && (isWorthReceiving(session, backlog, expectedSequences)
+              || canRelieveRoot(session, backlog))
+          && !wouldShareLinkWithSource(session, backlog)) {
         backlog.selected = true;
         soleAuthorCount += backlog.soleAuthor && state.getMembership().getHosts().isEmpty() ? 1 : 0;
         backlog.progressMillis = loop.getNowMillis();
+        backlog.arrivalMillis = loop.getNowMillis();
         expectedBytes += hasStalled(backlog) ? 0 : expectEntries(backlog, expectedSequences);
       }
     }
+  }
+
+  /**
+   * The root of a large tree answers first, so many members select it and share its uplink. Another
+   * member may therefore repeat a moderate backlog.
+   */
+  private boolean canRelieveRoot(Session session, Backlog backlog) {
+    return !session.isActive()
+        && !isPeerRoot(session)
+        && isLargeGroup()
+        && backlog.initialMissingBytes < MIN_LARGE_UPSTREAM_BYTES
+        && isWorthReceiving(
+            session,
+            backlog,
+            collectSequences(
+                listSources((source, named) -> !isPeerRoot(source) && !hasStalled(named))));
+  }
+
+  /** A root dials all absent members, and so precedes the answers to their own dials. */
+  private boolean isAwaitingRootsMembers(Session session) {
+    return isPeerRoot(session)
+        && !session.getChannel().isConnected()
+        && state.getMembership().getHosts().isEmpty()
+        && isLargeGroup()
+        && !dials.getPeers().isEmpty()
+        && !sessions.getDefaultRoute().getUpstream().isEmpty()
+        && !loop.isDue(session.getStartMillis() + ROOT_WAIT_MILLIS);
+  }
+
+  private boolean isLargeGroup() {
+    return state.getMembership().getDevices().size() > DialTable.MAX_MESH_DEVICE_COUNT;
+  }
+
+  private static boolean isPeerRoot(Session session) {
+    return session.getPeerRoute().getUpstream().isEmpty();
+  }
+
+  /**
+   * Returns whether most of {@code backlog} is already crossing the link that {@code session} would
+   * use: from the same peer, or on a full downlink. A further source would then only slow the
+   * others.
+   */
+  private boolean wouldShareLinkWithSource(Session session, Backlog backlog) {
+    long missingBytes = estimateMissingBytes(backlog, Map.of());
+    if (missingBytes <= SendPolicy.MAX_UNLIMITED_BYTES) {
+      return false;
+    }
+    OutgoingHandshake dial = dials.find(session.getPeer());
+    if (dial != null && dial.isFirstActiveAttempt()) {
+      return true;
+    }
+    boolean downlinkFull =
+        session.getChannel().getStream().isCongested()
+            || listSources((source, named) -> hasStalled(named) && isArriving(source, named)).size()
+                >= MAX_SLOW_SOURCE_COUNT;
+    List<Backlog> sharing =
+        listSources(
+            (source, named) ->
+                (downlinkFull || source.getPeerInstance().equals(session.getPeerInstance()))
+                    && isArriving(source, named));
+    return 2 * estimateMissingBytes(backlog, collectSequences(sharing)) < missingBytes;
+  }
+
+  private boolean isArriving(Session source, Backlog backlog) {
+    long timeoutMillis =
+        source.getChannel().getStream().isCongested()
+                || backlog.arrivedBytes > backlog.initialArrivedBytes
+            ? ARRIVAL_TIMEOUT_MILLIS
+            : STALL_TIMEOUT_MILLIS;
+    return !source.getChannel().isStalled()
+        && !source.getChannel().isPeerBlocked()
+        && !loop.isDue(backlog.arrivalMillis + timeoutMillis);
+  }
+
+  private void recordArrivedBytes(Session session, Backlog backlog) {
+    long arrivedBytes = session.getChannel().getStream().getArrivedBytes();
+    if (arrivedBytes >= backlog.arrivedBytes + MIN_ARRIVAL_BYTES) {
+      backlog.arrivedBytes = arrivedBytes;
+      backlog.arrivalMillis = loop.getNowMillis();
+    }
+  }
+
+  private List<Backlog> listSources(BiPredicate<Session, Backlog> filter) {
+    return backlogs.entrySet().stream()
+        .filter(entry -> entry.getValue().selected && filter.test(entry.getKey(), entry.getValue()))
+        .map(Map.Entry::getValue)
+        .collect(Collectors.toList());
+  }
+
+  private static Map<ChainId, Long> collectSequences(List<Backlog> sources) {
+    Map<ChainId, Long> sequences = new HashMap<>();
+    sources.forEach(
+        source ->
+            source.tips.forEach(tip -> sequences.merge(tip.chain(), tip.sequence(), Math::max)));
+    return sequences;
   }
 
   /**
@@ -236,7 +354,7 @@ public final class BacklogSources {
     if (newBytes >= MIN_LARGE_BYTES
         && (((!session.isActive() || newBytes >= MIN_LARGE_UPSTREAM_BYTES)
                 && isAwaitingUpstream(session))
-            || (!backlog.soleAuthor && isAwaitingAuthors()))) {
+            || (!backlog.soleAuthor && (isAwaitingAuthors() || isAwaitingRootsMembers(session))))) {
       return false;
     }
     return session.isActive()
@@ -293,7 +411,8 @@ public final class BacklogSources {
     }
     return session.isActive()
         ? SendPolicy.NO_LIMIT
-        : backlog.endPosition + MARGIN_BYTES / backlog.entryBytes;
+        : backlog.endPosition
+            + Math.min(MAX_MARGIN_BYTES, backlog.initialMissingBytes) / backlog.entryBytes;
   }
 
   private boolean canBeSource(Session session) {

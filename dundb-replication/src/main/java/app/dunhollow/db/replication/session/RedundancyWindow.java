@@ -17,8 +17,11 @@ public final class RedundancyWindow {
   /** A later change of route belongs to another fault, which needs a budget of its own. */
   private static final long MIN_RENEWAL_INTERVAL_MILLIS = 4_000;
 
-  /** What all sessions of a group may send in one window: 4 s of a 1 Mbit/s uplink. */
-  private static final long BUDGET_BYTES = 512 * 1024;
+  /**
+   * What all sessions of a group may send in one window, and so about what a member receives from
+   * all its peers. Sent bytes cannot be recalled, so this must suit a slow link.
+   */
+  private static final long BUDGET_BYTES = 64 * 1024;
 
   /** The same for the entries that a device wrote offline, in a group without hosts. */
   private static final long OWN_ENTRIES_BUDGET_BYTES = 4 * 1024 * 1024;
@@ -73,6 +76,7 @@ public final class RedundancyWindow {
               ? Math.max(reservedPosition, progress.getUnreplicatedEnd())
               : state.getLog().getEnd();
       if (!tryReserve(sender, endPosition, BUDGET_BYTES)
+          && loop.getNowMillis() < sessions.getReconnectMillis() + DURATION_MILLIS
           && isMostlyOwn(sender.getPosition(), ownEnd)) {
         tryReserve(sender, ownEnd, OWN_ENTRIES_BUDGET_BYTES);
       }
@@ -110,9 +114,9 @@ public final class RedundancyWindow {
     return true;
   }
 
-  private boolean isMostlyOwn(long startPosition, long endPosition) {
+  /** Returns whether the group has no hosts, and this device wrote most of that range. */
+  boolean isMostlyOwn(long startPosition, long endPosition) {
     return startPosition < endPosition
-        && loop.getNowMillis() < sessions.getReconnectMillis() + DURATION_MILLIS
         && state.getMembership().getHosts().isEmpty()
         && 2
                 * state

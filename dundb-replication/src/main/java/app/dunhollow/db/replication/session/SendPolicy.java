@@ -15,13 +15,16 @@ public final class SendPolicy {
   private static final long MAX_BLIND_RESEND_BYTES = 128 * 1024;
 
   /** A backlog up to this size, such as a new write, ignores the limit of an active session. */
-  private static final long MAX_UNLIMITED_BYTES = 8 * 1024;
+  static final long MAX_UNLIMITED_BYTES = 8 * 1024;
 
   private final ReplicaState state;
   private final EventLoop loop;
   private final SessionTable sessions;
+
+  private final UploadWindow uploads;
   private final LogSender sender;
   private final RedundancyWindow redundancy;
+
   private final ForwardingDelay forwardingDelay;
   private final DepartureDelay departureDelay;
   private long summaryExpiryMillis = Long.MIN_VALUE;
@@ -37,12 +40,16 @@ public final class SendPolicy {
       SessionTable sessions,
       DialTable dials,
       Progress progress,
+      UploadWindow uploads,
       LogSender sender) {
     this.state = state;
     this.loop = loop;
     this.sessions = sessions;
+
+    this.uploads = uploads;
     this.sender = sender;
     redundancy = new RedundancyWindow(state, loop, sessions, dials, progress);
+
     forwardingDelay = new ForwardingDelay(state, loop, sessions, dials);
     departureDelay = new DepartureDelay(state, progress);
   }
@@ -89,23 +96,54 @@ public final class SendPolicy {
         && (limit == NO_LIMIT
             ? !forwardingDelay.isWaiting(session)
             : sender.estimateBacklogBytes() <= MAX_UNLIMITED_BYTES)) {
-      sender.sendItems(departureDelay.computeSendLimit(session), awaitedPosition);
-      targetPosition = logEnd;
+      if (tryStartUpload(session, logEnd)) {
+        sender.sendItems(
+            departureDelay.computeSendLimit(session),
+            Math.max(awaitedPosition, uploads.getAwaitedPosition(session)));
+        targetPosition = logEnd;
+      }
     } else if (hasPeerSummary()) {
       long endPosition =
           sender.isInsideSnapshot()
               ? Long.MAX_VALUE
               : Math.max(Math.min(limit, logEnd), redundancy.reservePrefix(session));
-      if (endPosition > 0 && !isSentBySibling(session, endPosition)) {
+      if (endPosition > 0
+          && !isSentBySibling(session, endPosition)
+          && tryStartUpload(session, endPosition)) {
         targetPosition = endPosition;
         sendPrefix(session, endPosition);
       }
     }
   }
 
-  /** Sends the items up to {@code endPosition}, and asks for no confirmation. */
+  /** Sends the items up to {@code endPosition}. Only an upload asks for a confirmation. */
   void sendPrefix(Session session, long endPosition) {
-    sender.sendItems(Math.min(endPosition, departureDelay.computeSendLimit(session)), 0);
+    sender.sendItems(
+        Math.min(endPosition, departureDelay.computeSendLimit(session)),
+        uploads.getAwaitedPosition(session));
+  }
+
+  /** Returns false if the backlog up to {@code endPosition} must wait for {@link #uploads}. */
+  private boolean tryStartUpload(Session session, long endPosition) {
+    if (uploads.getAwaitedPosition(session) > 0
+        || sender.isInsideSnapshot()
+        || session.isServingJoin()
+        || !redundancy.isMostlyOwn(sender.getPosition(), endPosition)) {
+      return true;
+    }
+    long byteCount = sender.estimateBacklogBytes(endPosition);
+    // When many members return with their own entries, no root could forward them all.
+    if (byteCount <= MAX_UNLIMITED_BYTES
+        || (session.getExchange().wasPeerRootAtStart()
+            && sender.hasUnknownPeerTips()
+            && !sending)) {
+      return true;
+    }
+    if (!sending && !uploads.hasProvedCapacity(byteCount)) {
+      return false;
+    }
+    uploads.addUpload(session, endPosition, byteCount);
+    return true;
   }
 
   /**

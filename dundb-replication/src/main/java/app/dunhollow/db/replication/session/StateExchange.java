@@ -29,6 +29,7 @@ public final class StateExchange {
   private final LogReceiver receiver;
   private final SendPolicy sendPolicy;
   private final FleetTimeExchange fleetTime;
+  private final boolean peerRootAtStart;
   private Route route;
   private Route peerRoute;
   private boolean hashMismatch;
@@ -66,6 +67,7 @@ public final class StateExchange {
     this.receiver = receiver;
     this.route = route;
     this.peerRoute = peerRoute;
+    peerRootAtStart = peerRoute.getUpstream().isEmpty();
     sendPolicy = session.getSendPolicy();
     snapshotWeight = replicaState.getSnapshots().getCurrentWeight();
     fleetTime = new FleetTimeExchange(replicaState, expiryClock, session.getChannel());
@@ -77,6 +79,10 @@ public final class StateExchange {
 
   public Route getPeerRoute() {
     return peerRoute;
+  }
+
+  boolean wasPeerRootAtStart() {
+    return peerRootAtStart;
   }
 
   /** Announces {@code newRoute}, or ends the session if neither side needs it. */
@@ -114,6 +120,11 @@ public final class StateExchange {
   /** Continues from the {@code opening} with which this machine dialed. */
   void recordOpeningState(SessionState opening) {
     announcedReceiveLimit = readLimit(opening);
+  }
+
+  /** Tells the peer what this machine holds, as if it had asked. */
+  void scheduleSummary() {
+    tipsRequested = true;
   }
 
   /** Sets the limit that the next state announces. */

@@ -34,6 +34,11 @@ final class MemberSelector {
   /** The rest of a sweep that was running when the first member answered, and a connection. */
   private static final long LINGER_MILLIS = 5_000;
 
+  /** Each device that was a root for a moment would otherwise connect to all members. */
+  private static final int MIN_LINGERING_COUNT = 4;
+
+  private static final int BYTES_PER_LINGERING_DIAL = 4 * 1024;
+
   private final ReplicaState state;
   private final EventLoop loop;
   private final LogSummarizer summarizer;
@@ -54,6 +59,7 @@ final class MemberSelector {
   private int deviceCount;
 
   private long searchStartMillis;
+  private long searchStartPosition;
   private boolean searchPostponed;
 
   MemberSelector(
@@ -128,16 +134,33 @@ final class MemberSelector {
     long nowMillis = loop.getNowMillis();
     boolean lingers =
         (upstream == null || !upstream.isPeerHost()) && !summarizer.wasIdleAt(searchStartMillis);
+    Set<MachineId> lingering =
+        searchEndMillis.keySet().stream()
+            .filter(member -> !searched.contains(member))
+            .sorted(Comparator.comparingLong(tree::computeOwnWeight))
+            .limit(lingers ? countLingeringDials() : 0)
+            .collect(Collectors.toSet());
     searchEndMillis.replaceAll(
-        (member, endMillis) -> Math.min(endMillis, nowMillis + (lingers ? LINGER_MILLIS : 0)));
+        (member, endMillis) ->
+            Math.min(endMillis, nowMillis + (lingering.contains(member) ? LINGER_MILLIS : 0)));
     for (MachineId member : searched) {
       if (searchEndMillis.put(member, Long.MAX_VALUE) == null && searchEndMillis.size() == 1) {
         searchStartMillis = nowMillis;
+        searchStartPosition = state.getLog().getEnd();
       }
     }
     searchEndMillis
         .values()
         .removeIf(endMillis -> endMillis != Long.MAX_VALUE && loop.isDue(endMillis));
+  }
+
+  /** The log's growth during the search estimates the backlog that the dials have to share out. */
+  private long countLingeringDials() {
+    long logEnd = state.getLog().getEnd();
+    return MIN_LINGERING_COUNT
+        + (searchEndMillis.size() > MIN_LINGERING_COUNT && searchStartPosition < logEnd
+            ? state.getLog().countBytes(searchStartPosition, logEnd) / BYTES_PER_LINGERING_DIAL
+            : 0);
   }
 
   /**

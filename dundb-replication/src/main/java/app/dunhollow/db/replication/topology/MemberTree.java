@@ -87,8 +87,13 @@ final class MemberTree {
       return false;
     }
     int target = getPrefix(member);
-    long ownWeight = computeWeight(getPrefix(state.getSelf()), target);
+    long ownWeight = computeOwnWeight(member);
     return prefixes.stream().allMatch(prefix -> computeWeight(prefix, target) <= ownWeight);
+  }
+
+  /** Returns a hash of {@code member} that orders the members differently on each device. */
+  long computeOwnWeight(MachineId member) {
+    return computeWeight(getPrefix(state.getSelf()), getPrefix(member));
   }
 
   private boolean isChild(Session session) {

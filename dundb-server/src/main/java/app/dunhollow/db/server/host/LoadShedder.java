@@ -184,6 +184,11 @@ final class LoadShedder implements PeerNetwork.StreamAcceptor, MeterBinder {
     }
 
     @Override
+    public boolean isCongested() {
+      return stream.isCongested();
+    }
+
+    @Override
     public long getRoundTripMillis() {
       return stream.getRoundTripMillis();
     }

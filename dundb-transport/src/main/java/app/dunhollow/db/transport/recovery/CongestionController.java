@@ -32,6 +32,11 @@ final class CongestionController {
 
   private static final double UNMEASURED_BYTES_PER_SECOND = 2e6 / 8;
 
+  /** Below this rate, no jitter explains a train's gaps, and a train overflows most queues. */
+  private static final double SLOW_BYTES_PER_SECOND = 20_000;
+
+  private static final long MAX_SLOW_ROUND_TRIP_MICROS = 1_800_000;
+
   /** A receiver that reads in batches reports far more than the path carries. */
   private static final double MAX_START_BYTES_PER_SECOND = 25e6 / 8;
 
@@ -152,6 +157,12 @@ final class CongestionController {
     }
     uplinkBytesPerSecond = bottlenecks.getUplinkBytesPerSecond();
     if (sentBytes == 0) {
+      double slowBytesPerSecond =
+          bottlenecks.getRateHistory().getSlowBytesPerSecond(peer, nowMicros);
+      if (slowBytesPerSecond > 0) {
+        startSlowPath(slowBytesPerSecond, nowMicros);
+        creditBytes = PACKET_BYTES;
+      }
       resumedBytesPerSecond =
           bottlenecks.getRateHistory().getStartBytesPerSecond(peer, remoteHost, nowMicros);
     }
@@ -218,6 +229,14 @@ final class CongestionController {
     }
     double rate = Math.max(ack.getTrainBytesPerSecond(), MIN_WINDOW_BYTES);
     resumedBytesPerSecond = Math.min(resumedBytesPerSecond, rate);
+    // The gaps between small packets measure only the jitter.
+    if (rate < SLOW_BYTES_PER_SECOND
+        && sentBytes >= Math.max(MIN_TRAIN_BYTES, trainPacketCount * PACKET_BYTES / 2)) {
+      bottlenecks.getRateHistory().recordSlowRate(peer, rate, nowMicros);
+      startSlowPath(rate, nowMicros);
+      return;
+    }
+    bottlenecks.getRateHistory().removeSlowRate(peer);
     if (gapCount < TRUSTED_TRAIN_GAPS) {
       rate = presumedSlow ? Math.min(rate, UNMEASURED_BYTES_PER_SECOND / 2) : rate;
       trainEndMicros = rate > UNMEASURED_BYTES_PER_SECOND ? Long.MAX_VALUE : nowMicros;
@@ -285,6 +304,13 @@ final class CongestionController {
     setWindow(windowBytes * DECREASE_FACTOR);
   }
 
+  /** On such a path, a full queue is part of every round trip, so the window must drain it. */
+  private void startSlowPath(double bytesPerSecond, long nowMicros) {
+    setWindow(bytesPerSecond * Math.min(rtt.getMinMicros(), MAX_SLOW_ROUND_TRIP_MICROS) / 1e6);
+    reportMicros = nowMicros;
+    growth = MIN_GROWTH;
+  }
+
   private boolean canExtendTrain() {
     return isMeasuring() && trainCreditBytes > 0 && creditMicros < trainEndMicros;
   }
@@ -307,7 +333,9 @@ final class CongestionController {
 
   /** Leaves room for delayed and lost acknowledgements; pacing is the usual limit. */
   private boolean isWindowFull(long bytesInFlight) {
-    return bytesInFlight >= 1.25 * getWindowBytes() + MIN_WINDOW_BYTES;
+    // A guessed rate would only lengthen a queue, which drops too much of a train to measure it.
+    double limitBytes = isMeasuring() && rtt.isCongested() ? MIN_WINDOW_BYTES : getWindowBytes();
+    return bytesInFlight >= 1.25 * limitBytes + MIN_WINDOW_BYTES;
   }
 
   private double getBytesPerMicro() {

@@ -11,10 +11,14 @@ import java.util.Map;
  */
 final class RateHistory {
   private static final long LIFETIME_MICROS = 3_600_000_000L;
+  private static final long SLOW_LIFETIME_MICROS = 30_000_000;
   private static final int MAX_ENTRY_COUNT = 32_768;
 
   private record Entry(Object remoteHost, double bytesPerSecond, long expiryMicros) {}
 
+  private record SlowRate(double bytesPerSecond, long expiryMicros) {}
+
+  private final Map<MachineId, SlowRate> slowRates = new LinkedHashMap<>();
   private final Map<MachineId, Entry> entries = new LinkedHashMap<>();
 
   synchronized void recordRate(
@@ -36,7 +40,24 @@ final class RateHistory {
         : 0;
   }
 
+  /** Records that the path to {@code peer} is too slow for a train. */
+  synchronized void recordSlowRate(MachineId peer, double bytesPerSecond, long nowMicros) {
+    slowRates.values().removeIf(rate -> nowMicros >= rate.expiryMicros());
+    slowRates.put(peer, new SlowRate(bytesPerSecond, nowMicros + SLOW_LIFETIME_MICROS));
+  }
+
+  synchronized void removeSlowRate(MachineId peer) {
+    slowRates.remove(peer);
+  }
+
+  /** Returns 0 unless the path to {@code peer} has recently been too slow for a train. */
+  synchronized double getSlowBytesPerSecond(MachineId peer, long nowMicros) {
+    SlowRate rate = slowRates.get(peer);
+    return rate != null && nowMicros < rate.expiryMicros() ? rate.bytesPerSecond() : 0;
+  }
+
   synchronized void clear() {
+    slowRates.clear();
     entries.clear();
   }
 }

@@ -368,6 +368,7 @@ public final class ReliableSender {
   private RepairPolicy.Counts countRepairs(int segmentCount) {
     double windowBytes = congestion.getWindowBytes();
     if (!isOnDatagrams()
+        || rtt.isCongested()
         || source.countQueuedBytes() >= 1.5 * windowBytes
         || bottlenecks.isBacklogged(requireNonNull(dataPath).getChannel().getRemoteHost())) {
       return RepairPolicy.Counts.NONE;

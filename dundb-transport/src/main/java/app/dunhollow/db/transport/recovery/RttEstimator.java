@@ -5,6 +5,9 @@ public final class RttEstimator {
   /** Stands in for a sample on a new path; it covers 900 ms of one-way delay. */
   public static final long MAX_INITIAL_MICROS = 2_000_000;
 
+  private static final long LONG_QUEUE_MICROS = 1_000_000;
+  private static final long MAX_UNCONGESTED_MICROS = 2_400_000;
+
   private long smoothedMicros;
   private long latestMicros;
   private long minMicros;
@@ -34,6 +37,12 @@ public final class RttEstimator {
 
   public long getMinMicros() {
     return minMicros;
+  }
+
+  /** Returns whether the path has a long queue, which the minimum of a new session can include. */
+  public boolean isCongested() {
+    return Math.min(smoothedMicros, latestMicros)
+        > Math.min(minMicros + LONG_QUEUE_MICROS, MAX_UNCONGESTED_MICROS);
   }
 
   long getQueueDelayMicros() {

@@ -278,6 +278,7 @@ final class Session implements PathFinder.Listener {
     }
     sender.runDueWork(nowMicros);
     streams.setRoundTripMicros(sender.getRoundTripMicros());
+    streams.setCongested(rtt.isCongested());
     streams.setPublicAddressKey(paths.findDirectHost());
     // Before the payloads, which would take all space that a TCP connection has.
     long ackMicros = exchange.sendDueAck(updateTask, nowMicros);

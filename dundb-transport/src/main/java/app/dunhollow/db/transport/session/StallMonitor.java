@@ -54,7 +54,10 @@ final class StallMonitor {
 
   /** Returns whether the initiator's request at {@code micros} must soon be followed by a ping. */
   boolean needsPingAfter(long micros) {
-    return micros < activeEndMicros && !peerBacklogged && rtt.getMinMicros() > LONG_PATH_MICROS;
+    return micros < activeEndMicros
+        && !peerBacklogged
+        && !rtt.isCongested()
+        && rtt.getMinMicros() > LONG_PATH_MICROS;
   }
 
   /** The announcement ends before the pings do, because the packet that ends it may be lost. */

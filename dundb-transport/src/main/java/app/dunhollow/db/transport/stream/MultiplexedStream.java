@@ -117,6 +117,13 @@ public final class MultiplexedStream implements PeerStream {
   }
 
   @Override
+  public boolean isCongested() {
+    synchronized (peer) {
+      return multiplexer != null && multiplexer.isCongested();
+    }
+  }
+
+  @Override
   public @Nullable Object getPublicAddressKey() {
     synchronized (peer) {
       return multiplexer == null ? null : multiplexer.getPublicAddressKey();

@@ -39,6 +39,7 @@ public final class StreamMultiplexer implements SegmentSource {
   private long roundTripMicros;
   private boolean confirmed;
   private long outOfOrderBytes;
+  private boolean congested;
   private boolean stalled;
   private boolean suspected;
 
@@ -204,6 +205,14 @@ public final class StreamMultiplexer implements SegmentSource {
 
   long getRoundTripMicros() {
     return roundTripMicros;
+  }
+
+  public void setCongested(boolean newCongested) {
+    congested = newCongested;
+  }
+
+  boolean isCongested() {
+    return congested;
   }
 
   long getLookaheadBytes() {
