@@ -31,7 +31,8 @@ to the old one as correctness allows.
 | | **10:30 UTC** | Midnight in no zone, and the same day from UTC-10:30 to UTC+13. |
 | `Time` | **Text** | An old value can be any number near zero, so no numeric form can be told from it. |
 | `BigDecimal` | Always a number | Rejected. A TEXT column would get `19.9` for `19.90`, and lose digits past the 15th. |
-| | **Text, converted where it is compared** | `DecimalPlaceholders` follows the value to each comparison. There it stays text, with an exact collation, if the other operand is text. |
+| | Text, converted where it is compared | Rejected. Each use that the rewrite missed compared text with numbers. |
+| | **A number, unless a use needs its text** | `DecimalPlaceholders` follows the value through expressions and subqueries. It stays text if it is stored, returned, read as text or compared, and its other uses then convert it. A comparison with text has an exact collation. |
 
 `BoundValueTest` writes 17 types in each of five zones and reads them in another. It also runs the changelog's upgrade
 expressions.

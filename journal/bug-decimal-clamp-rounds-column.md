@@ -3,6 +3,6 @@
 - **Found by:** a model that tested the fix of decimal parameters independently.
 - **Symptom:** `min(max(latitude, ?), ?)` rewrote values within the bounds.
 - **Cause:** If every argument could be a decimal, all were cast to text.
-- **Fix:** The first argument that is not constant stays unchanged, and the others take its type.
+- **Fix:** `DecimalExtremumFunction` returns the selected argument unchanged.
 - **Test:** `DecimalAsNumberTest`.
 - **Cost:** None.

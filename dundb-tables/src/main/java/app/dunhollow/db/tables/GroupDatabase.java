@@ -28,6 +28,7 @@ import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.Catalog;
+import app.dunhollow.db.tables.schema.CatalogLookup;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.snapshot.SnapshotEncoder;
 import app.dunhollow.db.tables.snapshot.SnapshotHeader;
@@ -158,14 +159,21 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
 
   /** Like {@link #parseStatement(String)}, for an execution with {@code parameters}. */
   public ParsedStatement parseStatement(String sql, List<? extends @Nullable Object> parameters) {
-    return parseStatement(DecimalPlaceholders.addCasts(sql, parameters));
+    return parseStatement(sql, parameters, store.getCatalog());
+  }
+
+  private ParsedStatement parseStatement(
+      String sql, List<? extends @Nullable Object> values, Catalog catalog) {
+    return parseStatement(DecimalPlaceholders.addCasts(sql, values, new CatalogLookup(catalog)));
   }
 
   /** Starts a read-only query on the committed state. Thread-safe. */
   public RowCursor openCursor(String sql, List<? extends @Nullable Object> parameters) {
     Catalog catalog = committedCatalog;
     return readers.openCursor(
-        parseStatement(sql, parameters), parameters, reader -> resolveCatalog(catalog, reader));
+        parseStatement(sql, parameters, catalog),
+        parameters,
+        reader -> resolveCatalog(catalog, reader));
   }
 
   /**

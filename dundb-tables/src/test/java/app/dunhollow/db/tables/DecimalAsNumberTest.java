@@ -10,13 +10,25 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Among numbers, a decimal parameter behaves like the literal that follows each {@code #}. */
 class DecimalAsNumberTest extends TwoDeviceFixture {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "SELECT min(max(#25, 0), 100), max(0, min(#-3, 100)), min(coalesce(#25, price), 100) FROM items",
+        "SELECT CAST(#1E+3 AS INTEGER), 2500 % #1E+3, printf('%d %d', #1E+3, #1E-7)",
+        "SELECT id, max(50 - price, #0) AS price FROM items ORDER BY price DESC",
+        "SELECT id, coalesce(50 - price, #40) AS price FROM items ORDER BY price DESC",
+        "SELECT DISTINCT coalesce(price, #5) FROM items",
+        "SELECT sum(latitude) / 4 FROM items GROUP BY id HAVING sum(latitude) IN (#2)",
+        "SELECT price FROM items EXCEPT SELECT #5",
+        "SELECT price FROM items INTERSECT SELECT #5",
+        "SELECT id FROM items WHERE code COLLATE NOCASE IN (#1, 'X')",
+        "SELECT id FROM items WHERE code IN (#1, '7')",
+        "WITH v(p) AS (VALUES (#3.00000000000000000001)) SELECT id FROM items WHERE untyped > (SELECT * FROM (SELECT * FROM v))",
+        "SELECT id FROM (SELECT id, coalesce(price, #10.00000000000000000001) FROM items ORDER BY 2 DESC LIMIT 1)",
+        "SELECT id FROM items JOIN (SELECT #52.52000833333334 AS latitude) USING (latitude)",
         "WITH kept(id) AS (VALUES (#1), (#2)) SELECT id FROM items EXCEPT SELECT id FROM kept",
         "SELECT count(*) FROM (SELECT price FROM items INTERSECT SELECT #5.00)",
         "SELECT count(DISTINCT coalesce(price, #5)) FROM items",
@@ -37,7 +49,7 @@ class DecimalAsNumberTest extends TwoDeviceFixture {
     first.execute(
         "CREATE TABLE items (id INTEGER PRIMARY KEY, price NUMERIC, untyped, latitude REAL, code TEXT)",
         "INSERT INTO items VALUES (1, 5, 3, 52.52000833333334, '007'), (2, NULL, 4, NULL, '7'), (3, 19.9, 5, 1, 'x'), (4, 100, 6, 2, 'y')");
-    Pattern number = Pattern.compile("#([-.0-9]+)");
+    Pattern number = Pattern.compile("#([-+.E0-9]+)");
     List<BigDecimal> parameters =
         number.matcher(template).results().map(match -> new BigDecimal(match.group(1))).toList();
 
@@ -59,7 +71,6 @@ class DecimalAsNumberTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail("A decimal that stays text in a derived table is not followed through USING")
   void decimalWithAScaleJoinsAnUntypedNumberInAWrite() {
     first.execute(
         "CREATE TABLE items (id INTEGER PRIMARY KEY, price)", "INSERT INTO items VALUES (1, 19.9)");

@@ -3,6 +3,7 @@ package app.dunhollow.db.tables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.error.LimitExceededException;
 import app.dunhollow.db.tables.query.StatementResult;
 import java.math.BigDecimal;
@@ -51,6 +52,7 @@ class DecimalParameterTest extends TwoDeviceFixture {
         "digits = iif(id > 0, ?, 0)",
         "digits = (SELECT ?)",
         "digits IN (SELECT ? LIMIT 1)",
+        "id IN (WITH v AS (SELECT * FROM (VALUES (?))) SELECT id FROM t WHERE digits IN v)",
         "CASE digits WHEN ? THEN 1 END",
         "CASE ? WHEN digits THEN 1 END",
         "digits NOTNULL AND nullif(digits, ?) ISNULL",
@@ -69,6 +71,31 @@ class DecimalParameterTest extends TwoDeviceFixture {
     assertThat(query(sql, "89014103211118510000")).isEqualTo("[[1]]");
     assertThat(query(sql, "89014103211118510001.0")).isEqualTo("[[2]]");
     assertThat(query(sql, "5")).isEqualTo("[[3]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t", "trimmed", "(SELECT * FROM t)"})
+  void setOperationWithATextColumnComparesTheStoredText(String source) {
+    assertThat(
+            query(
+                "VALUES (?), (?), (?) EXCEPT SELECT digits FROM " + source,
+                "5.00",
+                "6.00",
+                "89014103211118510000"))
+        .isEqualTo("[[6.00]]");
+  }
+
+  @Test
+  void truncatedStatementFailsAsInvalidSql() {
+    String sql =
+        "WITH v(p) AS (VALUES (?1)) SELECT max(p, ?1), v.*, CAST(p AS INT) x FROM (v JOIN main.t ON p IN v)"
+            + " JOIN t AS b USING (id) WHERE CASE p WHEN 1 THEN p END IN (p, 'a') ORDER BY sum(p) OVER (ORDER BY p)";
+    for (int length = sql.indexOf("SELECT"); length < sql.length(); length++) {
+      String prefix = "SELECT (" + sql.substring(0, length);
+      assertThatThrownBy(() -> query(prefix, "1"))
+          .as(prefix)
+          .isInstanceOf(InvalidSqlException.class);
+    }
   }
 
   @Test
@@ -104,6 +131,12 @@ class DecimalParameterTest extends TwoDeviceFixture {
         "UPDATE t SET digits = trim(?) || ''",
         "UPDATE t SET digits = nullif(?, 0)",
         "UPDATE t SET digits = min(digits, ?)",
+        "UPDATE t SET digits = min(max(?, -1), 2000000)",
+        "REPLACE INTO t (id, digits) SELECT DISTINCT 1, ? FROM t",
+        "REPLACE INTO t (id, digits) SELECT 1, ?1 UNION SELECT 2, ?1 ORDER BY 2",
+        "REPLACE INTO t (id, digits) SELECT 1, ? EXCEPT SELECT 2, digits FROM trimmed",
+        "REPLACE INTO t (id, digits) SELECT id, coalesce(amount, ?) FROM t ORDER BY 2",
+        "WITH v(p) AS (VALUES (?)) REPLACE INTO t SELECT id, v.*, abs(p) FROM t, v",
         "UPDATE t SET digits = CASE WHEN ?1 > 0 THEN ?1 END",
         "UPDATE t SET digits = json_object('a', ?) -> 'a'",
         "WITH v(id, digits) AS (VALUES (1, ?)) UPDATE t SET digits = v.digits FROM v WHERE v.id = t.id",

@@ -7,7 +7,8 @@ import java.util.Set;
 
 /**
  * The allowlist of SQL functions: SQLite's documented core, aggregate, window, date, mathematical
- * and JSON functions. The driver adds others, some of which write outside of their buffers.
+ * and JSON functions, and those for decimal parameters. The driver adds others, some of which write
+ * outside of their buffers.
  */
 final class SqlFunctions {
   private static final Set<String> FUNCTIONS =
@@ -29,6 +30,7 @@ final class SqlFunctions {
           json_replace json_set json_type json_valid jsonb jsonb_array jsonb_extract
           jsonb_group_array jsonb_group_object jsonb_insert jsonb_object jsonb_patch jsonb_remove
           jsonb_replace jsonb_set
+          exact_decimal_max exact_decimal_min
           """);
 
   private static final Set<String> FTS5_FUNCTIONS = splitNames("bm25 highlight match snippet");

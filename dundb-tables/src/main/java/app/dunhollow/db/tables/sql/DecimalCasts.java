@@ -1,76 +1,131 @@
 package app.dunhollow.db.tables.sql;
 
+import static java.util.Objects.requireNonNull;
+
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.util.BitSet;
 import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
-/** Decides which decimal placeholders become numbers, because SQLite could compare their text. */
+/** Decides the type of each decimal placeholder: a number, unless a use needs its text. */
 final class DecimalCasts {
-  /** Why a range of placeholders needs numbers. */
-  enum Reason {
-    /** A function or a clause takes a number. */
-    NUMERIC_USE,
-    /** Whole rows are compared, in which rounding would make different values equal. */
-    ROW_COMPARISON,
-    /** Another query reads the result, and may store it. */
-    DERIVED_TABLE
+  /** What happens to a placeholder's value. Of several uses, the earliest decides. */
+  enum Use {
+    /** A number, because SQLite sorts it among numbers. */
+    SORTED_WITH_NUMBERS,
+    /**
+     * A number whose affinity converts the text of the other column, unless it would be rounded.
+     */
+    JOIN_COLUMN,
+    /** A number, unless it would be rounded, in which case no number equals it. */
+    MIXED_WITH_NUMBERS,
+    /** Text without an exponent, at which SQLite's conversion to an integer would stop. */
+    TEXT_ARGUMENT,
+    /** Text, because it is stored, returned or compared exactly. */
+    EXACT_VALUE
   }
 
   /** The decimal digits that a REAL always preserves. */
   private static final int REAL_PRECISION = 15;
 
-  private final Map<Reason, BitSet> ranges = new EnumMap<>(Reason.class);
-  private final BitSet comparedTokens = new BitSet();
-  private final boolean storesValues;
+  private static final int MAX_PLAIN_SCALE = 400;
 
-  DecimalCasts(StatementEditor editor) {
-    boolean isWrite = false;
-    for (int index = 0; editor.getToken(index).type() != Token.Type.END; index++) {
-      isWrite |= editor.getToken(index).matchesAny("SET", "INTO");
+  private final Map<Integer, BigDecimal> values = new HashMap<>();
+  private final Map<Use, BitSet> previousUses = new EnumMap<>(Use.class);
+  private final Map<Use, BitSet> uses = new EnumMap<>(Use.class);
+
+  /** Applies the uses of this pass to all later ones, and returns whether any was new. */
+  boolean finishPass() {
+    boolean changed = false;
+    for (Map.Entry<Use, BitSet> entry : uses.entrySet()) {
+      BitSet indexes = previousUses.computeIfAbsent(entry.getKey(), unused -> new BitSet());
+      int previousCount = indexes.cardinality();
+      indexes.or(entry.getValue());
+      changed |= indexes.cardinality() > previousCount;
     }
-    storesValues = isWrite;
+    return changed;
   }
 
-  /** Returns a number that grows with each new finding. */
-  int countFindings() {
-    return ranges.values().stream().mapToInt(BitSet::cardinality).sum()
-        + comparedTokens.cardinality();
+  void clearUses() {
+    uses.clear();
   }
 
-  void addTerm(DecimalTerms.Term term, Reason reason) {
-    if (term.decimal()) {
-      getRange(reason).set(term.start(), term.end());
+  DecimalFlow addPlaceholder(int index, BigDecimal value) {
+    values.put(index, value);
+    return new DecimalFlow(
+        Set.of(index),
+        requiresNumber(index)
+            ? DecimalFlow.OtherValues.CONSTANT_NUMBERS
+            : DecimalFlow.OtherValues.NONE);
+  }
+
+  void addUse(DecimalFlow flow, Use use) {
+    flow.placeholders().forEach(uses.computeIfAbsent(use, unused -> new BitSet())::set);
+  }
+
+  /** Takes values that DISTINCT or a set operation compares without affinity. */
+  void addRowComparison(DecimalFlow flow) {
+    Set<BigDecimal> decimals = new HashSet<>();
+    flow.placeholders().forEach(index -> decimals.add(getValue(index)));
+    boolean differsOnlyInScale = new TreeSet<>(decimals).size() < decimals.size();
+    addUse(flow, Use.EXACT_VALUE);
+    if (flow.hasNumbers() || (flow.hasOnlyDecimals() && differsOnlyInScale)) {
+      addUse(flow, Use.MIXED_WITH_NUMBERS);
     }
   }
 
-  /** Keeps the text of {@code term} if it is a placeholder, because its comparison is exact. */
-  void addComparedTerm(DecimalTerms.Term term) {
-    if (term.form() == DecimalComparisons.Form.PLACEHOLDER) {
-      comparedTokens.set(term.start(), term.end());
+  boolean hasTextDecimal(DecimalFlow flow) {
+    return flow.placeholders().stream().anyMatch(this::isText);
+  }
+
+  /** Returns the replacement of {@code placeholder} at {@code index}, or null if it needs none. */
+  @Nullable String toSql(int index, String placeholder) {
+    if (!isText(index)) {
+      // Unlike the CAST, the sum has the type of a literal: 2.00 is a REAL.
+      return hasUse(index, Use.JOIN_COLUMN)
+          ? "CAST(" + placeholder + " AS NUMERIC)"
+          : "(" + placeholder + " + 0)";
     }
+    BigDecimal value = getValue(index);
+    return hasUse(index, Use.TEXT_ARGUMENT)
+            && value.toString().contains("E")
+            && Math.abs((long) value.scale()) <= MAX_PLAIN_SCALE
+        ? "iif(" + placeholder + " NOTNULL, '" + value.toPlainString() + "', NULL)"
+        : null;
   }
 
-  boolean needsCast(int index, Object parameter) {
-    BigDecimal value =
-        parameter instanceof BigInteger integer ? new BigDecimal(integer) : (BigDecimal) parameter;
-    boolean keepsScale =
-        storesValues && value.scale() > Math.max(0, value.stripTrailingZeros().scale());
-    boolean isCompared =
-        getRange(Reason.ROW_COMPARISON).get(index)
-            || (getRange(Reason.DERIVED_TABLE).get(index) && !keepsScale);
-    return !comparedTokens.get(index)
-        && (getRange(Reason.NUMERIC_USE).get(index) || (isCompared && isExactAsNumber(value)));
+  private boolean isText(int index) {
+    return !requiresNumber(index)
+        && (hasUse(index, Use.EXACT_VALUE) || hasUse(index, Use.TEXT_ARGUMENT));
   }
 
-  private BitSet getRange(Reason reason) {
-    return ranges.computeIfAbsent(reason, unused -> new BitSet());
+  private boolean requiresNumber(int index) {
+    return hasUse(index, Use.SORTED_WITH_NUMBERS)
+        || ((hasUse(index, Use.JOIN_COLUMN) || hasUse(index, Use.MIXED_WITH_NUMBERS))
+            && isExactAsNumber(getValue(index)));
+  }
+
+  private boolean hasUse(int index, Use use) {
+    BitSet indexes = previousUses.get(use);
+    return indexes != null && indexes.get(index);
+  }
+
+  private BigDecimal getValue(int index) {
+    return requireNonNull(values.get(index));
   }
 
   private static boolean isExactAsNumber(BigDecimal value) {
-    return value.scale() == 0
-        ? value.unscaledValue().bitLength() < Long.SIZE
-        : value.stripTrailingZeros().precision() <= REAL_PRECISION;
+    if (value.scale() == 0) {
+      return value.unscaledValue().bitLength() < Long.SIZE;
+    }
+    double real = value.doubleValue();
+    return Double.isFinite(real)
+        && (value.stripTrailingZeros().precision() <= REAL_PRECISION
+            || value.compareTo(BigDecimal.valueOf(real)) == 0);
   }
 }

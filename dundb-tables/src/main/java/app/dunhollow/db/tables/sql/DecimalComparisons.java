@@ -60,13 +60,19 @@ final class DecimalComparisons {
   }
 
   /** Tests whether the scalar or row {@code left} is a result of {@code querySql}. */
-  static String toMembershipSql(List<Operand> left, String querySql) {
+  static String toMembershipSql(List<Operand> left, String querySql, boolean usesIndexes) {
     // IN applies the affinity of a compound query's last SELECT to both sides.
     String format = "(%s) IN (SELECT * FROM (%s) UNION ALL SELECT %s WHERE 0)";
+    // SQLite applies it in place to the values of a group, and so would turn 3.0 into 3.
+    String copyFormat = usesIndexes ? "%s" : "coalesce(%s, NULL)";
     String rounded =
         String.format(
             format,
-            Names.joinSql(left, ", ", Operand::sql),
+            Names.joinSql(
+                left,
+                ", ",
+                operand ->
+                    operand.decimal() ? String.format(copyFormat, operand.sql()) : operand.sql()),
             querySql,
             Names.joinSql(left, ", ", DecimalComparisons::toAffinitySql));
     String exact =
@@ -119,11 +125,16 @@ final class DecimalComparisons {
   }
 
   /** Returns text that sorts by the value of {@code operand}, whether that is a number or text. */
-  static String toExactTextSql(Operand operand) {
+  private static String toExactTextSql(Operand operand) {
     return "CAST(" + operand.sql() + " AS TEXT)" + EXACT_COLLATION_SQL;
   }
 
-  static String toNumberSql(Operand operand) {
+  /** Converts {@code sql} to the number that a literal would be, unless it is other text. */
+  static String toLiteralTypeSql(String sql) {
+    return String.format("iif(%1$s = CAST(%1$s AS NUMERIC), %1$s + 0, %1$s)", sql);
+  }
+
+  private static String toNumberSql(Operand operand) {
     return "CAST(" + operand.sql() + " AS NUMERIC)";
   }
 

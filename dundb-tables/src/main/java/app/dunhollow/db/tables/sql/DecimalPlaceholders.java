@@ -1,238 +1,172 @@
 package app.dunhollow.db.tables.sql;
 
-import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.tables.Limits;
-import app.dunhollow.db.tables.sql.DecimalCasts.Reason;
+import app.dunhollow.db.tables.sql.DecimalCasts.Use;
 import app.dunhollow.db.tables.sql.DecimalComparisons.Form;
 import app.dunhollow.db.tables.sql.DecimalComparisons.Operand;
+import app.dunhollow.db.tables.sql.DecimalScopes.Column;
+import app.dunhollow.db.tables.sql.DecimalScopes.Scope;
 import app.dunhollow.db.tables.sql.DecimalTerms.Content;
 import app.dunhollow.db.tables.sql.DecimalTerms.Term;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes decimal parameters compare as numbers. A decimal is bound as text, so that a TEXT column
- * keeps all of its digits, but SQLite orders text after every number. So this class follows each
- * decimal through the expressions and queries that return it unchanged, and replaces the
- * comparisons that it reaches by {@link DecimalComparisons}. Where it cannot follow one, {@link
- * DecimalCasts} makes it a number. It leaves invalid SQL to SQLite. See journal/bound-values.md.
+ * Makes decimal parameters behave like numbers with all of their digits. A decimal is bound as
+ * text, which SQLite orders after every number, so its placeholder becomes a number by default. It
+ * stays text where its {@link DecimalFlow} reaches a stored or returned value, a text function, or
+ * a comparison, which {@link DecimalComparisons} replaces. This class reads the expressions, and
+ * {@link DecimalClauses} the rest. Both leave invalid SQL to SQLite. See journal/bound-values.md.
  */
 public final class DecimalPlaceholders {
+  /** The tables and views that a statement can read. All names are normalized. */
+  public interface SchemaLookup {
+    /** Returns the columns in order, and whether each has TEXT affinity; none without a table. */
+    Map<String, Boolean> getTextAffinities(String tableName);
+
+    /** Returns the text that follows the name in CREATE VIEW. */
+    @Nullable String findViewBody(String viewName);
+  }
+
   /** The collation that orders the texts of numbers by their exact values. */
   public static final String COLLATION = "exact_decimal";
 
-  private static final String[] CLAUSE_KEYWORDS = {
-    "SELECT",
-    "VALUES",
-    "SET",
-    "FROM",
-    "WHERE",
-    "BY",
-    "HAVING",
-    "LIMIT",
-    "ON",
-    "RETURNING",
-    "UNION",
-    "EXCEPT",
-    "INTERSECT"
-  };
-  private static final String[] OTHER_KEYWORDS = {
-    "ALL", "AND", "AS", "DISTINCT", "ELSE", "JOIN", "MATERIALIZED", "NOT", "OR", "THEN", "WHEN"
-  };
+  /** Precedes {@code min} and {@code max} in the names of their exact scalar versions. */
+  public static final String FUNCTION_PREFIX = "exact_decimal_";
 
-  /** The functions that read or return an argument's text as it is. */
+  private static final String[] OTHER_KEYWORDS =
+      "ALL AND AS BY DISTINCT ELSE JOIN NOT ON OR THEN WHEN".split(" ", -1);
+
+  /** The functions that read the text of their arguments, and return text. */
   private static final Set<String> TEXT_FUNCTIONS =
       Set.of(
-          "coalesce ifnull iif if concat concat_ws format printf group_concat string_agg hex instr length lower upper ltrim rtrim trim quote replace substr substring like glob"
+          "concat concat_ws format printf group_concat string_agg hex lower upper ltrim rtrim trim quote replace substr substring"
               .split(" ", -1));
 
   /** A query can precede or follow the uses of its columns, so each pass follows one more. */
-  private static final int MAX_PASS_COUNT = 10;
+  private static final int MAX_PASS_COUNT = 100;
 
   /** Bounds the stack of the recursive descent. */
   private static final int MAX_DEPTH = 250;
 
-  private final StatementEditor editor;
+  final StatementEditor editor;
+  final DecimalTerms terms;
+  final DecimalScopes scopes = new DecimalScopes(this::listSchemaColumns);
+  final DecimalCasts casts = new DecimalCasts();
+  Scope scope = new Scope(null, -1);
+  int index;
+
   private final List<? extends @Nullable Object> parameters;
-
-  private final DecimalTerms terms;
-  private final DecimalScopes scopes;
-  private final DecimalCasts casts;
-
-  private int index;
+  private final SchemaLookup schema;
+  private final Map<String, List<Column>> schemaColumns;
   private int depth;
 
-  private DecimalPlaceholders(String sql, List<? extends @Nullable Object> parameters) {
+  private DecimalPlaceholders(
+      String sql,
+      List<? extends @Nullable Object> parameters,
+      SchemaLookup schema,
+      Map<String, List<Column>> schemaColumns) {
     editor = new StatementEditor(sql);
     terms = new DecimalTerms(editor);
-    scopes = new DecimalScopes(editor);
-    casts = new DecimalCasts(editor);
     this.parameters = parameters;
+    this.schema = schema;
+    this.schemaColumns = schemaColumns;
   }
 
   /** Returns the statement to run for {@code sql} with {@code parameters}. */
-  public static String addCasts(String sql, List<? extends @Nullable Object> parameters) {
+  public static String addCasts(
+      String sql, List<? extends @Nullable Object> parameters, SchemaLookup schema) {
     for (Object parameter : parameters) {
-      if (isDecimal(parameter)) {
-        return new DecimalPlaceholders(sql, parameters).rewriteStatement();
+      if (parameter instanceof BigDecimal || parameter instanceof BigInteger) {
+        return new DecimalPlaceholders(sql, parameters, schema, new HashMap<>()).rewriteStatement();
       }
     }
     return sql;
   }
 
   private String rewriteStatement() {
-    int findingCount = -1;
-    for (int pass = 0;
-        pass < MAX_PASS_COUNT && findingCount < scopes.countFindings() + casts.countFindings();
-        pass++) {
-      findingCount = scopes.countFindings() + casts.countFindings();
-      index = 0;
-      editor.clearReplacements();
-      readContent();
-    }
-    return editor.toSql();
-  }
-
-  /** Reads up to the closing parenthesis, or the end. */
-  private Content readContent() {
-    Content content = new Content();
-    Token opener = peek(-2);
-    scopes.openScope(index);
-    String clause = "";
-    int column = 0;
-    while (peek(0).type() != Token.Type.END && !peek(0).matches(")")) {
-      Token previous = peek(-1);
-      if (peek(0).matchesAny(CLAUSE_KEYWORDS)) {
-        clause = peek(0).value().toUpperCase(Locale.ROOT);
-        content.isCompound |= peek(0).matchesAny("UNION", "EXCEPT", "INTERSECT");
-        content.comparesRows |=
-            depth > 0
-                && peek(0).matchesAny("UNION", "EXCEPT", "INTERSECT")
-                && !peek(1).matches("ALL");
-        content.isQuery |= peek(0).matchesAny("SELECT", "VALUES");
-        column = 0;
+    boolean hasResolvedNames = false;
+    for (int passCount = 1; ; passCount++) {
+      startPass(passCount);
+      for (Column column : new DecimalClauses(this, null, false).readContent().columns) {
+        casts.addUse(column.flow(), Use.EXACT_VALUE);
       }
-      if (previous.matches("SELECT") && peek(0).matches("*") && peek(1).matches("FROM")) {
-        content.decimalColumns.or(scopes.getDecimalColumns(index + 2));
-      }
-      column += peek(0).matches(",") ? 1 : 0;
-      if (!startsTerm()) {
-        index++;
-      } else if (clause.equals("SET") && previous.matchesAny("SET", ",")) {
-        readOperand();
-        accept("=");
-      } else {
-        Term term = readEquality();
-        addTerm(content, clause, column, term);
-        content.terms.add(term);
-      }
-    }
-    content.columnNames.forEach(
-        (position, name) -> {
-          if (content.decimalColumns.get(position)) {
-            scopes.addColumn(name);
-          }
-        });
-    for (Term result : content.decimalResults) {
-      if (content.comparesRows) {
-        casts.addTerm(result, Reason.ROW_COMPARISON);
-      } else if (opener.matchesAny("FROM", "JOIN", "AS", "MATERIALIZED")) {
-        casts.addTerm(result, Reason.DERIVED_TABLE);
-      }
-    }
-    scopes.closeScope();
-    return content;
-  }
-
-  private void addTerm(Content content, String clause, int column, Term term) {
-    Token previous = editor.getToken(term.start() - 1);
-    if (previous.matches("DISTINCT")) {
-      content.comparesRows |= depth > 0;
-      if (!content.isQuery) {
-        casts.addTerm(term, Reason.ROW_COMPARISON);
-      }
-    }
-    if (previous.matches("JOIN") || (clause.equals("FROM") && previous.matchesAny("FROM", ","))) {
-      scopes.addSource(term.start(), term.end());
-      casts.addTerm(term, Reason.DERIVED_TABLE);
-    } else if (clause.equals("SELECT")) {
-      content.columnCount = column + 1;
-      if (term.decimal()) {
-        content.decimalResults.add(term);
-        content.decimalColumns.set(column);
-      }
-      if (term.form() == Form.COLUMN && !content.isCompound) {
-        content.columnNames.put(column, getName(term));
-      }
-    } else if (clause.equals("VALUES") && previous.matchesAny("VALUES", ",")) {
-      List<Term> row = terms.listElements(term);
-      content.columnCount = row.size();
-      for (int position = 0; position < row.size(); position++) {
-        content.columnNames.putIfAbsent(position, "column" + (position + 1));
-        if (row.get(position).decimal()) {
-          content.decimalResults.add(row.get(position));
-          content.decimalColumns.set(position);
-        }
-      }
-    } else if (clause.equals("BY") && term.form() != Form.COLUMN) {
-      casts.addTerm(term, Reason.NUMERIC_USE);
-      // A literal is the position of a result.
-      String position = editor.getToken(term.start()).value();
-      content.comparesRows |=
-          position.matches("[1-9][0-9]{0,4}")
-              && previous.matchesAny("BY", ",")
-              && content.decimalColumns.get(Integer.parseInt(position) - 1);
-    } else if (clause.equals("BY")
-        && content.isQuery
-        && (term.decimal() || isDecimalResult(content, term))) {
-      content.comparesRows |= content.isCompound;
-      // The ORDER BY of a compound query must name its columns.
-      replaceTerm(
-          term,
-          content.isCompound
-              ? terms.toSql(term) + DecimalComparisons.EXACT_COLLATION_SQL
-              : DecimalComparisons.toExactTextSql(terms.toOperand(term)));
-    } else if (previous.matchesAny("AS", "MATERIALIZED")
-        && term.content() != null
-        && !content.terms.isEmpty()) {
-      // A common table expression, which can have a column list.
-      Term name = content.terms.get(content.terms.size() - 1);
-      scopes.addCommonTable(name.start(), term.content().decimalColumns);
-      Content header = name.content();
-      for (int position = 0; header != null && position < header.terms.size(); position++) {
-        if (term.content().decimalColumns.get(position)) {
-          scopes.addColumn(getName(header.terms.get(position)));
-        }
+      boolean hasNewColumns = scopes.finishPass();
+      hasResolvedNames |= !hasNewColumns;
+      if (!hasResolvedNames) {
+        casts.clearUses();
+      } else if (!casts.finishPass() && !hasNewColumns) {
+        return editor.toSql();
       }
     }
   }
 
-  private boolean isDecimalResult(Content query, Term name) {
-    return name.end() == name.start() + 1
-        && query.decimalColumns.stream()
-            .anyMatch(column -> getName(name).equals(query.columnNames.get(column)));
+  private void startPass(int passCount) {
+    Limits.checkLimit(
+        "Passes over the nested queries of a statement with a decimal", passCount, MAX_PASS_COUNT);
+    index = 0;
+    editor.clearReplacements();
   }
 
-  private Term readEquality() {
+  private List<Column> listSchemaColumns(String name) {
+    List<Column> columns = schemaColumns.get(name);
+    if (columns != null) {
+      return columns;
+    }
+    List<Column> newColumns = new ArrayList<>();
+    // A circular view finds this empty list.
+    schemaColumns.put(name, newColumns);
+    schema
+        .getTextAffinities(name)
+        .forEach(
+            (column, isText) ->
+                newColumns.add(new Column(column, isText ? DecimalFlow.TEXT : DecimalFlow.ANY)));
+    String body = schema.findViewBody(name);
+    if (body != null) {
+      DecimalPlaceholders parser = new DecimalPlaceholders(body, List.of(), schema, schemaColumns);
+      parser.depth = depth;
+      newColumns.addAll(parser.readViewColumns());
+    }
+    return newColumns;
+  }
+
+  private List<Column> readViewColumns() {
+    increaseDepth();
+    for (int passCount = 1; ; passCount++) {
+      startPass(passCount);
+      List<Column> columns = new DecimalClauses(this, null, false).readView();
+      if (!scopes.finishPass()) {
+        return columns;
+      }
+    }
+  }
+
+  private void increaseDepth() {
+    Limits.checkLimit("Nesting depth of a statement with a decimal", ++depth, MAX_DEPTH);
+  }
+
+  Term readEquality() {
     Term left = readOrdering();
     while (true) {
       boolean negated = peek(1).matchesAny("IN", "BETWEEN") && accept("NOT");
       String prefix = negated ? "(NOT " : "(";
       if (accept("IN")) {
         Term right = readPrimary();
-        left = endComparison(left, prefix, terms.toMembershipSql(left, right));
+        left = endComparison(left, prefix, toMembershipSql(left, right));
       } else if (accept("BETWEEN")) {
         Term low = readOrdering();
         if (peek(0).matchesAny("PRECEDING", "FOLLOWING", "ROW")) {
           // The frame of a window.
-          return createTerm(left.start(), false);
+          return createTerm(left.start(), DecimalFlow.ANY);
         }
         accept("AND");
         Term high = readOrdering();
@@ -266,6 +200,18 @@ public final class DecimalPlaceholders {
     }
   }
 
+  private @Nullable String toMembershipSql(Term left, Term right) {
+    casts.addUse(left.flow(), Use.EXACT_VALUE);
+    if (!editor.getToken(right.start()).isIdentifier()) {
+      casts.addUse(right.flow(), Use.EXACT_VALUE);
+      return terms.toMembershipSql(left, right);
+    }
+    List<Column> columns = scopes.listColumns(scope, getName(right.end() - 1));
+    columns.forEach(column -> casts.addUse(column.flow(), Use.EXACT_VALUE));
+    return terms.toMembershipSql(
+        left, columns, "SELECT * FROM " + editor.toMovableSql(right.start(), right.end()));
+  }
+
   private Term readOrdering() {
     Term left = readOperand();
     while (!startsOperator("<>")) {
@@ -282,23 +228,44 @@ public final class DecimalPlaceholders {
     if (newSql != null) {
       editor.replaceRange(left.start(), index, prefix + newSql + ")");
     }
-    return createTerm(left.start(), false);
+    return createTerm(left.start(), DecimalFlow.ANY);
   }
 
-  /** Reads the operators that bind closer than a comparison. They convert text by themselves. */
+  /** Reads the operators that bind closer than a comparison. */
   private Term readOperand() {
+    Term term = readConcatenation();
+    while (!readOperator("<<", ">>", "+", "-", "*", "/", "%", "&", "|").isEmpty()) {
+      convertToNumber(term);
+      convertToNumber(readConcatenation());
+      term = createTerm(term.start(), DecimalFlow.ANY);
+    }
+    if (editor.getToken(term.start() - 1).matchesAny("LIKE", "GLOB", "MATCH")
+        || peek(peek(0).matches("NOT") ? 1 : 0).matchesAny("LIKE", "GLOB")) {
+      casts.addUse(term.flow(), Use.TEXT_ARGUMENT);
+    }
+    return term;
+  }
+
+  private Term readConcatenation() {
     Term term = readPrimary();
     while (true) {
       if (accept("COLLATE")) {
         index += peek(0).isIdentifier() ? 1 : 0;
-        term = createTerm(term.start(), term.decimal());
-      } else if (!readOperator("||", "->>", "->", "<<", ">>", "+", "-", "*", "/", "%", "&", "|")
-          .isEmpty()) {
-        readPrimary();
-        term = createTerm(term.start(), false);
-      } else {
+        term = createTerm(term.start(), term.flow());
+        continue;
+      }
+      String operator = readOperator("||", "->>", "->");
+      if (operator.isEmpty()) {
         return term;
       }
+      casts.addUse(term.flow(), Use.TEXT_ARGUMENT);
+      Term right = readPrimary();
+      if (operator.equals("||")) {
+        casts.addUse(right.flow(), Use.TEXT_ARGUMENT);
+      } else {
+        convertToNumber(right);
+      }
+      term = createTerm(term.start(), operator.equals("->>") ? DecimalFlow.ANY : DecimalFlow.TEXT);
     }
   }
 
@@ -307,138 +274,187 @@ public final class DecimalPlaceholders {
     while (peek(0).matchesAny("+", "-", "~")) {
       index++;
     }
-    boolean hasSign = index > start;
     if (!startsTerm()) {
-      return createTerm(start, false);
+      return createTerm(start, DecimalFlow.ANY);
     }
-    Limits.checkLimit("Nesting depth of a statement with a decimal", ++depth, MAX_DEPTH);
     Term term =
         peek(0).matches("(")
-            ? readParentheses()
+            ? readParentheses(scope, false)
             : peek(0).matches("CASE") ? readCase() : readAtom();
-    depth--;
-    if (editor.getToken(start).matches("+") || peek(0).matchesAny("PRECEDING", "FOLLOWING")) {
-      casts.addTerm(term, Reason.NUMERIC_USE);
+    if (term.start() == start) {
+      return term;
     }
-    return hasSign ? createTerm(start, false) : term;
+    convertToNumber(term);
+    return createTerm(
+        start, term.flow().equals(DecimalFlow.CONSTANT) ? term.flow() : DecimalFlow.ANY);
   }
 
-  private Term readParentheses() {
+  Term readParentheses(Scope parent, boolean isSource) {
+    increaseDepth();
     int start = index++;
-    Content content = readContent();
+    Content content = new DecimalClauses(this, parent, isSource).readContent();
     accept(")");
-    if (content.isQuery) {
-      return new Term(start, index, !content.decimalColumns.isEmpty(), Form.OTHER, content);
-    }
-    boolean decimal = false;
-    for (Term term : content.terms) {
-      decimal |= term.decimal() && terms.isElement(term);
-    }
-    boolean isSingle = content.terms.size() == 1 && terms.isElement(content.terms.get(0));
+    depth--;
+    List<Term> elements =
+        terms.listArguments(new Term(start, index, DecimalFlow.ANY, Form.OTHER, content));
+    DecimalFlow flow =
+        content.isQuery && content.columns.isEmpty()
+            ? DecimalFlow.ANY
+            : DecimalFlow.mergeFlows(
+                content.isQuery
+                    ? content.columns.stream().map(Column::flow)
+                    : elements.stream().map(Term::flow));
     return new Term(
-        start, index, decimal, isSingle ? content.terms.get(0).form() : Form.OTHER, content);
+        start, index, flow, elements.size() == 1 ? elements.get(0).form() : Form.OTHER, content);
   }
 
   private Term readAtom() {
     int start = index;
     Token token = editor.getToken(index++);
     if (token.type() == Token.Type.PARAMETER) {
-      int number = editor.getParameterNumber(start);
-      boolean decimal =
-          number > 0 && number <= parameters.size() && isDecimal(parameters.get(number - 1));
-      if (decimal && casts.needsCast(start, requireNonNull(parameters.get(number - 1)))) {
-        editor.replaceRange(start, index, "CAST(?" + number + " AS NUMERIC)");
-      }
-      return new Term(start, index, decimal, Form.PLACEHOLDER, null);
+      return new Term(start, index, readPlaceholder(start), Form.PLACEHOLDER, null);
+    }
+    if (token.matches("NULL")) {
+      return createTerm(start, DecimalFlow.NULL);
     }
     if (!token.isIdentifier()) {
-      return createTerm(start, false);
+      return createTerm(
+          start, token.type() == Token.Type.STRING ? DecimalFlow.TEXT : DecimalFlow.CONSTANT);
     }
     if (peek(0).matches("(")) {
       return readCall(start);
     }
+    String qualifier = "";
     while (peek(1).isIdentifier() && accept(".")) {
-      index++;
-    }
-    return new Term(start, index, scopes.isDecimalColumn(index - 1), Form.COLUMN, null);
-  }
-
-  private Term readCall(int start) {
-    String name = Names.normalize(editor.getToken(start).value());
-    Content content = requireNonNull(readParentheses().content());
-    List<Term> arguments = new ArrayList<>(content.terms);
-    arguments.removeIf(term -> !terms.isElement(term));
-    boolean decimal = arguments.stream().anyMatch(Term::decimal);
-    boolean compares = decimal && convertArguments(name, arguments);
-    while (peek(0).matchesAny("FILTER", "OVER")
-        && (peek(1).matches("(") || (peek(0).matches("OVER") && peek(1).isIdentifier()))) {
-      index++;
-      readPrimary();
-    }
-    if (compares) {
-      editor.replaceRange(
-          start,
-          index,
-          editor.toMovableSql(start, index) + DecimalComparisons.DEFAULT_COLLATION_SQL);
+      qualifier = getName(index++ - 2);
     }
     return new Term(
         start,
         index,
-        compares || (decimal && Set.of("coalesce", "ifnull", "iif", "if").contains(name)),
-        Form.OTHER,
-        content);
+        scopes.resolveColumn(scope, qualifier, getName(index - 1)),
+        Form.COLUMN,
+        null);
   }
 
-  /** Returns whether the function {@code name} compares its {@code arguments}, and returns one. */
-  private boolean convertArguments(String name, List<Term> arguments) {
-    if (name.equals("nullif") && arguments.size() == 2) {
-      convertOperands(arguments.get(0), arguments.subList(1, 2));
-      return true;
+  private DecimalFlow readPlaceholder(int start) {
+    int number = editor.getParameterNumber(start);
+    Object value = number > 0 && number <= parameters.size() ? parameters.get(number - 1) : null;
+    if (value instanceof BigInteger integer) {
+      value = new BigDecimal(integer);
     }
-    if (name.equals("min") || name.equals("max")) {
-      Term variable =
-          arguments.stream()
-              .filter(term -> !terms.isConstant(term))
-              .min(Comparator.comparing(Term::decimal))
-              .orElse(null);
-      if (variable != null && arguments.size() == 1) {
-        casts.addTerm(variable, Reason.ROW_COMPARISON);
-      }
-      Operand other = variable == null ? null : terms.toOperand(variable);
-      for (Term term : arguments) {
-        Operand operand = terms.toOperand(term);
-        replaceTerm(
-            term,
-            other == null
-                ? DecimalComparisons.toExactTextSql(operand)
-                : (term.decimal() && !term.equals(variable)
-                        ? DecimalComparisons.toConvertedSql(operand, other)
-                        : operand.sql())
-                    + DecimalComparisons.EXACT_COLLATION_SQL);
-      }
-      return true;
+    if (!(value instanceof BigDecimal decimal)) {
+      return value == null
+          ? DecimalFlow.NULL
+          : value instanceof String ? DecimalFlow.TEXT : DecimalFlow.CONSTANT;
     }
-    for (Term term : arguments) {
-      if (!term.decimal() || TEXT_FUNCTIONS.contains(name)) {
-        continue;
-      }
-      if (term.form() == Form.PLACEHOLDER && name.startsWith("json")) {
-        // A JSON number keeps every digit.
-        replaceTerm(term, "json" + terms.toSql(term));
-      } else if (term.form() == Form.COLUMN && name.startsWith("json")) {
-        replaceTerm(term, DecimalComparisons.toNumberSql(terms.toOperand(term)));
+    DecimalFlow flow = casts.addPlaceholder(start, decimal);
+    String newSql = casts.toSql(start, "?" + number);
+    if (newSql != null) {
+      editor.replaceRange(start, start + 1, newSql);
+    }
+    return flow;
+  }
+
+  private Term readCall(int start) {
+    String name = getName(start);
+    List<Term> arguments = terms.listArguments(readParentheses(scope, false));
+    int listEnd = index;
+    while (peek(0).matchesAny("FILTER", "OVER")
+        && (peek(1).matches("(") || (peek(0).matches("OVER") && peek(1).isIdentifier()))) {
+      index++;
+      if (peek(0).matches("(")) {
+        readParentheses(scope, false);
       } else {
-        casts.addTerm(term, Reason.NUMERIC_USE);
+        index += startsTerm() ? 1 : 0;
       }
     }
-    return false;
+    DecimalFlow flow = DecimalFlow.mergeFlows(arguments.stream().map(Term::flow));
+    if (editor.getToken(start + 2).matches("DISTINCT")) {
+      casts.addRowComparison(flow);
+    }
+    if (arguments.isEmpty()) {
+      return createTerm(start, DecimalFlow.ANY);
+    }
+    return createTerm(
+        start,
+        switch (name) {
+          case "coalesce", "ifnull" -> flow;
+          case "iif", "if" ->
+              DecimalFlow.mergeFlows(
+                  IntStream.range(1, arguments.size())
+                      .filter(position -> position % 2 == 1 || position == arguments.size() - 1)
+                      .mapToObj(position -> arguments.get(position).flow()));
+          case "nullif" -> {
+            convertOperands(start, arguments.get(0), arguments.subList(1, arguments.size()));
+            yield arguments.get(0).flow();
+          }
+          case "min", "max" -> convertExtremum(start, arguments, flow);
+          case "cast" -> convertCastOperand(arguments.get(0), listEnd);
+          default -> convertArguments(name, arguments);
+        });
+  }
+
+  private DecimalFlow convertExtremum(int start, List<Term> arguments, DecimalFlow flow) {
+    Term first = arguments.get(0);
+    if (arguments.size() > 1 && flow.hasDecimals()) {
+      if (flow.otherValues() == DecimalFlow.OtherValues.ANY) {
+        // Otherwise a clamp would store text among the numbers of an untyped column.
+        casts.addUse(flow, Use.MIXED_WITH_NUMBERS);
+      }
+      editor.replaceRange(start, start + 1, FUNCTION_PREFIX + getName(start));
+    } else if (flow.hasOnlyDecimals()) {
+      casts.addUse(flow, Use.EXACT_VALUE);
+      applyExactCollation(start, first);
+    } else if (flow.hasNumbers()) {
+      convertToNumber(first);
+      return DecimalFlow.ANY;
+    } else {
+      casts.addUse(flow, Use.EXACT_VALUE);
+    }
+    return flow;
+  }
+
+  private DecimalFlow convertCastOperand(Term operand, int listEnd) {
+    String type = Names.normalize(editor.toMovableSql(operand.end(), listEnd));
+    if (type.contains("int")) {
+      convertToNumber(operand);
+      return DecimalFlow.ANY;
+    }
+    casts.addUse(operand.flow(), Use.EXACT_VALUE);
+    return Stream.of("char", "clob", "text").anyMatch(type::contains)
+        ? DecimalFlow.TEXT
+        : DecimalFlow.ANY;
+  }
+
+  private DecimalFlow convertArguments(String name, List<Term> arguments) {
+    boolean returnsText = TEXT_FUNCTIONS.contains(name);
+    for (Term term : arguments) {
+      if (returnsText || Set.of("instr", "length", "like", "glob").contains(name)) {
+        casts.addUse(term.flow(), Use.TEXT_ARGUMENT);
+      } else if (term.decimal() && term.form() == Form.PLACEHOLDER && name.startsWith("json")) {
+        // A JSON number keeps every digit.
+        casts.addUse(term.flow(), Use.EXACT_VALUE);
+        replaceTerm(term, "json" + terms.toSql(term));
+      } else {
+        convertToNumber(term);
+      }
+    }
+    return returnsText ? DecimalFlow.TEXT : DecimalFlow.ANY;
+  }
+
+  /** Converts the decimals of {@code term} that stay text for another of their uses. */
+  private void convertToNumber(Term term) {
+    if (casts.hasTextDecimal(term.flow())) {
+      replaceTerm(term, DecimalComparisons.toLiteralTypeSql(terms.toSql(term)));
+    }
   }
 
   private Term readCase() {
+    increaseDepth();
     int start = index++;
     Term base = startsTerm() ? readEquality() : null;
     List<Term> candidates = new ArrayList<>();
-    boolean decimal = false;
+    List<DecimalFlow> results = new ArrayList<>();
     while (peek(0).type() != Token.Type.END && !peek(0).matches(")") && !accept("END")) {
       Token previous = peek(-1);
       if (!startsTerm()) {
@@ -446,39 +462,49 @@ public final class DecimalPlaceholders {
       } else if (previous.matches("WHEN")) {
         candidates.add(readEquality());
       } else {
-        decimal |= readEquality().decimal() && previous.matchesAny("THEN", "ELSE");
+        DecimalFlow flow = readEquality().flow();
+        if (previous.matchesAny("THEN", "ELSE")) {
+          results.add(peek(0).matchesAny("WHEN", "ELSE", "END") ? flow : DecimalFlow.ANY);
+        }
       }
     }
-    if (base != null
-        && terms.listElements(base).size() == 1
-        && (base.decimal() || candidates.stream().anyMatch(Term::decimal))) {
-      convertOperands(base, candidates);
-      editor.replaceRange(
-          start,
-          index,
-          editor.toMovableSql(start, index) + DecimalComparisons.DEFAULT_COLLATION_SQL);
+    depth--;
+    if (base != null && terms.listElements(base).size() == 1) {
+      convertOperands(start, base, candidates);
     }
-    return createTerm(start, decimal);
+    return createTerm(start, DecimalFlow.mergeFlows(results.stream()));
   }
 
-  /** Prepares the comparisons of {@code base} with each of {@code candidates}. */
-  private void convertOperands(Term base, List<Term> candidates) {
+  /** Rewrites the expression at {@code start}, which compares {@code base} with each candidate. */
+  private void convertOperands(int start, Term base, List<Term> candidates) {
+    if (!base.decimal() && candidates.stream().noneMatch(Term::decimal)) {
+      return;
+    }
+    casts.addUse(base.flow(), Use.EXACT_VALUE);
     Operand operand = terms.toOperand(base);
     for (Term candidate : candidates) {
       if (base.decimal() || candidate.decimal()) {
+        casts.addUse(candidate.flow(), Use.EXACT_VALUE);
         replaceTerm(
             candidate, DecimalComparisons.toConvertedSql(terms.toOperand(candidate), operand));
       }
     }
-    replaceTerm(base, operand.sql() + DecimalComparisons.EXACT_COLLATION_SQL);
+    applyExactCollation(start, base);
   }
 
-  private boolean startsTerm() {
+  /** Applies the collation to {@code operand}, only within the expression at {@code start}. */
+  private void applyExactCollation(int start, Term operand) {
+    replaceTerm(operand, terms.toSql(operand) + DecimalComparisons.EXACT_COLLATION_SQL);
+    editor.replaceRange(
+        start, index, editor.toMovableSql(start, index) + DecimalComparisons.DEFAULT_COLLATION_SQL);
+  }
+
+  boolean startsTerm() {
     Token token = peek(0);
     return token.type() == Token.Type.SYMBOL
         ? token.matchesAny("(", "+", "-", "~")
         : token.type() != Token.Type.END
-            && !token.matchesAny(CLAUSE_KEYWORDS)
+            && !token.matchesAny(DecimalClauses.KEYWORDS)
             && !token.matchesAny(OTHER_KEYWORDS);
   }
 
@@ -504,35 +530,31 @@ public final class DecimalPlaceholders {
     return true;
   }
 
-  private boolean accept(String keyword) {
+  boolean accept(String keyword) {
     boolean found = peek(0).matches(keyword);
     index += found ? 1 : 0;
     return found;
   }
 
-  private Token peek(int distance) {
+  Token peek(int distance) {
     return editor.getToken(index + distance);
   }
 
-  private Term createTerm(int start, boolean decimal) {
-    return new Term(start, index, decimal, Form.OTHER, null);
+  Term createTerm(int start, DecimalFlow flow) {
+    return new Term(start, index, flow, Form.OTHER, null);
   }
 
-  private void replaceTerm(Term term, String newSql) {
+  void replaceTerm(Term term, String newSql) {
     editor.replaceRange(term.start(), term.end(), newSql);
   }
 
-  private String getName(Term term) {
-    return Names.normalize(editor.getToken(term.end() - 1).value());
-  }
-
-  private static boolean isDecimal(@Nullable Object parameter) {
-    return parameter instanceof BigDecimal || parameter instanceof BigInteger;
+  String getName(int tokenIndex) {
+    return Names.normalize(editor.getToken(tokenIndex).value());
   }
 
   private @Nullable String toComparisonSql(Term left, String operator, Term right) {
-    casts.addComparedTerm(left);
-    casts.addComparedTerm(right);
+    casts.addUse(left.flow(), Use.EXACT_VALUE);
+    casts.addUse(right.flow(), Use.EXACT_VALUE);
     return terms.toComparisonSql(left, operator, right);
   }
 }

@@ -1,75 +1,113 @@
 package app.dunhollow.db.tables.sql;
 
-import java.util.ArrayDeque;
-import java.util.BitSet;
-import java.util.Collections;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** Decides which column references of a statement can be a decimal that a subquery returns. */
+/** Resolves the names of a statement to the values that their columns can have. */
 final class DecimalScopes {
-  private final StatementEditor editor;
-  private final Set<String> columnNames = new HashSet<>();
+  record Column(String name, DecimalFlow flow) {}
 
-  /** The names and aliases of common table expressions and of subqueries in FROM. */
-  private final Set<String> queryNames = new HashSet<>();
+  /** A table or a subquery in a FROM clause, or the target of a write. */
+  record Source(String name, List<Column> columns) {}
 
-  /** The first token index of each query that selects from one of those. */
-  private final Set<Integer> derivedScopes = new HashSet<>();
+  /** The names of one SELECT, or of the statement or the parentheses around it. */
+  static final class Scope {
+    final @Nullable Scope parent;
 
-  private final Map<String, BitSet> commonTables = new HashMap<>();
-  private final Deque<Integer> openScopes = new ArrayDeque<>();
+    final List<Source> sources = new ArrayList<>();
+    final List<Column> aliases = new ArrayList<>();
 
-  DecimalScopes(StatementEditor editor) {
-    this.editor = editor;
-  }
+    /** The indexes, among the columns of all sources, that USING or NATURAL omits from a star. */
+    final List<Integer> omittedColumns = new ArrayList<>();
 
-  /** Returns a number that grows with each new finding. */
-  int countFindings() {
-    return columnNames.size() + queryNames.size() + derivedScopes.size();
-  }
+    private final int startIndex;
+    private boolean hidesSources;
 
-  void openScope(int startIndex) {
-    openScopes.push(startIndex);
-  }
+    Scope(@Nullable Scope parent, int startIndex) {
+      this.parent = parent;
+      this.startIndex = startIndex;
+    }
 
-  void closeScope() {
-    openScopes.pop();
-  }
-
-  void addColumn(String name) {
-    columnNames.add(name);
-  }
-
-  void addCommonTable(int nameIndex, BitSet decimalColumns) {
-    queryNames.add(getName(nameIndex));
-    commonTables.put(getName(nameIndex), decimalColumns);
-  }
-
-  /** Returns the decimal columns of the common table expression at {@code nameIndex}, if any. */
-  BitSet getDecimalColumns(int nameIndex) {
-    return commonTables.getOrDefault(getName(nameIndex), new BitSet());
-  }
-
-  /** Takes a row source of the open scope, whose tokens end before {@code endIndex}. */
-  void addSource(int startIndex, int endIndex) {
-    if (editor.getToken(startIndex).matches("(") || queryNames.contains(getName(startIndex))) {
-      derivedScopes.add(openScopes.element());
-      queryNames.add(getName(editor.getToken(endIndex).matches("AS") ? endIndex + 1 : endIndex));
+    /** Returns this scope as the subqueries that define its tables see it. */
+    Scope hideSources() {
+      Scope scope = new Scope(parent, startIndex);
+      scope.hidesSources = true;
+      return scope;
     }
   }
 
-  boolean isDecimalColumn(int nameIndex) {
-    return columnNames.contains(getName(nameIndex))
-        && (editor.getToken(nameIndex - 1).matches(".")
-            ? queryNames.contains(getName(nameIndex - 2))
-            : !Collections.disjoint(derivedScopes, openScopes));
+  private final Function<String, List<Column>> schemaColumns;
+
+  // A use can precede its definition, so these keep the previous pass's, by token index.
+  private final Map<Integer, List<Source>> sources = new HashMap<>();
+  private final Map<Integer, Map<String, List<Column>>> commonTables = new HashMap<>();
+  private boolean changed;
+
+  DecimalScopes(Function<String, List<Column>> schemaColumns) {
+    this.schemaColumns = schemaColumns;
   }
 
-  private String getName(int index) {
-    return Names.normalize(editor.getToken(index).value());
+  /** Returns whether this pass changed a definition. */
+  boolean finishPass() {
+    boolean wasChanged = changed;
+    changed = false;
+    return wasChanged;
+  }
+
+  void saveSources(Scope scope) {
+    if (!scope.sources.isEmpty()) {
+      changed |= !scope.sources.equals(sources.put(scope.startIndex, scope.sources));
+    }
+  }
+
+  void saveCommonTable(Scope scope, String name, List<Column> columns) {
+    Map<String, List<Column>> tables =
+        commonTables.computeIfAbsent(scope.startIndex, unused -> new HashMap<>());
+    changed |= !columns.equals(tables.put(name, columns));
+  }
+
+  /** Returns no columns for an unknown table, such as a table-valued function. */
+  List<Column> listColumns(@Nullable Scope innermost, String tableName) {
+    for (Scope scope = innermost; scope != null; scope = scope.parent) {
+      List<Column> columns = commonTables.getOrDefault(scope.startIndex, Map.of()).get(tableName);
+      if (columns != null) {
+        return columns;
+      }
+    }
+    return schemaColumns.apply(tableName);
+  }
+
+  /** Takes an empty {@code qualifier} for a bare column name. */
+  DecimalFlow resolveColumn(Scope innermost, String qualifier, String name) {
+    for (Scope scope = innermost; scope != null; scope = scope.parent) {
+      if (scope.hidesSources) {
+        continue;
+      }
+      for (Source source : sources.getOrDefault(scope.startIndex, List.of())) {
+        int index = findColumn(source.columns(), name);
+        if (index >= 0 && (qualifier.isEmpty() || qualifier.equals(source.name()))) {
+          return source.columns().get(index).flow();
+        }
+      }
+      int index = findColumn(scope.aliases, name);
+      if (index >= 0 && qualifier.isEmpty()) {
+        return scope.aliases.get(index).flow();
+      }
+    }
+    return DecimalFlow.ANY;
+  }
+
+  /** Returns the index of the first of {@code columns} with {@code name}, or -1. */
+  static int findColumn(List<Column> columns, String name) {
+    for (int index = 0; index < columns.size(); index++) {
+      if (columns.get(index).name().equals(name)) {
+        return index;
+      }
+    }
+    return -1;
   }
 }

@@ -4,9 +4,7 @@ import app.dunhollow.db.tables.sql.DecimalComparisons.Form;
 import app.dunhollow.db.tables.sql.DecimalComparisons.Operand;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,25 +14,30 @@ final class DecimalTerms {
    * An expression.
    *
    * @param end the index after its last token
-   * @param decimal whether its value, or one in its row, can be a decimal parameter
+   * @param flow its values, or those of all elements of its row
    * @param content what is in its parentheses, if it is a call, a row, a list or a query
    */
-  record Term(int start, int end, boolean decimal, Form form, @Nullable Content content) {}
+  record Term(int start, int end, DecimalFlow flow, Form form, @Nullable Content content) {
+    boolean decimal() {
+      return flow.hasDecimals();
+    }
+  }
 
   /** The terms of the statement, or of one pair of parentheses. */
   static final class Content {
     final List<Term> terms = new ArrayList<>();
 
-    /** The result columns of a query that can be a decimal. */
-    final BitSet decimalColumns = new BitSet();
+    /** The result columns of a query. */
+    final List<DecimalScopes.Column> columns = new ArrayList<>();
 
-    final Map<Integer, String> columnNames = new HashMap<>();
-    int columnCount;
+    /** The sources of a parenthesized join. */
+    final List<DecimalScopes.Source> sources = new ArrayList<>();
+
     boolean isQuery;
-    boolean isCompound;
-    boolean comparesRows;
-    final List<Term> decimalResults = new ArrayList<>();
   }
+
+  /** Whether the current clause selects the rows of tables, before they are grouped. */
+  boolean usesIndexes;
 
   private final StatementEditor editor;
 
@@ -59,89 +62,118 @@ final class DecimalTerms {
     Content content = right.content();
     if ((!left.decimal() && !right.decimal())
         || content == null
-        || content.terms.isEmpty()
         || !editor.getToken(right.start()).matches("(")) {
       return null;
     }
-    BitSet decimalColumns = new BitSet();
-    StringBuilder sql = new StringBuilder();
     if (content.isQuery) {
-      decimalColumns.or(content.decimalColumns);
-      sql.append(editor.toMovableSql(right.start() + 1, right.end() - 1));
-    } else if (!content.terms.stream().allMatch(this::isElement)) {
-      return null;
-    } else if (isConstant(right)) {
-      for (Term term : content.terms) {
+      return toMembershipSql(
+          left, content.columns, editor.toMovableSql(right.start() + 1, right.end() - 1));
+    }
+    BitSet decimalColumns = new BitSet();
+    List<String> constantRows = new ArrayList<>();
+    List<String> texts = new ArrayList<>();
+    List<String> conditions = new ArrayList<>();
+    long length = 0;
+    for (Term term : listArguments(right)) {
+      if (!left.decimal() && term.flow().equals(DecimalFlow.TEXT)) {
+        // These compare by the collation of the left operand.
+        texts.add(toSql(term));
+      } else if (isConstant(term)) {
         List<Operand> row = toRow(term);
         IntStream.range(0, row.size())
             .filter(position -> row.get(position).decimal())
             .forEach(decimalColumns::set);
-        sql.append(sql.length() == 0 ? "VALUES (" : ", (")
-            .append(Names.joinSql(row, ", ", Operand::sql))
-            .append(')');
+        constantRows.add("(" + Names.joinSql(row, ", ", Operand::sql) + ")");
+      } else {
+        // An aggregate would change its meaning in a subquery.
+        String exactSql = toComparisonSql(left, "=", term);
+        String equality = exactSql == null ? toSql(left) + " = " + toSql(term) : exactSql;
+        length += equality.length();
+        StatementEditor.checkLength(length);
+        conditions.add(equality);
       }
-    } else {
-      // An aggregate would change its meaning in a subquery.
-      for (Term term : content.terms) {
-        String equality = toComparisonSql(left, "=", term);
-        sql.append(sql.length() == 0 ? "(" : " OR ")
-            .append(equality == null ? toSql(left) + " = " + toSql(term) : equality);
-        StatementEditor.checkLength(sql.length());
-      }
-      return sql + ")";
     }
+    if (!constantRows.isEmpty()) {
+      conditions.add(
+          toMembershipSql(left, decimalColumns, "VALUES " + String.join(", ", constantRows)));
+    }
+    if (!texts.isEmpty()) {
+      conditions.add(toSql(left) + " IN (" + String.join(", ", texts) + ")");
+    }
+    return conditions.isEmpty() ? null : "(" + String.join(" OR ", conditions) + ")";
+  }
+
+  /** Returns null if neither {@code left} nor the {@code columns} of the query have a decimal. */
+  @Nullable String toMembershipSql(Term left, List<DecimalScopes.Column> columns, String querySql) {
+    BitSet decimalColumns = new BitSet();
+    for (int position = 0; position < columns.size(); position++) {
+      decimalColumns.set(position, columns.get(position).flow().hasDecimals());
+    }
+    return left.decimal() || !decimalColumns.isEmpty()
+        ? toMembershipSql(left, decimalColumns, querySql)
+        : null;
+  }
+
+  private String toMembershipSql(Term left, BitSet decimalColumns, String querySql) {
     List<Operand> row = toRow(left);
     for (int position = 0; position < row.size(); position++) {
       if (decimalColumns.get(position)) {
         row.set(position, new Operand(row.get(position).sql(), true, row.get(position).form()));
       }
     }
-    return DecimalComparisons.toMembershipSql(row, sql.toString());
+    return DecimalComparisons.toMembershipSql(row, querySql, usesIndexes);
   }
 
   /** Returns the scalars of a row value or of a query's first row, or else {@code term} itself. */
   List<Operand> toRow(Term term) {
     List<Operand> row = new ArrayList<>();
     Content query = term.content();
-    if (query == null || query.columnCount < 2 || !editor.getToken(term.start()).matches("(")) {
+    if (query == null || query.columns.size() < 2 || !editor.getToken(term.start()).matches("(")) {
       listElements(term).forEach(element -> row.add(toOperand(element)));
       return row;
     }
     String querySql = editor.toMovableSql(term.start() + 1, term.end() - 1);
-    for (int position = 0; position < query.columnCount; position++) {
+    for (int position = 0; position < query.columns.size(); position++) {
       String sql =
-          "(" + DecimalComparisons.toColumnSql(querySql, query.columnCount, position) + ")";
-      StatementEditor.checkLength((long) query.columnCount * sql.length());
-      row.add(new Operand(sql, query.decimalColumns.get(position), Form.OTHER));
+          "(" + DecimalComparisons.toColumnSql(querySql, query.columns.size(), position) + ")";
+      StatementEditor.checkLength((long) query.columns.size() * sql.length());
+      row.add(new Operand(sql, query.columns.get(position).flow().hasDecimals(), Form.OTHER));
     }
     return row;
   }
 
   /** Returns the elements of a row value, or else {@code term} itself. */
   List<Term> listElements(Term term) {
-    Content content = term.content();
-    if (content == null || content.isQuery || !editor.getToken(term.start()).matches("(")) {
-      return List.of(term);
-    }
-    List<Term> elements = new ArrayList<>();
-    int start = term.start() + 1;
-    for (Term part : content.terms) {
-      if (editor.getToken(part.end()).matches(",") || part.end() == term.end() - 1) {
-        elements.add(
-            part.start() == start ? part : new Term(start, part.end(), false, Form.OTHER, null));
-        start = part.end() + 1;
-      }
-    }
+    List<Term> elements = listArguments(term);
     return elements.size() > 1 ? elements : List.of(term);
   }
 
-  /** Returns whether {@code term} is a whole element of a list, instead of a part of one. */
-  boolean isElement(Term term) {
-    return editor.getToken(term.start() - 1).matchesAny("(", ",")
-        && editor.getToken(term.end()).matchesAny(",", ")");
+  /** Splits a parenthesized list at its commas. Any other term has no arguments. */
+  List<Term> listArguments(Term list) {
+    List<Term> arguments = new ArrayList<>();
+    Content content = list.content();
+    if (content == null || content.isQuery || !editor.getToken(list.start()).matches("(")) {
+      return arguments;
+    }
+    int start = list.start() + 1;
+    start += editor.getToken(start).matchesAny("DISTINCT", "ALL") ? 1 : 0;
+    for (Term part : content.terms) {
+      Token next = editor.getToken(part.end());
+      if (next.matchesAny(",", ")", "AS", "ORDER")) {
+        arguments.add(
+            part.start() == start
+                ? part
+                : new Term(start, part.end(), DecimalFlow.ANY, Form.OTHER, null));
+        start = part.end() + 1;
+        if (!next.matches(",")) {
+          break;
+        }
+      }
+    }
+    return arguments;
   }
 
-  boolean isConstant(Term term) {
+  private boolean isConstant(Term term) {
     return IntStream.range(term.start(), term.end())
         .mapToObj(editor::getToken)
         .noneMatch(token -> token.isIdentifier() && !token.matches("NULL"));

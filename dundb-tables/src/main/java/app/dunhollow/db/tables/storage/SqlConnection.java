@@ -12,7 +12,6 @@ import app.dunhollow.db.tables.row.Values;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.Definition;
 import app.dunhollow.db.tables.schema.UniqueKey;
-import app.dunhollow.db.tables.sql.DecimalPlaceholders;
 import app.dunhollow.db.tables.sql.Names;
 import java.nio.file.Path;
 import java.sql.ResultSet;
@@ -29,7 +28,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.sqlite.Collation;
 import org.sqlite.ProgressHandler;
 import org.sqlite.SQLiteCommitListener;
 import org.sqlite.SQLiteConfig;
@@ -534,7 +532,7 @@ public final class SqlConnection implements AutoCloseable {
   }
 
   private void registerCallbacks() throws SQLException {
-    Collation.create(connection, DecimalPlaceholders.COLLATION, new DecimalCollation());
+    DecimalCollation.registerCallbacks(connection);
     ProgressHandler.setHandler(
         connection,
         INSTRUCTIONS_PER_TIME_CHECK,
