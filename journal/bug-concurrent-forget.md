@@ -6,6 +6,7 @@
 - **Cause:** Each counted the other because a session existed. A session can also outlive its peer by seconds.
 - **Fix:** `ForgetAttempt` asks each connected writer, and denies their queries meanwhile. A writer that confirms starts its
   own attempt later, so no cycle of reliance exists. The greater id yields, so one of two concurrent calls succeeds.
+  A writer that confirms also stops counting the other's copy as `replicated`.
 - **Test:** `ForgetRefusalTest#writeSurvivesConcurrentForgetCallsOfItsOnlyHolders`,
   `#writerWhoseSessionOutlivesItsErasureIsNoHolder`
 - **Cost:** Two messages, and a round trip while a member lacks a commit; up to 6 s if a writer is silent.

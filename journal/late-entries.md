@@ -7,8 +7,8 @@ commits would break convergence, and accepting all of them would make removal me
 
 ## Vouching
 
-A host or writer that forwards such a commit vouches for it. A signed vouching record was considered, but adds
-nothing: the connection is authenticated, and a writer could write the same rows itself.
+A host or writer that forwards such a commit vouches for it. The connection is authenticated, and a writer could write the
+same rows itself. Only a writer behind a reader needs a [signed receipt](bug-reader-cannot-deliver-vouched-commit.md).
 
 ## What a refusal does
 

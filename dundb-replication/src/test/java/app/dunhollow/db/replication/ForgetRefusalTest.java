@@ -71,6 +71,28 @@ class ForgetRefusalTest {
   }
 
   @Test
+  void authorIsNotReplicatedWhileItsOnlyHolderForgets() {
+    TestMachine author = group.addMember();
+    TestMachine holder = group.addMember();
+    founder.powerOff();
+    author.writeRow("row");
+    group.waitUntilQuiet();
+
+    group.assertWithin(1_000, holder.replica.prepareForget()::isDone);
+    assertThat(author.getStatus().replicated()).isFalse();
+    holder.replica.cancelForget();
+    group.assertWithin(1_000, () -> author.getStatus().replicated());
+
+    group.assertWithin(1_000, holder.replica.prepareForget()::isDone);
+    holder.powerOff();
+    author.restartWith(author.disk.copy());
+    group.waitUntilQuiet();
+    assertThat(author.getStatus().replicated()).isFalse();
+    founder.start();
+    group.assertWithin(30_000, () -> author.getStatus().replicated());
+  }
+
+  @Test
   void writerWhoseSessionOutlivesItsErasureIsNoHolder() {
     List<TestMachine> writers = group.addMembers(2);
     founder.powerOff();

@@ -165,20 +165,6 @@ class StatusClaimTest {
   }
 
   @Test
-  @ExpectedToFail("A reader does not forward a writer's confirmation")
-  void writersThatOnlyAReaderConnectsReportReplicated() {
-    TestGroup group = new TestGroup(0, 50);
-    TestMachine author = group.addMember();
-    group.addMember(group.founder, Role.READER);
-    group.separateFromFounderAndHosts(List.of(author));
-    author.writeRow("row");
-    group.assertConvergence(TIMEOUT_MILLIS, List.of(author, group.founder));
-    group.waitUntilQuiet();
-
-    assertThat(author.getStatus().replicated()).isTrue();
-  }
-
-  @Test
   void authorAndOnlyHolderCannotBothForget() {
     TestGroup group = new TestGroup(0, 50);
     TestMachine author = group.addMember();
@@ -200,7 +186,7 @@ class StatusClaimTest {
 
   @Test
   @ExpectedToFail(
-      "A reader cannot vouch for the removed author's write on which a later one builds")
+      "A reader asks for a receipt only after a refusal, and the writer never returns")
   void writeThatAPresentWriterBuiltOnIsDeliveredByAReader() {
     TestGroup group = new TestGroup(0, 50);
     TestMachine author = group.addMember();

@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.engine;
 
+import app.dunhollow.db.replication.session.IndirectConfirmations;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.replication.ReplicaStatus;
@@ -30,6 +31,7 @@ final class DeviceEngine extends SyncEngine {
   private final MemberMaintenance maintenance;
   private final OverwriteTracker overwrites;
   private final OwnCommitVerifier ownCommits;
+ private final IndirectConfirmations indirectConfirmations;
   private final @Nullable KeySwitch keySwitch;
   private GateRecord.Phase phase = GateRecord.Phase.NONE;
   private @Nullable Joiner joiner;
@@ -46,6 +48,7 @@ final class DeviceEngine extends SyncEngine {
             state, loop, redemption, new InvitationCloser(state, loop, sessions, expiryClock));
     overwrites = requireNonNull(state.getOverwrites());
     ownCommits = new OwnCommitVerifier(state, loop);
+ indirectConfirmations = new IndirectConfirmations(state, loop, sessions, progress, receipts);
     keySwitch = KeySwitch.createIfNeeded(state, progress);
   }
 
@@ -132,7 +135,8 @@ final class DeviceEngine extends SyncEngine {
       summarizer.detectChanges();
       topology.detectChanges();
       updatePeers(topology::update);
-      sendLog(progress.getUnreplicatedEnd());
+      indirectConfirmations.update();
+sendLog(progress.getUnreplicatedEnd());
       snapshotScheduler.update();
     }
     completeForgetIfDecided();

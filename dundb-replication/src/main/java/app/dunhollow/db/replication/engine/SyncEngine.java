@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.engine;
 
+import app.dunhollow.db.replication.session.StorageReceipts;
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.replication.ConnectedPeer;
 import app.dunhollow.db.replication.HostPolicy;
@@ -97,6 +98,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
   final SnapshotScheduler snapshotScheduler;
   final StatusReporter statusReporter;
   final ForgetAttempt forgetAttempt;
+ final StorageReceipts receipts;
 
   /** Null on a device. */
   final @Nullable HostCatchUp catchUp;
@@ -127,7 +129,8 @@ abstract class SyncEngine implements ChannelTable.Listener {
     channels = new ChannelTable(state, loop, backoff, lastError, this);
     sessions = new SessionTable(state, hostPolicy);
     progress = new Progress(state.getSelf(), state);
-    forgetAttempt = new ForgetAttempt(state, sessions);
+    forgetAttempt = new ForgetAttempt(state, sessions, progress);
+ receipts = new StorageReceipts(state, sessions);
     summarizer = new LogSummarizer(state, progress, state.getMachine().environment().clock());
     dialer =
         new Dialer(
@@ -332,6 +335,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
         repair.scheduleRepair(e);
       }
     }
+ receipts.sendPending();
   }
 
   /** The end of {@link #finishCommit}. */
@@ -416,12 +420,12 @@ abstract class SyncEngine implements ChannelTable.Listener {
         offers,
         server,
         confirmations,
-        new RefusedItems(state, loop, lastError, sessions, channel.getPeer()));
+        new RefusedItems(state, loop, lastError, sessions, receipts, channel));
   }
 
   private Session.Receiving createReceiving(Channel channel, LogSender sender) {
     OrderedMessages messages = new OrderedMessages(channel, fetchScheduler);
-    CommitFilter filter = new CommitFilter(state, loop, summarizer, quota, channel);
+    CommitFilter filter = new CommitFilter(state, loop, summarizer, quota, receipts, channel);
     SnapshotReceiver snapshots =
         new SnapshotReceiver(
             state,
@@ -447,6 +451,8 @@ abstract class SyncEngine implements ChannelTable.Listener {
           introductions.handleReport(session.getChannel(), message.getLocalReport());
       case FORGET_QUERY -> forgetAttempt.handleQuery(session, message.getForgetQuery());
       case FORGET_REPLY -> forgetAttempt.handleReply(session, message.getForgetReply());
+      case RECEIPT_REQUEST -> receipts.handleRequest(session, message.getReceiptRequest());
+      case STORAGE_RECEIPT -> receipts.handleReceipt(message.getStorageReceipt());
       case DIGESTS -> digests.handleAnnouncement(session, message.getDigests());
       case HISTORY_REQUEST -> history.answerRequest(session, message.getHistoryRequest());
       case HISTORY_REPLY -> history.handleReply(session, message.getHistoryReply());

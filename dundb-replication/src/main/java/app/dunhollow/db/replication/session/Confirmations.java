@@ -33,6 +33,7 @@ public final class Confirmations {
   private boolean caughtUp;
   private boolean sentAwaitsSnapshot;
   private boolean peerAwaitsSnapshot;
+ private boolean peerForgetting;
 
   /** Null before the first batch. */
   private @Nullable Boolean sentCannotBuild;
@@ -60,12 +61,17 @@ public final class Confirmations {
         stored <= logEnd && replicated <= logEnd, "Confirmation is past the end of the log");
     peerStoredPosition = Math.max(peerStoredPosition, stored);
     repeatablePosition = Math.max(repeatablePosition, stored);
-    if (!state.isHost() && state.isTrusted(peer)) {
+    if (!state.isHost() && state.isTrusted(peer) && !peerForgetting) {
       progress.recordConfirmation(peer, stored, replicated, caughtUp);
     }
   }
 
-  /** Counts the peer's latest confirmation under its present role. */
+  /** Ignores the confirmations of a peer that is about to erase its copy. */
+void setPeerForgetting(boolean forgetting) {
+peerForgetting = forgetting;
+}
+
+/** Counts the peer's latest confirmation under its present role. */
   void handleRoleChange() {
     recordPeerPositions(repeatablePosition, 0);
   }

@@ -1,5 +1,7 @@
 package app.dunhollow.db.replication.session;
 
+import java.util.ArrayList;
+import java.util.List;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.proto.ForgetQuery;
 import app.dunhollow.db.replication.proto.ForgetReply;
@@ -17,38 +19,40 @@ import java.util.Set;
 public final class ForgetAttempt {
   private final ReplicaState state;
   private final SessionTable sessions;
+ private final Progress progress;
+ private final List<Session> queriedSessions = new ArrayList<>(0);
   private final Set<Session> awaitedSessions = new HashSet<>(0);
   private final Set<MachineId> remainingWriters = new HashSet<>(0);
   private long queryNumber;
   private boolean active;
 
-  public ForgetAttempt(ReplicaState state, SessionTable sessions) {
-    this.state = state;
+  public ForgetAttempt(ReplicaState state, SessionTable sessions, Progress progress) {
+ this.state = state;
+ this.progress = progress;
     this.sessions = sessions;
   }
 
-  /** Discards all earlier replies, and queries the connected writers of a group without hosts. */
-  public void start() {
-    cancel();
+  /** Discards all earlier replies, and queries the connected writers if that can end a refusal. */
+ public void start() {
+ awaitedSessions.clear();
+ remainingWriters.clear();
     active = true;
     queryNumber++;
-    if (!state.canSync() || !state.getMembership().getHosts().isEmpty()) {
+    if (!state.canSync() || !state.getMembership().getHosts().isEmpty() || !progress.isMember() || new ForgetCheck(state, progress, Set.of()).findRefusal() == null) {
       return;
     }
 
     for (Session session : sessions) {
       if (session.isResponsive() && state.getMembership().isWriter(session.getPeer())) {
-        awaitedSessions.add(session);
-        session
-            .getChannel()
-            .sendMessage(
-                SyncMessage.newBuilder()
-                    .setForgetQuery(ForgetQuery.newBuilder().setNumber(queryNumber)));
-      }
-    }
-  }
+awaitedSessions.add(session);
+queriedSessions.add(session);
+sendQuery(session, /* cancelled= */ false);
+}}}
 
-  public void cancel() {
+public void cancel() {
+queriedSessions.retainAll(sessions);
+queriedSessions.forEach(session -> sendQuery(session, /* cancelled= */ true));
+queriedSessions.clear();
     active = false;
     awaitedSessions.clear();
     remainingWriters.clear();
@@ -56,14 +60,21 @@ public final class ForgetAttempt {
 
   /** Of two concurrent attempts, that of the greater id restarts, so that the other can succeed. */
   public void handleQuery(Session session, ForgetQuery query) {
-    boolean restarts = active && session.getPeer().compareTo(state.getSelf()) < 0;
+    if (query.getCancelled()) {
+setPeerForgetting(session.getPeer(), false);
+return;
+}
+
+boolean restarts = active && session.getPeer().compareTo(state.getSelf()) < 0;
+boolean keepsGroup = (!active || restarts) && state.canSync() && state.getMembership().isWriter(state.getSelf());
+if (keepsGroup) {
+setPeerForgetting(session.getPeer(), true);
+}
+
     ForgetReply.Builder reply =
         ForgetReply.newBuilder()
             .setNumber(query.getNumber())
-            .setKeepsGroup(
-                (!active || restarts)
-                    && state.canSync()
-                    && state.getMembership().isWriter(state.getSelf()));
+            .setKeepsGroup(keepsGroup);
     session.getChannel().sendMessage(SyncMessage.newBuilder().setForgetReply(reply));
     if (restarts) {
       start();
@@ -86,4 +97,20 @@ public final class ForgetAttempt {
   public Set<MachineId> getRemainingWriters() {
     return remainingWriters;
   }
+
+  private void sendQuery(Session session, boolean cancelled) {
+    ForgetQuery.Builder query = ForgetQuery.newBuilder().setNumber(queryNumber).setCancelled(cancelled);
+    session.getChannel().sendMessage(SyncMessage.newBuilder().setForgetQuery(query));
+  }
+
+  /** This device is not replicated by a copy whose erasure it permits. */
+  private void setPeerForgetting(MachineId peer, boolean forgetting) {
+if (forgetting) {
+progress.resetReplicatedPosition();
 }
+for (Session session : sessions) {
+if (session.getPeer().equals(peer)) {
+session.getConfirmations().setPeerForgetting(forgetting);
+}
+session.getConfirmations().handleRoleChange();
+}}}

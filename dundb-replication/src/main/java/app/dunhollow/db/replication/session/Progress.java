@@ -215,6 +215,20 @@ public final class Progress {
     }
   }
 
+  /** Counts only what all other devices hold as replicated, until a writer confirms more again. */
+  void resetReplicatedPosition() {
+    long position = record.getReplicatedPosition();
+    for (Endpoint device : state.getMembership().getDevices()) {
+      if (!state.getMachine().hasKey(device.id())) {
+        position = Math.min(position, getHeldPosition(device.id()));
+      }
+    }
+    if (position < record.getReplicatedPosition()) {
+      updateRecord(record.toBuilder().setReplicatedPosition(position));
+      saveRecords();
+    }
+  }
+
   /** Records this device's removal by {@code evidence}, which has records that the log lacks. */
   void recordRemoval(Membership evidence) {
     updateRecord(record.toBuilder().setUnreadablePosition(findUnreadableCommit(evidence)));

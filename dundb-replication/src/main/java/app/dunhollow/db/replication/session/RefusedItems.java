@@ -1,5 +1,15 @@
 package app.dunhollow.db.replication.session;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.ArrayList;
+import app.dunhollow.db.replication.log.ChainId;
+import app.dunhollow.db.replication.channel.Channel;
+import app.dunhollow.db.replication.log.EntryId;
+import java.util.List;
+import app.dunhollow.db.replication.proto.ReceiptRequest;
+import app.dunhollow.db.replication.proto.StorageReceipt;
+import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.channel.EventLoop;
@@ -15,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Acts on one peer's report of the commits and snapshots that it has refused. A device never
- * discards its own, or those that it stored as a writer. A reader cannot deliver those of a former
- * writer, so it keeps the others only while a connected host or writer, which can, holds them too.
+ * discards its own, or those that it stored as a writer. A reader delivers those of a former
+ * writer only with a writer's receipt, so it keeps the others only while it has one, or a connected host or writer holds them too.
  * See journal/late-entries.md.
  */
 public final class RefusedItems {
@@ -24,7 +34,14 @@ public final class RefusedItems {
   private final EventLoop loop;
   private final LastError lastError;
   private final SessionTable sessions;
+  private final StorageReceipts receipts;
+  private final Channel channel;
   private final MachineId peer;
+
+  private final Set<StorageReceipt> sentReceipts = new HashSet<>(0);
+
+/** One for each author with refused commits. */
+  private final List<ReceiptRequest> receiptRequests = new ArrayList<>(0);
 
   /** The first refused item of each author. */
   private Map<MachineId, LogItem> firstItems = Map.of();
@@ -39,15 +56,20 @@ public final class RefusedItems {
       EventLoop loop,
       LastError lastError,
       SessionTable sessions,
-      MachineId peer) {
+      StorageReceipts receipts, Channel channel) {
     this.state = state;
     this.loop = loop;
     this.lastError = lastError;
     this.sessions = sessions;
-    this.peer = peer;
+    this.receipts = receipts;
+ this.channel = channel;
+ peer = channel.getPeer();
   }
 
   void handleReport(CommitsRefused report) {
+    Map<MachineId, LogItem> refusedItems = state.isHost() || report.getHashesCount() == 0 ? new HashMap<>() : state.getRewrite().findItems(report.getHashesList());
+    receiptRequests.clear();
+    refusedItems.forEach(this::addReceiptRequest);
     if (!state.getMembership().isTrustedForwarder(peer)) {
       return;
     }
@@ -62,7 +84,7 @@ public final class RefusedItems {
               "WRITES_REFUSED",
               "This device became a reader before it sent its last writes; it sends them when it is a writer again"));
     } else if (!state.isHost()) {
-      firstItems = state.getRewrite().findItems(report.getHashesList());
+      firstItems = refusedItems;
       long writerPosition = ForgetCheck.findLastWriterPosition(state);
       hasConfirmedItem =
           firstItems.values().removeIf(item -> item.getPosition().getPosition() <= writerPosition);
@@ -85,6 +107,8 @@ public final class RefusedItems {
 
   /** Runs after each commit, and so after the end of any other session. */
   public void update(PeerInstance peerInstance) {
+ receiptRequests.forEach(this::sendReceipt);
+
     Membership membership = state.getMembership();
     if (firstItems.isEmpty()
         || membership.getRole(state.getSelf()) != Role.READER
@@ -96,13 +120,38 @@ public final class RefusedItems {
         (author, item) -> {
           if (!membership.isTrustedForwarder(author)
               && !state.getMachine().hasKey(author)
-              && !isHeldByVouchingPeer(item, peerInstance)) {
+              && receipts.findReceipt(item.getHash()) == null && !isHeldByVouchingPeer(item, peerInstance)) {
             firstPositions.put(author, item.getPosition().getPosition());
           }
         });
     if (!firstPositions.isEmpty()) {
       loop.execute(() -> state.getRewrite().discardItems(firstPositions));
     }
+  }
+
+  /** The peer refuses the commits past the request's limit in its next session. */
+  private void addReceiptRequest(MachineId author, LogItem firstItem) {
+    ChainId chain = new ChainId(author, false);
+    ReceiptRequest.Builder request = ReceiptRequest.newBuilder().setRequiredCount(1).setRequester(state.getSelf().bytes());
+    long endPosition = state.getAncestry().getLastPosition(chain);
+    for (long position = firstItem.getPosition().getPosition(); position <= endPosition && request.getEntriesCount() < StorageReceipts.MAX_ENTRY_COUNT; position++) {
+      EntryId id = state.getAncestry().findEntryAt(position);
+      if (id != null && id.chain().equals(chain)) {
+        request.addEntries(id.toMessage());
+      }
+    }
+    if (request.getEntriesCount() > 0) {
+      receiptRequests.add(request.build());
+    }
+  }
+
+  private void sendReceipt(ReceiptRequest request) {
+    StorageReceipt receipt = receipts.findReceipt(request.getEntries(0).getHash());
+    if (receipt == null) {
+      receipts.requestReceipt(request);
+    } else if (sentReceipts.add(receipt)) { channel.sendMessage(SyncMessage.newBuilder().setStorageReceipt(receipt));
+    }
+    
   }
 
   /** A clone of the refusing peer counts, because it would send {@code item} again. */

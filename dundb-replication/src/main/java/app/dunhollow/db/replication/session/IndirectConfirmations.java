@@ -1,0 +1,87 @@
+package app.dunhollow.db.replication.session;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.channel.EventLoop;
+import java.util.List;
+import app.dunhollow.db.replication.proto.LogPosition;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.proto.ReceiptRequest;
+import app.dunhollow.db.replication.state.ReplicaState;
+import app.dunhollow.db.replication.proto.StorageReceipt;
+
+/** Without hosts, gets the confirmations of writers for a device that reaches only readers. */
+public final class IndirectConfirmations {
+  private static final long REQUEST_INTERVAL_MILLIS = 1_000;
+
+  /** Covers a round trip over four hops of 900 ms. */
+  private static final int MAX_PENDING_COUNT = 8;
+
+  /** A writer that answers {@code request} holds the prefix {@code logEnd}. */
+  private record PendingRequest(ReceiptRequest request, LogPosition logEnd) {}
+
+  private final ReplicaState state;
+  private final EventLoop loop;
+  private final SessionTable sessions;
+  private final Progress progress;
+  private final StorageReceipts receipts;
+  private final Deque<PendingRequest> pendingRequests = new ArrayDeque<>(0);
+  private long nextRequestMillis = Long.MIN_VALUE;
+
+  public IndirectConfirmations(ReplicaState state, EventLoop loop, SessionTable sessions, Progress progress, StorageReceipts receipts) {
+    this.state = state;
+    this.loop = loop;
+    this.sessions = sessions;
+    this.progress = progress;
+    this.receipts = receipts;
+  }
+
+  /** Call it in every pass, before {@link StorageReceipts#sendPending}. */
+  public void update() {
+    pendingRequests.removeIf(pending -> !state.getLog().hasPrefix(pending.logEnd()));
+    pendingRequests.forEach(this::applyReceipts);
+    long unreplicatedEnd = progress.getUnreplicatedEnd();
+    if (unreplicatedEnd == 0 || !reachesOnlyReaders()) {
+      pendingRequests.clear();
+      return;
+    }
+
+    if (pendingRequests.isEmpty()
+        || (pendingRequests.getLast().logEnd().getPosition() < Math.min(unreplicatedEnd, state.getLog().getEnd()) && loop.isDue(nextRequestMillis))) {
+      addRequest();
+    }
+    pendingRequests.forEach(pending -> receipts.requestReceipt(pending.request()));
+  }
+
+  private boolean reachesOnlyReaders() {
+    Membership membership = state.getMembership();
+    return membership.getHosts().isEmpty()
+        && !sessions.isEmpty()
+        && sessions.stream().noneMatch(session -> session.isUsable() && membership.isWriter(session.getPeer()));
+  }
+
+  private void addRequest() {
+    if (state.getAncestry().getTipCount() > StorageReceipts.MAX_ENTRY_COUNT) {
+      return;
+    }
+    if (pendingRequests.size() == MAX_PENDING_COUNT) {
+      pendingRequests.removeFirst();
+    }
+
+    List<EntryId> tips = state.getAncestry().getTipsAfter(0);
+    ReceiptRequest request = ReceiptRequest.newBuilder().addAllEntries(EntryId.toMessages(tips)).setRequiredCount(tips.size()).setRequester(state.getSelf().bytes()).build();
+    pendingRequests.add(new PendingRequest(request, state.getLog().getLastItem().getPosition()));
+    nextRequestMillis = loop.getNowMillis() + REQUEST_INTERVAL_MILLIS;
+  }
+
+  private void applyReceipts(PendingRequest pending) {
+    for (StorageReceipt receipt : receipts.listReceipts(pending.request())) {
+      MachineId signer = new MachineId(receipt.getSigner());
+      if (!state.getMachine().hasKey(signer)) {
+        progress.recordConfirmation(signer, pending.logEnd().getPosition(), 0, state.getAncestry().containsAll(EntryId.fromMessages(receipt.getControlTipsList())));
+      }
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package app.dunhollow.db.replication;
+
+import java.util.ArrayList;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import app.dunhollow.db.replication.membership.Role;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Readers forward the signed confirmations of writers. */
+class StorageReceiptTest {
+  private static final long TIMEOUT_MILLIS = 60_000;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void writersThatOnlyReadersConnectReportReplicated(int readerCount) {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine author = group.addMember();
+    connectThroughReaders(group, author, readerCount);
+    group.founder.powerOff();
+
+    author.writeRow("first");
+    group.waitUntilQuiet();
+    assertThat(author.getStatus().replicated()).isFalse();
+
+    group.founder.start();
+    group.assertWithin(TIMEOUT_MILLIS, () -> author.getStatus().replicated());
+    assertThat(group.founder.disk.getRows()).contains("first");
+
+    group.waitUntilQuiet();
+    author.writeRow("second");
+    group.assertWithin(1_000, () -> author.getStatus().replicated());
+    assertThat(group.founder.disk.getRows()).contains("second");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1, 1", "0, 2, 1", "1, 1, 1", "0, 1, 600"})
+  void readersDeliverARemovedAuthorsCommitsThatAWriterHolds(int hostCount, int readerCount, int commitCount) {
+    TestGroup group = new TestGroup(hostCount, 50);
+    TestMachine author = group.addMember();
+    TestMachine writer = group.addMember();
+    List<TestMachine> readers = connectThroughReaders(group, writer, readerCount);
+    readers.forEach(TestMachine::powerOff);
+    group.separateFromFounderAndHosts(List.of(author));
+    author.writeRows("insert", commitCount, 0);
+    group.waitUntilQuiet();
+    writer.writeRow("update");
+    author.powerOff();
+    group.founder.removeDevice(author);
+    group.waitUntilQuiet();
+
+    readers.forEach(TestMachine::start);
+
+    group.assertConvergence(TIMEOUT_MILLIS, List.of(writer, group.founder));
+    assertThat(group.founder.disk.getRows()).contains("insert0", "update");
+  }
+
+  @Test
+  void receiptCoversNoCommitThatOnlyAReaderHolds() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine author = group.addMember();
+    TestMachine writer = group.addMember();
+    TestMachine reader = connectThroughReaders(group, writer, 1).get(0);
+    group.separateFromFounderAndHosts(List.of(author, reader));
+    author.writeRow("held");
+    group.waitUntilQuiet();
+    writer.powerOff();
+    author.writeRow("late");
+    group.waitUntilQuiet();
+    author.powerOff();
+    group.founder.removeDevice(author);
+    group.healAfterQuietPeriod();
+
+    group.separateFromFounderAndHosts(List.of(writer));
+    writer.start();
+    group.waitUntilQuiet();
+
+    assertThat(group.founder.disk.getRows()).contains("held").doesNotContain("late");
+    assertThat(reader.disk.getRows()).isEqualTo(group.founder.disk.getRows());
+  }
+
+  /** Leaves one path from {@code writer} to the founder and the hosts, and returns its readers. */
+  private static List<TestMachine> connectThroughReaders(TestGroup group, TestMachine writer, int readerCount) {
+    List<TestMachine> path = new ArrayList<>(List.of(writer));
+    for (int index = 0; index < readerCount; index++) {
+      path.add(group.addMember(group.founder, Role.READER));
+    }
+    group.separateFromFounderAndHosts(path.subList(0, readerCount));
+    group.partition(List.of(writer), path.subList(2, path.size()));
+    return path.subList(1, path.size());
+  }
+}
