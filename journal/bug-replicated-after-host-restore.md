@@ -5,4 +5,4 @@
 - **Cause.** A summary that lacked confirmed items lowered no position.
 - **Fix.** `LogSender.applySummary` limits the peer's confirmation to what its summary shows, and asks every session to confirm again.
 - **Test.** `ConfirmationValidityTest#restoredHostCountsOnlyAfterItsRefill`
-- **Cost.** A stale summary or a clone can make `replicated` false for a round trip. The status stays true if another present host has confirmed the same items.
+- **Cost.** A stale summary or a clone can make `replicated` false for a round trip.

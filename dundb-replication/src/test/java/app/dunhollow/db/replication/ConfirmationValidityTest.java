@@ -91,6 +91,37 @@ class ConfirmationValidityTest {
   }
 
   @Test
+  void restoredHostWithdrawsTheConfirmationsOfAllHosts() {
+    TestGroup group = new TestGroup(3, 50);
+    TestMachine author = group.addMember();
+    group.founder.powerOff();
+    List<TestDisk> backups = group.hosts.stream().map(host -> host.disk.copy()).toList();
+    author.writeRows("row", 20, 50_000);
+    group.waitUntilQuiet();
+    group.hosts.get(0).powerOff();
+    author.writeRow("last");
+    group.waitUntilQuiet();
+    group.hosts.get(0).start();
+    group.waitUntilQuiet();
+    author.powerOff();
+
+    group.hosts.forEach(host -> host.restartWith(backups.get(group.hosts.indexOf(host))));
+    group.hosts.forEach(host -> host.replica.open());
+    group.waitUntilQuiet();
+    author.transport.getUplink().setBytesPerSecond(125_000);
+    author.start();
+    group.assertWithin(10_000, () -> author.getStatus().caughtUp());
+
+    assertThat(author.getStatus().replicated()).isFalse();
+    assertThat(author.requestForgetRefusal()).isNotNull();
+    group.assertWithin(60_000, () -> author.getStatus().replicated());
+    author.powerOff();
+    group.founder.start();
+    group.waitUntilQuiet();
+    assertThat(group.founder.disk.getRows()).contains("last");
+  }
+
+  @Test
   void majorityIsRecountedAfterAChangeOfTheHosts() {
     TestGroup group = new TestGroup(3, 50);
     group.waitUntilQuiet();

@@ -64,7 +64,7 @@ final class StandbyCheck {
     for (Session session : sessions) {
       if (session.isPeerHost() && session.isSource()) {
         otherHosts.removeIf(host -> host.id().equals(session.getPeer()));
-        hasMajority |= 2 * session.getPeerRoute().getUnreachableHostsCount() < hostCount;
+        hasMajority |= session.isHostWithMajority();
       }
     }
     if (hasMajority || otherHosts.size() == hostCount || 2 * otherHosts.size() < hostCount) {

@@ -91,8 +91,8 @@ peerForgetting = forgetting;
   }
 
   /** Records that the peer lacks the item after {@code position}; see {@link Progress}. */
-  boolean limitConfirmation(long position) {
-    return progress.limitConfirmation(peer, position);
+  boolean limitConfirmation(long position, boolean reachesMajority) {
+    return progress.limitConfirmation(peer, position, reachesMajority);
   }
 
   /** Keeps {@link #handleRoleChange} from repeating a confirmation past {@code position}. */

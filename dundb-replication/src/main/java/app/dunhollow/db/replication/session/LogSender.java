@@ -132,7 +132,8 @@ public final class LogSender {
         assumeTipsBeforeSnapshots();
         position = peerCoverage.extendPrefix(position, log.getEnd());
       }
-      if (confirmations.limitConfirmation(position)) {
+      boolean reachesMajority = sessions.stream().anyMatch(session -> session.getChannel() == channel && session.isHostWithMajority());
+if (confirmations.limitConfirmation(position, reachesMajority)) {
         renewConfirmationRequests();
       }
     }

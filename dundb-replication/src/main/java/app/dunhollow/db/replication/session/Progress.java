@@ -157,12 +157,30 @@ public final class Progress {
 
   /**
    * Records that {@code peer} lacks the item after {@code position}, and returns whether that
-   * withdraws a confirmation to this device.
+   * withdraws a confirmation to this device. A host withdraws those of all hosts, which may have been
+   * restored with it.
+   *
+   * @param reachesMajority whether {@code peer} is a host that holds what a majority holds
    */
-  boolean limitConfirmation(MachineId peer, long position) {
-    if (state.isHost() || !state.hasFounding() || position >= getHeldPosition(peer)) {
+  boolean limitConfirmation(MachineId peer, long position, boolean reachesMajority) {
+    if (state.isHost() || !state.hasFounding()
+        || position >= Math.max(getHeldPosition(peer), reachesMajority ? record.getReplicatedPosition() : 0)) {
       return false;
     }
+
+    limitCursor(peer, position);
+    if (state.getMembership().isHost(peer)) {
+      state.getMembership().getHosts().forEach(host -> limitCursor(host.id(), position));
+    }
+    reviewConfirmations();
+    return true;
+  }
+
+  private void limitCursor(MachineId peer, long position) {
+    if (position >= getHeldPosition(peer)) {
+      return;
+    }
+
     CursorRecord cursor = getCursor(peer);
     cursors.put(
         peer,
@@ -171,8 +189,6 @@ public final class Progress {
             .setConfirmedPosition(Math.min(position, cursor.getConfirmedPosition()))
             .build());
     unsavedRecords.put(createCursorKey(peer), getCursor(peer));
-    reviewConfirmations();
-    return true;
   }
 
   /**

@@ -212,6 +212,12 @@ public final class Session implements ChannelHandler {
     return peerIsHost;
   }
 
+  /** Returns whether the peer is a host that reaches a majority of the hosts. */
+  public boolean isHostWithMajority() {
+    return state.hasFounding() && state.getMembership().isHost(peer)
+        && 2 * getPeerRoute().getUnreachableHostsCount() < state.getMembership().getHosts().size();
+  }
+
   public boolean isActive() {
     return getRoute().getActive() || getPeerRoute().getActive();
   }

@@ -1,5 +1,7 @@
 package app.dunhollow.db.replication.membership;
 
+import app.dunhollow.db.replication.proto.ReceiptRequest;
+import app.dunhollow.db.replication.proto.StorageReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.crypto.Hashes;
@@ -81,6 +83,22 @@ class ModifiedPeerTest {
             valid.toBuilder().clearSignature())) {
       assertRefused(altered.build().toByteString(), "PROTOCOL_VIOLATION");
     }
+  }
+
+  @Test
+  void forgedStorageReceiptIsRefused() {
+    EntryId commitId = Entry.parse(group.groupId, signCommit(member, Entry.KIND_COMMIT)).getId();
+    StorageReceipt.Builder receipt =
+        StorageReceipt.newBuilder()
+            .setRequest(ReceiptRequest.newBuilder().addEntries(commitId.toMessage()).setRequiredCount(1))
+            .setHeldCount(1)
+            .setSigner(group.founder.identity.getId().bytes())
+            .setSignature(member.signHash(commitId.hash()));
+    ModifiedPeer peer = new ModifiedPeer(group, member, target, ModifiedPeer.createSessionOpening());
+
+    peer.sendMessage(SyncMessage.newBuilder().setStorageReceipt(receipt).build().toByteString());
+
+    assertThat(peer.receivedMessages).anyMatch(reply -> reply.getRefusal().getMessage().contains("invalid signature"));
   }
 
   @Test
