@@ -96,6 +96,25 @@ class ConcurrentRemovalTest {
   }
 
   @Test
+  void targetWithAnUnreplicatedKeyDeliversItsDepartureAfterAVoidRemoval() {
+    group.network.healAllLinks();
+    group.addMember().applyEdit(MembershipEditor::createLeave);
+    group.waitUntilQuiet();
+    group.network.isolateMachine(group.founder.transport);
+    group.partition(List.of(admin, target), group.hosts);
+    group.partition(List.of(admin, target), List.of(writer));
+    group.founder.removeDevice(admin);
+    admin.removeDevice(target);
+    target.writeRow("under a new key");
+    group.assertWithin(30_000, () -> target.getStatus().state() == JoinState.REMOVED);
+    admin.powerOff();
+
+    group.network.healAllLinks();
+
+    group.assertWithin(120_000, () -> group.founder.replica.getMembership().getMembers().size() == 2);
+  }
+
+  @Test
   void removalThatArrivesAfterItsAuthorsDemotionDelaysNoKey() {
     group.network.healAllLinks();
     group.network.isolateMachine(admin.transport);
