@@ -1,13 +1,14 @@
 package app.dunhollow.db.replication;
 
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import app.dunhollow.db.replication.membership.Role;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.replication.membership.Role;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Readers forward the signed confirmations of writers. */
 class StorageReceiptTest {
@@ -37,7 +38,8 @@ class StorageReceiptTest {
 
   @ParameterizedTest
   @CsvSource({"0, 1, 1", "0, 2, 1", "1, 1, 1", "0, 1, 600"})
-  void readersDeliverARemovedAuthorsCommitsThatAWriterHolds(int hostCount, int readerCount, int commitCount) {
+  void readersDeliverARemovedAuthorsCommitsThatAWriterHolds(
+      int hostCount, int readerCount, int commitCount) {
     TestGroup group = new TestGroup(hostCount, 50);
     TestMachine author = group.addMember();
     TestMachine writer = group.addMember();
@@ -82,7 +84,8 @@ class StorageReceiptTest {
   }
 
   /** Leaves one path from {@code writer} to the founder and the hosts, and returns its readers. */
-  private static List<TestMachine> connectThroughReaders(TestGroup group, TestMachine writer, int readerCount) {
+  private static List<TestMachine> connectThroughReaders(
+      TestGroup group, TestMachine writer, int readerCount) {
     List<TestMachine> path = new ArrayList<>(List.of(writer));
     for (int index = 0; index < readerCount; index++) {
       path.add(group.addMember(group.founder, Role.READER));

@@ -1,6 +1,5 @@
 package app.dunhollow.db.replication.engine;
 
-import app.dunhollow.db.replication.session.IndirectConfirmations;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.replication.ReplicaStatus;
@@ -16,6 +15,7 @@ import app.dunhollow.db.replication.maintenance.OwnCommitVerifier;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.ObjectRequest;
 import app.dunhollow.db.replication.session.ForgetCheck;
+import app.dunhollow.db.replication.session.IndirectConfirmations;
 import app.dunhollow.db.replication.state.OverwriteTracker;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.topology.DeviceTopology;
@@ -31,7 +31,7 @@ final class DeviceEngine extends SyncEngine {
   private final MemberMaintenance maintenance;
   private final OverwriteTracker overwrites;
   private final OwnCommitVerifier ownCommits;
- private final IndirectConfirmations indirectConfirmations;
+  private final IndirectConfirmations indirectConfirmations;
   private final @Nullable KeySwitch keySwitch;
   private GateRecord.Phase phase = GateRecord.Phase.NONE;
   private @Nullable Joiner joiner;
@@ -48,7 +48,7 @@ final class DeviceEngine extends SyncEngine {
             state, loop, redemption, new InvitationCloser(state, loop, sessions, expiryClock));
     overwrites = requireNonNull(state.getOverwrites());
     ownCommits = new OwnCommitVerifier(state, loop);
- indirectConfirmations = new IndirectConfirmations(state, loop, sessions, progress, receipts);
+    indirectConfirmations = new IndirectConfirmations(state, loop, sessions, progress, receipts);
     keySwitch = KeySwitch.createIfNeeded(state, progress);
   }
 
@@ -136,7 +136,7 @@ final class DeviceEngine extends SyncEngine {
       topology.detectChanges();
       updatePeers(topology::update);
       indirectConfirmations.update();
-sendLog(progress.getUnreplicatedEnd());
+      sendLog(progress.getUnreplicatedEnd());
       snapshotScheduler.update();
     }
     completeForgetIfDecided();

@@ -1,6 +1,5 @@
 package app.dunhollow.db.replication.engine;
 
-import app.dunhollow.db.replication.session.StorageReceipts;
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.replication.ConnectedPeer;
 import app.dunhollow.db.replication.HostPolicy;
@@ -53,6 +52,7 @@ import app.dunhollow.db.replication.session.SessionTable;
 import app.dunhollow.db.replication.session.SnapshotDemand;
 import app.dunhollow.db.replication.session.SnapshotReceiver;
 import app.dunhollow.db.replication.session.StateExchange;
+import app.dunhollow.db.replication.session.StorageReceipts;
 import app.dunhollow.db.replication.session.UploadWindow;
 import app.dunhollow.db.replication.state.ObjectLookup;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -98,7 +98,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
   final SnapshotScheduler snapshotScheduler;
   final StatusReporter statusReporter;
   final ForgetAttempt forgetAttempt;
- final StorageReceipts receipts;
+  final StorageReceipts receipts;
 
   /** Null on a device. */
   final @Nullable HostCatchUp catchUp;
@@ -130,7 +130,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
     sessions = new SessionTable(state, hostPolicy);
     progress = new Progress(state.getSelf(), state);
     forgetAttempt = new ForgetAttempt(state, sessions, progress);
- receipts = new StorageReceipts(state, sessions);
+    receipts = new StorageReceipts(state, sessions);
     summarizer = new LogSummarizer(state, progress, state.getMachine().environment().clock());
     dialer =
         new Dialer(
@@ -335,7 +335,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
         repair.scheduleRepair(e);
       }
     }
- receipts.sendPending();
+    receipts.sendPending();
   }
 
   /** The end of {@link #finishCommit}. */

@@ -41,7 +41,7 @@ public final class CommitFilter {
   private final EventLoop loop;
   private final LogSummarizer summarizer;
   private final HostQuota quota;
- private final StorageReceipts receipts;
+  private final StorageReceipts receipts;
   private final Channel channel;
   private final Map<MachineId, ByteString> firstRefusedHashes = new LinkedHashMap<>();
 
@@ -64,12 +64,14 @@ public final class CommitFilter {
       ReplicaState state,
       EventLoop loop,
       LogSummarizer summarizer,
-      HostQuota quota, StorageReceipts receipts, Channel channel) {
+      HostQuota quota,
+      StorageReceipts receipts,
+      Channel channel) {
     this.state = state;
     this.loop = loop;
     this.summarizer = summarizer;
     this.quota = quota;
- this.receipts = receipts;
+    this.receipts = receipts;
     this.channel = channel;
   }
 
@@ -132,7 +134,8 @@ public final class CommitFilter {
     boolean fromDonor = state.getGate().getPhase() == GateRecord.Phase.JOINING;
     if (firstRefusedHashes.containsKey(author)
         || (!fromDonor
-            && ((!membership.acceptsCommit(author, needsAdmin, channel.getPeer()) && receipts.findReceipt(hash) == null)
+            && ((!membership.acceptsCommit(author, needsAdmin, channel.getPeer())
+                    && receipts.findReceipt(hash) == null)
                 || isRemovedCopy(membership)))) {
       reportOwed |= firstRefusedHashes.putIfAbsent(author, hash) == null;
       loop.markTopologyChangedIf(
@@ -205,8 +208,10 @@ public final class CommitFilter {
                 author ->
                     membership.isTrustedForwarder(author)
                         || membership.isTrustedForwarder(channel.getPeer()))
-        || (!isRemovedCopy(membership) && firstRefusedHashes.values().stream().anyMatch(hash -> receipts.findReceipt(hash) != null))
-|| (invalidSnapshot != null && state.findUnknownCommits(invalidSnapshot).isEmpty())
+        || (!isRemovedCopy(membership)
+            && firstRefusedHashes.values().stream()
+                .anyMatch(hash -> receipts.findReceipt(hash) != null))
+        || (invalidSnapshot != null && state.findUnknownCommits(invalidSnapshot).isEmpty())
         || (hasSkippedCommit && !skipsCommit())
         || positionsAtRefusal.entrySet().stream()
             .anyMatch(refusal -> getLastCommitPosition(refusal.getKey()) > refusal.getValue())

@@ -33,7 +33,7 @@ public final class Confirmations {
   private boolean caughtUp;
   private boolean sentAwaitsSnapshot;
   private boolean peerAwaitsSnapshot;
- private boolean peerForgetting;
+  private boolean peerForgetting;
 
   /** Null before the first batch. */
   private @Nullable Boolean sentCannotBuild;
@@ -67,11 +67,11 @@ public final class Confirmations {
   }
 
   /** Ignores the confirmations of a peer that is about to erase its copy. */
-void setPeerForgetting(boolean forgetting) {
-peerForgetting = forgetting;
-}
+  void setPeerForgetting(boolean forgetting) {
+    peerForgetting = forgetting;
+  }
 
-/** Counts the peer's latest confirmation under its present role. */
+  /** Counts the peer's latest confirmation under its present role. */
   void handleRoleChange() {
     recordPeerPositions(repeatablePosition, 0);
   }

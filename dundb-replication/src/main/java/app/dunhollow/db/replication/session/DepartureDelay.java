@@ -39,11 +39,14 @@ final class DepartureDelay {
     if (departurePosition == 0) {
       return Long.MAX_VALUE;
     }
-    // A session stays caught up during an outage that it outlasts. A send-only device never catches up.
+    // A session stays caught up during an outage that it outlasts. A send-only device never catches
+    // up.
     boolean caughtUp =
         session.isCaughtUp() && exchanges.getAnsweredNumber() >= exchanges.getLatestNumber();
     if (progress.isKeyGrantOwed()
-        || (!caughtUp && !state.getGate().isSendOnly() && keyPosition > progress.getReplicatedPosition())) {
+        || (!caughtUp
+            && !state.getGate().isSendOnly()
+            && keyPosition > progress.getReplicatedPosition())) {
       return departurePosition - 1;
     }
     session.getSender().attachEntries(departurePosition, laterRecords);

@@ -1,13 +1,13 @@
 package app.dunhollow.db.replication.session;
 
-import java.util.ArrayList;
-import java.util.List;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.proto.ForgetQuery;
 import app.dunhollow.db.replication.proto.ForgetReply;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.state.ReplicaState;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -19,40 +19,45 @@ import java.util.Set;
 public final class ForgetAttempt {
   private final ReplicaState state;
   private final SessionTable sessions;
- private final Progress progress;
- private final List<Session> queriedSessions = new ArrayList<>(0);
+  private final Progress progress;
+  private final List<Session> queriedSessions = new ArrayList<>(0);
   private final Set<Session> awaitedSessions = new HashSet<>(0);
   private final Set<MachineId> remainingWriters = new HashSet<>(0);
   private long queryNumber;
   private boolean active;
 
   public ForgetAttempt(ReplicaState state, SessionTable sessions, Progress progress) {
- this.state = state;
- this.progress = progress;
+    this.state = state;
+    this.progress = progress;
     this.sessions = sessions;
   }
 
   /** Discards all earlier replies, and queries the connected writers if that can end a refusal. */
- public void start() {
- awaitedSessions.clear();
- remainingWriters.clear();
+  public void start() {
+    awaitedSessions.clear();
+    remainingWriters.clear();
     active = true;
     queryNumber++;
-    if (!state.canSync() || !state.getMembership().getHosts().isEmpty() || !progress.isMember() || new ForgetCheck(state, progress, Set.of()).findRefusal() == null) {
+    if (!state.canSync()
+        || !state.getMembership().getHosts().isEmpty()
+        || !progress.isMember()
+        || new ForgetCheck(state, progress, Set.of()).findRefusal() == null) {
       return;
     }
 
     for (Session session : sessions) {
       if (session.isResponsive() && state.getMembership().isWriter(session.getPeer())) {
-awaitedSessions.add(session);
-queriedSessions.add(session);
-sendQuery(session, /* cancelled= */ false);
-}}}
+        awaitedSessions.add(session);
+        queriedSessions.add(session);
+        sendQuery(session, /* cancelled= */ false);
+      }
+    }
+  }
 
-public void cancel() {
-queriedSessions.retainAll(sessions);
-queriedSessions.forEach(session -> sendQuery(session, /* cancelled= */ true));
-queriedSessions.clear();
+  public void cancel() {
+    queriedSessions.retainAll(sessions);
+    queriedSessions.forEach(session -> sendQuery(session, /* cancelled= */ true));
+    queriedSessions.clear();
     active = false;
     awaitedSessions.clear();
     remainingWriters.clear();
@@ -61,20 +66,19 @@ queriedSessions.clear();
   /** Of two concurrent attempts, that of the greater id restarts, so that the other can succeed. */
   public void handleQuery(Session session, ForgetQuery query) {
     if (query.getCancelled()) {
-setPeerForgetting(session.getPeer(), false);
-return;
-}
+      setPeerForgetting(session.getPeer(), false);
+      return;
+    }
 
-boolean restarts = active && session.getPeer().compareTo(state.getSelf()) < 0;
-boolean keepsGroup = (!active || restarts) && state.canSync() && state.getMembership().isWriter(state.getSelf());
-if (keepsGroup) {
-setPeerForgetting(session.getPeer(), true);
-}
+    boolean restarts = active && session.getPeer().compareTo(state.getSelf()) < 0;
+    boolean keepsGroup =
+        (!active || restarts) && state.canSync() && state.getMembership().isWriter(state.getSelf());
+    if (keepsGroup) {
+      setPeerForgetting(session.getPeer(), true);
+    }
 
     ForgetReply.Builder reply =
-        ForgetReply.newBuilder()
-            .setNumber(query.getNumber())
-            .setKeepsGroup(keepsGroup);
+        ForgetReply.newBuilder().setNumber(query.getNumber()).setKeepsGroup(keepsGroup);
     session.getChannel().sendMessage(SyncMessage.newBuilder().setForgetReply(reply));
     if (restarts) {
       start();
@@ -99,18 +103,21 @@ setPeerForgetting(session.getPeer(), true);
   }
 
   private void sendQuery(Session session, boolean cancelled) {
-    ForgetQuery.Builder query = ForgetQuery.newBuilder().setNumber(queryNumber).setCancelled(cancelled);
+    ForgetQuery.Builder query =
+        ForgetQuery.newBuilder().setNumber(queryNumber).setCancelled(cancelled);
     session.getChannel().sendMessage(SyncMessage.newBuilder().setForgetQuery(query));
   }
 
   /** This device is not replicated by a copy whose erasure it permits. */
   private void setPeerForgetting(MachineId peer, boolean forgetting) {
-if (forgetting) {
-progress.resetReplicatedPosition();
+    if (forgetting) {
+      progress.resetReplicatedPosition();
+    }
+    for (Session session : sessions) {
+      if (session.getPeer().equals(peer)) {
+        session.getConfirmations().setPeerForgetting(forgetting);
+      }
+      session.getConfirmations().handleRoleChange();
+    }
+  }
 }
-for (Session session : sessions) {
-if (session.getPeer().equals(peer)) {
-session.getConfirmations().setPeerForgetting(forgetting);
-}
-session.getConfirmations().handleRoleChange();
-}}}

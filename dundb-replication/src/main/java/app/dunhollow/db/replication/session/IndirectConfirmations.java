@@ -1,16 +1,16 @@
 package app.dunhollow.db.replication.session;
 
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.proto.LogPosition;
+import app.dunhollow.db.replication.proto.ReceiptRequest;
+import app.dunhollow.db.replication.proto.StorageReceipt;
+import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import app.dunhollow.db.replication.log.EntryId;
-import app.dunhollow.db.replication.channel.EventLoop;
 import java.util.List;
-import app.dunhollow.db.replication.proto.LogPosition;
-import app.dunhollow.db.core.id.MachineId;
-import app.dunhollow.db.replication.membership.Membership;
-import app.dunhollow.db.replication.proto.ReceiptRequest;
-import app.dunhollow.db.replication.state.ReplicaState;
-import app.dunhollow.db.replication.proto.StorageReceipt;
 
 /** Without hosts, gets the confirmations of writers for a device that reaches only readers. */
 public final class IndirectConfirmations {
@@ -30,7 +30,12 @@ public final class IndirectConfirmations {
   private final Deque<PendingRequest> pendingRequests = new ArrayDeque<>(0);
   private long nextRequestMillis = Long.MIN_VALUE;
 
-  public IndirectConfirmations(ReplicaState state, EventLoop loop, SessionTable sessions, Progress progress, StorageReceipts receipts) {
+  public IndirectConfirmations(
+      ReplicaState state,
+      EventLoop loop,
+      SessionTable sessions,
+      Progress progress,
+      StorageReceipts receipts) {
     this.state = state;
     this.loop = loop;
     this.sessions = sessions;
@@ -49,7 +54,9 @@ public final class IndirectConfirmations {
     }
 
     if (pendingRequests.isEmpty()
-        || (pendingRequests.getLast().logEnd().getPosition() < Math.min(unreplicatedEnd, state.getLog().getEnd()) && loop.isDue(nextRequestMillis))) {
+        || (pendingRequests.getLast().logEnd().getPosition()
+                < Math.min(unreplicatedEnd, state.getLog().getEnd())
+            && loop.isDue(nextRequestMillis))) {
       addRequest();
     }
     pendingRequests.forEach(pending -> receipts.requestReceipt(pending.request()));
@@ -59,7 +66,8 @@ public final class IndirectConfirmations {
     Membership membership = state.getMembership();
     return membership.getHosts().isEmpty()
         && !sessions.isEmpty()
-        && sessions.stream().noneMatch(session -> session.isUsable() && membership.isWriter(session.getPeer()));
+        && sessions.stream()
+            .noneMatch(session -> session.isUsable() && membership.isWriter(session.getPeer()));
   }
 
   private void addRequest() {
@@ -71,7 +79,12 @@ public final class IndirectConfirmations {
     }
 
     List<EntryId> tips = state.getAncestry().getTipsAfter(0);
-    ReceiptRequest request = ReceiptRequest.newBuilder().addAllEntries(EntryId.toMessages(tips)).setRequiredCount(tips.size()).setRequester(state.getSelf().bytes()).build();
+    ReceiptRequest request =
+        ReceiptRequest.newBuilder()
+            .addAllEntries(EntryId.toMessages(tips))
+            .setRequiredCount(tips.size())
+            .setRequester(state.getSelf().bytes())
+            .build();
     pendingRequests.add(new PendingRequest(request, state.getLog().getLastItem().getPosition()));
     nextRequestMillis = loop.getNowMillis() + REQUEST_INTERVAL_MILLIS;
   }
@@ -80,7 +93,11 @@ public final class IndirectConfirmations {
     for (StorageReceipt receipt : receipts.listReceipts(pending.request())) {
       MachineId signer = new MachineId(receipt.getSigner());
       if (!state.getMachine().hasKey(signer)) {
-        progress.recordConfirmation(signer, pending.logEnd().getPosition(), 0, state.getAncestry().containsAll(EntryId.fromMessages(receipt.getControlTipsList())));
+        progress.recordConfirmation(
+            signer,
+            pending.logEnd().getPosition(),
+            0,
+            state.getAncestry().containsAll(EntryId.fromMessages(receipt.getControlTipsList())));
       }
     }
   }

@@ -132,8 +132,10 @@ public final class LogSender {
         assumeTipsBeforeSnapshots();
         position = peerCoverage.extendPrefix(position, log.getEnd());
       }
-      boolean reachesMajority = sessions.stream().anyMatch(session -> session.getChannel() == channel && session.isHostWithMajority());
-if (confirmations.limitConfirmation(position, reachesMajority)) {
+      boolean reachesMajority =
+          sessions.stream()
+              .anyMatch(session -> session.getChannel() == channel && session.isHostWithMajority());
+      if (confirmations.limitConfirmation(position, reachesMajority)) {
         renewConfirmationRequests();
       }
     }

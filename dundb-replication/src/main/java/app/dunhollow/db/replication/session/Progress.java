@@ -157,14 +157,17 @@ public final class Progress {
 
   /**
    * Records that {@code peer} lacks the item after {@code position}, and returns whether that
-   * withdraws a confirmation to this device. A host withdraws those of all hosts, which may have been
-   * restored with it.
+   * withdraws a confirmation to this device. A host withdraws those of all hosts, which may have
+   * been restored with it.
    *
    * @param reachesMajority whether {@code peer} is a host that holds what a majority holds
    */
   boolean limitConfirmation(MachineId peer, long position, boolean reachesMajority) {
-    if (state.isHost() || !state.hasFounding()
-        || position >= Math.max(getHeldPosition(peer), reachesMajority ? record.getReplicatedPosition() : 0)) {
+    if (state.isHost()
+        || !state.hasFounding()
+        || position
+            >= Math.max(
+                getHeldPosition(peer), reachesMajority ? record.getReplicatedPosition() : 0)) {
       return false;
     }
 

@@ -1,33 +1,33 @@
 package app.dunhollow.db.replication.session;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.ArrayList;
-import app.dunhollow.db.replication.log.ChainId;
-import app.dunhollow.db.replication.channel.Channel;
-import app.dunhollow.db.replication.log.EntryId;
-import java.util.List;
-import app.dunhollow.db.replication.proto.ReceiptRequest;
-import app.dunhollow.db.replication.proto.StorageReceipt;
-import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.channel.LastError;
+import app.dunhollow.db.replication.log.ChainId;
+import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.CommitsRefused;
 import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.ReceiptRequest;
+import app.dunhollow.db.replication.proto.StorageReceipt;
+import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.state.ReplicaState;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Acts on one peer's report of the commits and snapshots that it has refused. A device never
- * discards its own, or those that it stored as a writer. A reader delivers those of a former
- * writer only with a writer's receipt, so it keeps the others only while it has one, or a connected host or writer holds them too.
- * See journal/late-entries.md.
+ * discards its own, or those that it stored as a writer. A reader delivers those of a former writer
+ * only with a writer's receipt, so it keeps the others only while it has one, or a connected host
+ * or writer holds them too. See journal/late-entries.md.
  */
 public final class RefusedItems {
   private final ReplicaState state;
@@ -40,7 +40,7 @@ public final class RefusedItems {
 
   private final Set<StorageReceipt> sentReceipts = new HashSet<>(0);
 
-/** One for each author with refused commits. */
+  /** One for each author with refused commits. */
   private final List<ReceiptRequest> receiptRequests = new ArrayList<>(0);
 
   /** The first refused item of each author. */
@@ -56,18 +56,22 @@ public final class RefusedItems {
       EventLoop loop,
       LastError lastError,
       SessionTable sessions,
-      StorageReceipts receipts, Channel channel) {
+      StorageReceipts receipts,
+      Channel channel) {
     this.state = state;
     this.loop = loop;
     this.lastError = lastError;
     this.sessions = sessions;
     this.receipts = receipts;
- this.channel = channel;
- peer = channel.getPeer();
+    this.channel = channel;
+    peer = channel.getPeer();
   }
 
   void handleReport(CommitsRefused report) {
-    Map<MachineId, LogItem> refusedItems = state.isHost() || report.getHashesCount() == 0 ? new HashMap<>() : state.getRewrite().findItems(report.getHashesList());
+    Map<MachineId, LogItem> refusedItems =
+        state.isHost() || report.getHashesCount() == 0
+            ? new HashMap<>()
+            : state.getRewrite().findItems(report.getHashesList());
     receiptRequests.clear();
     refusedItems.forEach(this::addReceiptRequest);
     if (!state.getMembership().isTrustedForwarder(peer)) {
@@ -107,7 +111,7 @@ public final class RefusedItems {
 
   /** Runs after each commit, and so after the end of any other session. */
   public void update(PeerInstance peerInstance) {
- receiptRequests.forEach(this::sendReceipt);
+    receiptRequests.forEach(this::sendReceipt);
 
     Membership membership = state.getMembership();
     if (firstItems.isEmpty()
@@ -120,7 +124,8 @@ public final class RefusedItems {
         (author, item) -> {
           if (!membership.isTrustedForwarder(author)
               && !state.getMachine().hasKey(author)
-              && receipts.findReceipt(item.getHash()) == null && !isHeldByVouchingPeer(item, peerInstance)) {
+              && receipts.findReceipt(item.getHash()) == null
+              && !isHeldByVouchingPeer(item, peerInstance)) {
             firstPositions.put(author, item.getPosition().getPosition());
           }
         });
@@ -132,9 +137,12 @@ public final class RefusedItems {
   /** The peer refuses the commits past the request's limit in its next session. */
   private void addReceiptRequest(MachineId author, LogItem firstItem) {
     ChainId chain = new ChainId(author, false);
-    ReceiptRequest.Builder request = ReceiptRequest.newBuilder().setRequiredCount(1).setRequester(state.getSelf().bytes());
+    ReceiptRequest.Builder request =
+        ReceiptRequest.newBuilder().setRequiredCount(1).setRequester(state.getSelf().bytes());
     long endPosition = state.getAncestry().getLastPosition(chain);
-    for (long position = firstItem.getPosition().getPosition(); position <= endPosition && request.getEntriesCount() < StorageReceipts.MAX_ENTRY_COUNT; position++) {
+    for (long position = firstItem.getPosition().getPosition();
+        position <= endPosition && request.getEntriesCount() < StorageReceipts.MAX_ENTRY_COUNT;
+        position++) {
       EntryId id = state.getAncestry().findEntryAt(position);
       if (id != null && id.chain().equals(chain)) {
         request.addEntries(id.toMessage());
@@ -149,9 +157,9 @@ public final class RefusedItems {
     StorageReceipt receipt = receipts.findReceipt(request.getEntries(0).getHash());
     if (receipt == null) {
       receipts.requestReceipt(request);
-    } else if (sentReceipts.add(receipt)) { channel.sendMessage(SyncMessage.newBuilder().setStorageReceipt(receipt));
+    } else if (sentReceipts.add(receipt)) {
+      channel.sendMessage(SyncMessage.newBuilder().setStorageReceipt(receipt));
     }
-    
   }
 
   /** A clone of the refusing peer counts, because it would send {@code item} again. */

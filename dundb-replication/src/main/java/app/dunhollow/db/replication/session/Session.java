@@ -214,7 +214,8 @@ public final class Session implements ChannelHandler {
 
   /** Returns whether the peer is a host that reaches a majority of the hosts. */
   public boolean isHostWithMajority() {
-    return state.hasFounding() && state.getMembership().isHost(peer)
+    return state.hasFounding()
+        && state.getMembership().isHost(peer)
         && 2 * getPeerRoute().getUnreachableHostsCount() < state.getMembership().getHosts().size();
   }
 

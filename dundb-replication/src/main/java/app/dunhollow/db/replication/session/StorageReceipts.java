@@ -1,23 +1,24 @@
 package app.dunhollow.db.replication.session;
 
-import com.google.protobuf.ByteString;
-import java.util.stream.Collectors;
-import app.dunhollow.db.replication.log.EntryId;
-import app.dunhollow.db.replication.proto.EntryReference;
-import java.util.HashSet;
+import static app.dunhollow.db.replication.log.RefusedInputException.checkInput;
+
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.crypto.Identity;
-import java.util.LinkedHashMap;
-import java.util.List;
 import app.dunhollow.db.core.id.MachineId;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.proto.EntryReference;
 import app.dunhollow.db.replication.proto.ReceiptRequest;
-import app.dunhollow.db.replication.state.ReplicaState;
-import java.util.Set;
 import app.dunhollow.db.replication.proto.StorageReceipt;
 import app.dunhollow.db.replication.proto.SyncMessage;
-import static app.dunhollow.db.replication.log.RefusedInputException.checkInput;
+import app.dunhollow.db.replication.state.ReplicaState;
+import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes the signed confirmations of writers through readers, whose own word does not count. They
@@ -63,7 +64,9 @@ public final class StorageReceipts {
   @Nullable StorageReceipt findReceipt(ByteString hash) {
     return requests.values().stream()
         .flatMap(requestState -> listValidReceipts(requestState).stream())
-        .filter(receipt -> listHeldEntries(receipt).stream().anyMatch(entry -> entry.getHash().equals(hash)))
+        .filter(
+            receipt ->
+                listHeldEntries(receipt).stream().anyMatch(entry -> entry.getHash().equals(hash)))
         .findFirst()
         .orElse(null);
   }
@@ -86,7 +89,9 @@ public final class StorageReceipts {
 
     MachineId signer = new MachineId(receipt.getSigner());
     if (state.hasFounding() && state.getMembership().isWriter(signer)) {
-      checkInput(Identity.verifySignature(signer, computeHash(receipt), receipt.getSignature()), "StorageReceipt has an invalid signature");
+      checkInput(
+          Identity.verifySignature(signer, computeHash(receipt), receipt.getSignature()),
+          "StorageReceipt has an invalid signature");
       addRequest(request).receiptsBySigner.put(signer, receipt);
     }
   }
@@ -99,7 +104,9 @@ public final class StorageReceipts {
           requestState.requesters.keySet().retainAll(sessions);
           boolean requestedByPeer = !requestState.requesters.isEmpty();
           boolean writer = state.getMembership().isWriter(state.getSelf());
-          if (writer && requestedByPeer && !requestState.receiptsBySigner.containsKey(state.getSelf())) {
+          if (writer
+              && requestedByPeer
+              && !requestState.receiptsBySigner.containsKey(state.getSelf())) {
             signIfHeld(request, requestState);
           }
           if (requestState.requestedLocally || (requestedByPeer && !writer)) {
@@ -113,28 +120,39 @@ public final class StorageReceipts {
   private void signIfHeld(ReceiptRequest request, RequestState requestState) {
     List<EntryId> entries = EntryId.fromMessages(request.getEntriesList());
     int heldCount = 0;
-    while (heldCount < entries.size() && state.getAncestry().containsEntry(entries.get(heldCount))) {
+    while (heldCount < entries.size()
+        && state.getAncestry().containsEntry(entries.get(heldCount))) {
       heldCount++;
     }
-    if (heldCount < request.getRequiredCount() || request.getRequester().equals(state.getSelf().bytes())) {
+    if (heldCount < request.getRequiredCount()
+        || request.getRequester().equals(state.getSelf().bytes())) {
       return;
     }
 
     List<EntryId> controlTips = state.getAncestry().getTipsAfter(0);
     controlTips.removeIf(tip -> !tip.chain().control());
     StorageReceipt unsigned =
-        StorageReceipt.newBuilder().setRequest(request).setHeldCount(heldCount).addAllControlTips(EntryId.toMessages(controlTips)).setSigner(state.getSelf().bytes()).build();
+        StorageReceipt.newBuilder()
+            .setRequest(request)
+            .setHeldCount(heldCount)
+            .addAllControlTips(EntryId.toMessages(controlTips))
+            .setSigner(state.getSelf().bytes())
+            .build();
     ByteString signature = state.getMachine().identity().signHash(computeHash(unsigned));
-    requestState.receiptsBySigner.put(state.getSelf(), unsigned.toBuilder().setSignature(signature).build());
+    requestState.receiptsBySigner.put(
+        state.getSelf(), unsigned.toBuilder().setSignature(signature).build());
   }
 
   private void forwardRequest(ReceiptRequest request, RequestState requestState) {
     if (!listValidReceipts(requestState).isEmpty()) {
- return;
-}
+      return;
+    }
 
     for (Session session : sessions) {
-      if (session.isUsable() && !session.isPeerHost() && !requestState.requesters.containsKey(session) && requestState.askedSessions.add(session)) {
+      if (session.isUsable()
+          && !session.isPeerHost()
+          && !requestState.requesters.containsKey(session)
+          && requestState.askedSessions.add(session)) {
         session.getChannel().sendMessage(SyncMessage.newBuilder().setReceiptRequest(request));
       }
     }
@@ -178,7 +196,9 @@ public final class StorageReceipts {
   private static void checkRequest(ReceiptRequest request) {
     int entryCount = EntryId.fromMessages(request.getEntriesList()).size();
     checkInput(
-        request.getRequiredCount() > 0 && request.getRequiredCount() <= entryCount && entryCount <= MAX_ENTRY_COUNT,
+        request.getRequiredCount() > 0
+            && request.getRequiredCount() <= entryCount
+            && entryCount <= MAX_ENTRY_COUNT,
         "ReceiptRequest has too many entries, or an invalid required_count");
   }
 }

@@ -111,7 +111,8 @@ class ConcurrentRemovalTest {
 
     group.network.healAllLinks();
 
-    group.assertWithin(120_000, () -> group.founder.replica.getMembership().getMembers().size() == 2);
+    group.assertWithin(
+        120_000, () -> group.founder.replica.getMembership().getMembers().size() == 2);
   }
 
   @Test

@@ -1,7 +1,5 @@
 package app.dunhollow.db.replication.membership;
 
-import app.dunhollow.db.replication.proto.ReceiptRequest;
-import app.dunhollow.db.replication.proto.StorageReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.crypto.Hashes;
@@ -24,9 +22,11 @@ import app.dunhollow.db.replication.proto.ManifestBody;
 import app.dunhollow.db.replication.proto.ObjectReply;
 import app.dunhollow.db.replication.proto.ObjectSetId;
 import app.dunhollow.db.replication.proto.ProofRequest;
+import app.dunhollow.db.replication.proto.ReceiptRequest;
 import app.dunhollow.db.replication.proto.SignedEntry;
 import app.dunhollow.db.replication.proto.SignedManifest;
 import app.dunhollow.db.replication.proto.SnapshotOffer;
+import app.dunhollow.db.replication.proto.StorageReceipt;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.store.RecordStore;
@@ -90,15 +90,18 @@ class ModifiedPeerTest {
     EntryId commitId = Entry.parse(group.groupId, signCommit(member, Entry.KIND_COMMIT)).getId();
     StorageReceipt.Builder receipt =
         StorageReceipt.newBuilder()
-            .setRequest(ReceiptRequest.newBuilder().addEntries(commitId.toMessage()).setRequiredCount(1))
+            .setRequest(
+                ReceiptRequest.newBuilder().addEntries(commitId.toMessage()).setRequiredCount(1))
             .setHeldCount(1)
             .setSigner(group.founder.identity.getId().bytes())
             .setSignature(member.signHash(commitId.hash()));
-    ModifiedPeer peer = new ModifiedPeer(group, member, target, ModifiedPeer.createSessionOpening());
+    ModifiedPeer peer =
+        new ModifiedPeer(group, member, target, ModifiedPeer.createSessionOpening());
 
     peer.sendMessage(SyncMessage.newBuilder().setStorageReceipt(receipt).build().toByteString());
 
-    assertThat(peer.receivedMessages).anyMatch(reply -> reply.getRefusal().getMessage().contains("invalid signature"));
+    assertThat(peer.receivedMessages)
+        .anyMatch(reply -> reply.getRefusal().getMessage().contains("invalid signature"));
   }
 
   @Test

@@ -96,7 +96,8 @@ class RemovalTest {
     int commitCount = reader.disk.commitCount;
     group.waitUntilQuiet();
     assertThat(reader.disk.commitCount).isEqualTo(commitCount);
-    assertThat(group.founder.disk.getRows()).containsExactly("catalog", "late", "through the reader");
+    assertThat(group.founder.disk.getRows())
+        .containsExactly("catalog", "late", "through the reader");
 
     group.network.healAllLinks();
     group.assertConvergence(10_000, List.of(group.founder, writers.get(1), reader));

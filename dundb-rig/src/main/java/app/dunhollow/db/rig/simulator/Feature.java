@@ -58,6 +58,9 @@ public enum Feature {
   /** At the end, a device is destroyed once it reports that its write is safe. */
   AUTHOR_LOSS(20),
 
+  /** At the end, random devices are destroyed once they report that this is safe. */
+  DEVICE_LOSS(20),
+
   /** Until the next heal, some commits and snapshots have a format that a device does not know. */
   UNKNOWN_FORMATS(15),
 

@@ -70,6 +70,9 @@ final class FeatureWorkload {
     world
         .findChoices(Feature.AUTHOR_LOSS)
         .ifPresent(choices -> new AuthorLossCheck(world, choices, rows, credential).runScenario());
+    world
+        .findChoices(Feature.DEVICE_LOSS)
+        .ifPresent(choices -> new DeviceLossCheck(world, choices, rows, credential).runScenario());
   }
 
   private void deleteGroup(Choices choices) {

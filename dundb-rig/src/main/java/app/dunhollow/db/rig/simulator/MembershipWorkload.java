@@ -103,6 +103,18 @@ final class MembershipWorkload {
     }
   }
 
+  /** Returns false if {@code device} belongs to the last admin. */
+  boolean tryLeave(DeviceReplica device) {
+    try {
+      ByteString departure = createEditor(device).createLeave();
+      group.revocations.recordTarget(device.getId());
+      appendRevocation(device, "leaves", departure, RareState.MEMBER_LEFT);
+      return true;
+    } catch (InvalidRequestException | PermissionDeniedException e) {
+      return false;
+    }
+  }
+
   /** Gives the group the hosts of {@code fleet}, if an admin knows of none. */
   void addFleet(FleetCredential fleet) {
     pickAdmin()

@@ -33,6 +33,8 @@ class SimulationTest {
         .containsPattern("CORRUPT_RECORD_REPLACED +[1-9]")
         .containsPattern("STALE_HOST_RETURNED +[1-9]")
         .containsPattern("INVITATION_EXPIRED +[1-9]")
+        .containsPattern("GROUP_FORGOTTEN +[1-9]")
+        .containsPattern("REPLICATED_DEVICE_DESTROYED +[1-9]")
         .containsPattern("HEAL_IN_BACKGROUND +[1-9]")
         .containsPattern("DELETED_GROUP_RESTORED +[1-9]")
         .containsPattern("FULL_HEAL_WITH_BACKLOG +[1-9]");
