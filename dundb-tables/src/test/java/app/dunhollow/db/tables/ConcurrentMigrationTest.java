@@ -3,15 +3,21 @@ package app.dunhollow.db.tables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import app.dunhollow.db.tables.capture.LocalTransaction;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first device migrates, while the second writes or migrates offline. */
 class ConcurrentMigrationTest extends TwoDeviceFixture {
 
   private static final String COSTS = "CREATE TABLE costs (id INTEGER PRIMARY KEY, amount INTEGER)";
+
+  private static final String REBUILD_COSTS =
+      COSTS.replace("costs", "copy")
+          + "; INSERT INTO copy SELECT * FROM costs; DROP TABLE costs; ALTER TABLE copy RENAME TO costs";
 
   @BeforeEach
   void createCosts() {
@@ -69,54 +75,65 @@ class ConcurrentMigrationTest extends TwoDeviceFixture {
     assertThat(second.query(sql)).isEqualTo(expectedPage);
   }
 
-  @Test
-  @ExpectedToFail("The two rebuilds give the column different stored ids, and both columns stay")
-  void rebuildOfThePreviousReleaseAppliesOnceWithTheSameOne() {
-    String script =
-        "CREATE TABLE copy (id INTEGER PRIMARY KEY, price INTEGER); INSERT INTO copy SELECT id, %s FROM costs;"
-            + "DROP TABLE costs; ALTER TABLE copy RENAME TO costs; INSERT INTO costs VALUES (%d, 7)";
-    // This term gives the change that the previous release derived from the second device's term.
-    executeScript(first, script.formatted("0 + coalesce(amount, 0)", 1));
-    executeScript(second, script.formatted("coalesce(amount, 0)", 2));
-    assertSyncedRows("SELECT price FROM costs", "[[7], [7]]");
-  }
-
-  @Test
-  @ExpectedToFail("An UPDATE is an ordinary write, which no later arrival is compared with")
-  void writeThatMissesAnUpdateOfAllRowsIsConvertedOrListed() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void updateConvertsNoWriteOfAnOldVersion(boolean isOnline) {
+    ensureSchema(second, COSTS);
     first.execute(
         "ALTER TABLE costs RENAME amount TO cents", "UPDATE costs SET cents = cents * 100");
-    second.execute("INSERT INTO costs VALUES (1, 7)");
+    if (isOnline) {
+      second.receiveFrom(first);
+    }
+    second.execute("INSERT INTO costs (id, amount) VALUES (1, 7)");
+    ensureSchema(second);
+    assertSyncedRows("SELECT cents FROM costs", "[[7]]");
+  }
+
+  @Test
+  void rebuildOverSeveralTransactionsReportsEachConcurrentWrite() {
+    first.execute("INSERT INTO costs VALUES (1, 5)");
     second.receiveFrom(first);
-    assertThat(second)
-        .satisfiesAnyOf(
-            device -> assertThat(device.query("SELECT cents FROM costs")).isEqualTo("[[700]]"),
-            device -> assertThat(listConflicts(device)).isNotEmpty());
+    first.execute(COSTS.replace("costs", "copy"), "INSERT INTO copy SELECT * FROM costs");
+    first.execute("DROP TABLE costs");
+    second.execute("UPDATE costs SET amount = 6", "INSERT INTO costs VALUES (2, 7)");
+    assertSyncedRows("SELECT * FROM costs", "[[2, 7]]");
+    assertThat(listConflicts(second)).containsExactly("DELETED [1]", "TABLE_DROPPED []");
   }
 
   @Test
-  @ExpectedToFail("The later rebuild sets all names, also those that it did not change")
-  void rebuildUndoesNoConcurrentRename() {
-    first.execute("ALTER TABLE costs RENAME amount TO price");
+  void laterOfTwoDifferentMigrationsNamesTheColumn() {
+    first.execute("ALTER TABLE costs RENAME amount TO price", "INSERT INTO costs VALUES (1, 7)");
+    ensureSchema(first, COSTS.replace("amount", "price"));
     clock.wallMillis += 1000;
-    executeScript(
-        second,
-        COSTS.replace("costs", "copy")
-            + "; INSERT INTO copy SELECT * FROM costs; DROP TABLE costs; ALTER TABLE copy RENAME TO costs");
-    assertSyncedRows("SELECT price FROM costs", "[]");
+    executeScript(second, REBUILD_COSTS);
+    assertSyncedRows("SELECT * FROM costs", "[[1, 7]]");
+    assertThat(first.query("SELECT price FROM costs")).isEqualTo("[[7]]");
+    assertThat(second.query("SELECT amount FROM costs")).isEqualTo("[[7]]");
   }
 
   @Test
-  @ExpectedToFail("A merge runs no foreign key action of a local table")
-  void mergedDeleteCascadesToALocalChild() {
+  void rebuildDropsAnIndexWithoutAnAdmin() {
+    first.execute("CREATE INDEX by_amount ON costs (amount)");
+    executeScript(first, REBUILD_COSTS);
+    assertThat(first.commits).noneMatch(LocalTransaction.Output::needsAdmin);
+    assertSyncedRows("SELECT name FROM sqlite_schema WHERE name = 'by_amount'", "[]");
+  }
+
+  @Test
+  void localChildOutlastsAMergedDelete() {
     first.execute("INSERT INTO costs VALUES (1, 7)");
     second.receiveFrom(first);
     second.execute(
-        "CREATE LOCAL TABLE notes (cost REFERENCES costs ON DELETE CASCADE)",
-        "INSERT INTO notes VALUES (1)");
+        "CREATE LOCAL TABLE notes (id INTEGER PRIMARY KEY, cost REFERENCES costs ON DELETE CASCADE)",
+        "INSERT INTO notes VALUES (5, 1)");
     first.execute("DELETE FROM costs");
     second.receiveFrom(first);
-    assertThat(second.query("SELECT * FROM notes")).isEqualTo("[]");
+    assertThat(listConflicts(second)).containsExactly("ORPHAN [5]");
+
+    first.execute("INSERT INTO costs VALUES (1, 8)");
+    second.receiveFrom(first);
+    assertThat(second.query("SELECT amount FROM notes JOIN costs ON cost = costs.id"))
+        .isEqualTo("[[8]]");
   }
 
   @Test

@@ -130,13 +130,14 @@ final class CopyDifferences {
       List<String> connectedIds = new ArrayList<>(List.of(changedId));
       table.addConnectedColumns(connectedIds);
       connectedIds.replaceAll(table.getColumnHistory()::getStoredId);
-      Map<String, Cell> replaced = new HashMap<>(held.cells());
+      Map<String, Cell> replaced = new HashMap<>(table.getAliases().mergeValues(held).cells());
       replaced.keySet().retainAll(connectedIds);
       Version version =
           createSuccessor.apply(new RowState(held.base(), replaced).getHighestVersion());
       connectedIds.forEach(
           id -> cells.put(id, new Cell(version, Increments.subtractSum(held, id, values.get(id)))));
     }
+    table.getAliases().addAliasCells(cells);
     return cells.isEmpty()
         ? null
         : RowUpdate.forChange(table.getId(), key, held, new RowState(Base.NONE, cells));

@@ -107,7 +107,10 @@ final class PendingConversions {
       store
           .getRows(table.getId())
           .scanStates(
-              (key, state) -> conversions.forEach(conversion -> conversion.addReadRow(key, state)));
+              (key, state) ->
+                  conversions.forEach(
+                      conversion ->
+                          conversion.addReadRow(key, table.getAliases().mergeValues(state))));
     }
     return conversions;
   }

@@ -185,6 +185,7 @@ final class PendingRow {
     if (!amounts.isEmpty()) {
       addCounterCells(target, version, versions.getSessionId(), amounts, resetValues, cells);
     }
+    table.getAliases().addAliasCells(cells);
     RowState change = new RowState(base, cells);
     writer.writeMetadata(key, rowNumber, held.merge(change), initialChecksum);
     // Lets the values be collected while the payload grows.

@@ -83,6 +83,7 @@ public final class ChangedRows {
       if (otherTable == null
           || !otherTable.getId().equals(table.getId())
           || !otherTable.getStoredColumns().equals(table.getStoredColumns())
+          || !otherTable.getAliases().equals(table.getAliases())
           || !otherTable.getDefinition().equals(table.getDefinition())) {
         names.add(table.getName());
       }

@@ -131,7 +131,7 @@ public final class ConflictLog {
         new EqualWrites(connection).readVersions(table.getId(), row.key());
     Map<String, @Nullable Object> values = new HashMap<>();
     for (Column column : table.getStoredColumns()) {
-      Cell cell = state.findVisibleCell(column.id());
+      Cell cell = table.getAliases().mergeValues(state).findVisibleCell(column.id());
       // A mark does not name equal writes, which may have been seen if their winner was.
       if (cell != null
           && !marks.coversVersion(state, cell.version())

@@ -5,6 +5,7 @@ import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.schema.ColumnAliases;
 import app.dunhollow.db.tables.storage.RowWriter;
 import app.dunhollow.db.tables.storage.StoredRow;
 import app.dunhollow.db.tables.storage.TableRows;
@@ -108,8 +109,16 @@ final class RowBatchMerge {
 
   private void recordLosses(
       CatalogTable definition, KeyedRow row, RowState before, RowState after, Causality causality) {
+    ColumnAliases aliases = definition.getAliases();
     RowLosses losses =
-        new RowLosses(tableId, row, before, after, causality, isOwnAuthor, lossTimestamps);
+        new RowLosses(
+            tableId,
+            row.withState(aliases.mergeValues(row.state())),
+            aliases.mergeValues(before),
+            aliases.mergeValues(after),
+            causality,
+            isOwnAuthor,
+            lossTimestamps);
     Map<String, Set<Version>> storedEqual = equalWrites.readVersions(tableId, row.key());
     Map<String, Set<Version>> equal = losses.findLosses(definition, storedEqual);
     if (!equal.equals(storedEqual)) {

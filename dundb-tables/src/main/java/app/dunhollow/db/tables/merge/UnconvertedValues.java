@@ -67,7 +67,10 @@ final class UnconvertedValues {
     }
     store
         .getRows(tableId)
-        .scanStates((key, state) -> checkRow(table, key, state, conversions, heldCounts));
+        .scanStates(
+            (key, state) ->
+                checkRow(
+                    table, key, table.getAliases().mergeValues(state), conversions, heldCounts));
   }
 
   private void checkRow(

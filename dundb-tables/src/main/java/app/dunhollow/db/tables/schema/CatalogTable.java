@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -187,6 +188,10 @@ public final class CatalogTable {
     return columnHistory;
   }
 
+  public ColumnAliases getAliases() {
+    return columnHistory.aliases();
+  }
+
   /** Returns the id of {@code column} in row states. */
   public String getStoredId(Column column) {
     return columnHistory.getStoredId(column.id());
@@ -212,7 +217,7 @@ public final class CatalogTable {
    */
   public List<String> assignStoredIds(
       List<Column> columns, Function<Column, @Nullable Column> findSource) {
-    Set<String> usedIds = new HashSet<>();
+    Set<String> usedIds = new HashSet<>(getAliases().storedIds().keySet());
     definition.columns().forEach(column -> usedIds.add(getStoredId(column)));
     columnHistory.formerColumns().forEach(former -> usedIds.add(former.storedId()));
     List<String> storedIds = new ArrayList<>();
@@ -376,6 +381,11 @@ public final class CatalogTable {
     return usedName + "$" + Catalog.formatId(id.substring(0, Integer.BYTES));
   }
 
+  CatalogTable withColumnHistory(ColumnHistory history) {
+    return new CatalogTable(
+        id, name, definition, generation, dropped, history, declared, replacedColumns);
+  }
+
   CatalogTable toDropped() {
     return new CatalogTable(
         id, name, definition, generation, true, columnHistory, declared, replacedColumns);
@@ -464,10 +474,13 @@ public final class CatalogTable {
     return replacedColumns.getOrDefault(column.id(), column);
   }
 
-  /** Returns the shared CHECKs, and for each column all that its content in SQLite depends on. */
+  /**
+   * Returns the shared CHECKs and aliases, and for each column all that its content in SQLite
+   * depends on.
+   */
   public List<String> describeColumns() {
     List<String> descriptions = new ArrayList<>();
-    descriptions.add(toChecksSql());
+    descriptions.add(toChecksSql() + "; " + new TreeMap<>(getAliases().storedIds()));
     for (Column column : definition.columns()) {
       descriptions.add(
           toColumnSql(column)

@@ -14,9 +14,11 @@ import java.util.function.Predicate;
  *
  * @param storedIds by present column id; a missing one equals that id
  * @param formerColumns the renamed, redefined and dropped columns, the latest first
+ * @param aliases the second stored ids of columns
  */
-public record ColumnHistory(Map<String, String> storedIds, List<FormerColumn> formerColumns) {
-  static final ColumnHistory EMPTY = new ColumnHistory(Map.of(), List.of());
+public record ColumnHistory(
+    Map<String, String> storedIds, List<FormerColumn> formerColumns, ColumnAliases aliases) {
+  static final ColumnHistory EMPTY = new ColumnHistory(Map.of(), List.of(), ColumnAliases.NONE);
 
   /** Leaves room for a suffix within the limit on names. */
   private static final int MAX_PREFIX_CHARACTERS = 100;
@@ -46,6 +48,14 @@ public record ColumnHistory(Map<String, String> storedIds, List<FormerColumn> fo
     allColumns.addAll(formerColumns);
     Map<String, String> allIds = new HashMap<>(storedIds);
     allIds.putAll(newIds);
-    return new ColumnHistory(allIds, allColumns);
+    return new ColumnHistory(allIds, allColumns, aliases);
+  }
+
+  ColumnHistory withAlias(String columnId, String storedId, String aliasId) {
+    Map<String, String> allIds = new HashMap<>(storedIds);
+    allIds.put(columnId, storedId);
+    Map<String, String> aliasIds = new HashMap<>(aliases.storedIds());
+    aliasIds.put(aliasId, storedId);
+    return new ColumnHistory(allIds, formerColumns, new ColumnAliases(aliasIds));
   }
 }

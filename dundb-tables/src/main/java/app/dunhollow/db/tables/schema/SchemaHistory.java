@@ -127,6 +127,12 @@ final class SchemaHistory {
         && !migrations.add(change.withoutVersion())) {
       return;
     }
+    SchemaChange resolved = resolveAliases(change);
+    if (change.action().isMigration()
+        && !resolved.equals(change)
+        && !migrations.add(resolved.withoutVersion())) {
+      return;
+    }
     String name = Names.normalize(change.definition().name());
     ByteString dropId = change.dropped() ? change.computeDropId() : ByteString.EMPTY;
     if (change.dropped()) {
@@ -144,7 +150,7 @@ final class SchemaHistory {
                   ? objects.getDependents().keySet()
                   : Set.of());
       CatalogTable before = objects.getTables().get(id);
-      objects.applyChange(id, change);
+      objects.applyChange(id, resolved);
       if (before != null
           && !before.isDropped()
           && (dropped
@@ -173,6 +179,25 @@ final class SchemaHistory {
     } else if (dropped == change.dropped()) {
       applyDependentChange(name, change);
     }
+  }
+
+  /** Adds the aliases that {@code change} gives, and returns it with their stored ids. */
+  private SchemaChange resolveAliases(SchemaChange change) {
+    CatalogTable table = objects.getTables().get(change.tableId());
+    if (table == null) {
+      return change;
+    }
+    if (change.action() == SchemaChange.Action.REBUILD) {
+      for (SchemaChange other : changesByTable.getOrDefault(table.getId(), List.of())) {
+        if (other.action() == change.action() && other.revision() == change.revision()) {
+          table =
+              ColumnAliases.addAliases(
+                  ColumnAliases.addAliases(table, change, other), other, change);
+        }
+      }
+      objects.putTable(table);
+    }
+    return table.getAliases().replaceAliases(change);
   }
 
   /** A device that runs an earlier step of the same migrations late must not undo a later one. */

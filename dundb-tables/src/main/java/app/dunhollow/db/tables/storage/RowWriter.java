@@ -8,6 +8,7 @@ import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -45,9 +46,20 @@ public final class RowWriter {
     this.tableNumber = tableNumber;
     this.dropMarks = dropMarks;
     applicationTable = table == null ? null : new ApplicationTable(connection, table);
-    columns = table == null ? List.of() : table.getStoredColumns();
+    columns = table == null ? List.of() : listSourceColumns(table);
     visibleRecords = new BatchedInsert(connection, "_dundb_visible", 3, OR_UPDATE);
     hiddenRecords = new BatchedInsert(connection, "_dundb_hidden", 3, OR_UPDATE);
+  }
+
+  /**
+   * The metadata has all values of a column with an alias, as of a counter: SQLite holds a derived
+   * one.
+   */
+  private static List<Column> listSourceColumns(CatalogTable table) {
+    List<Column> columns = new ArrayList<>(table.getStoredColumns());
+    columns.replaceAll(
+        column -> table.getAliases().hasAlias(column.id()) ? column.toCounter() : column);
+    return columns;
   }
 
   /** Replaces {@code previous} by the state of {@code row}, in the application's table too. */

@@ -166,7 +166,8 @@ final class SchemaMigrator {
   /** Returns all that the records of {@code table} and their metadata depend on. */
   private static List<Object> describeRecords(CatalogTable table) {
     Definition.Table definition = table.getDefinition();
-    List<Object> descriptions = new ArrayList<>(List.of(definition.hasHiddenKey()));
+    List<Object> descriptions =
+        new ArrayList<>(List.of(definition.hasHiddenKey(), table.getAliases()));
     for (Column column : definition.columns()) {
       descriptions.add(
           List.of(

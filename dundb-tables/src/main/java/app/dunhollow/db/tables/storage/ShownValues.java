@@ -30,7 +30,9 @@ final class ShownValues {
   /** {@code columnIndex} is an index into the value columns. */
   @Nullable Object getValue(RowState state, int columnIndex) {
     String storedId = table.getStoredColumns().get(columnIndex).id();
-    Cell cell = state.findVisibleCell(storedId);
+    Cell cell =
+        (table.getAliases().hasAlias(storedId) ? table.getAliases().mergeValues(state) : state)
+            .findVisibleCell(storedId);
     return Increments.addSum(
         state,
         storedId,
