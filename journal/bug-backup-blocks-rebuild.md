@@ -7,4 +7,4 @@
 - **Fix:** The choice prefers the copy that the statement indexes, and then the latest.
   If another copy then takes the name, the transaction [runs again](bug-rebuild-stores-temporary-keys.md) from that statement.
 - **Test:** `RebuildRecognitionTest#backupDoesNotContinueTheSource` and `#laterBackupDoesNotContinueTheSource`.
-- **Cost:** The RENAME is refused if the second run changes a result, such as the root pages or the unspecified order of tables, if a query of the schema intervenes.
+- **Cost:** Those statements run twice.

@@ -7,6 +7,7 @@
 - **Cause:** The DROP restored the source's keys in the copy only, and guessed from names whether the new ones had been read.
 - **Fix:** `TransactionReplay` records the calls from the copy on. The DROP rolls back and runs them again with the source's
   keys, and with the same assigned keys and UUIDs elsewhere. It compares what each call returns with what the app received.
+  A foreign key that holds only with the source's keys has the same effect.
 - **Test:** `OmittedKeyRebuildTest` and `JdbcRebuildTest`.
 - **Cost:** Those statements run twice and stay in memory, up to 64 MiB. The row counts that they reported are those of the first run.
 - **Failed attempt:** Searching views and triggers for the key's name missed foreign key actions and JDBC, and refused valid rebuilds.

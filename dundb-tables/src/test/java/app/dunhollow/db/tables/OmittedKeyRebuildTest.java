@@ -2,6 +2,7 @@ package app.dunhollow.db.tables;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import app.dunhollow.db.error.ConstraintViolationException;
 import app.dunhollow.db.error.LimitExceededException;
 import app.dunhollow.db.error.UnsupportedSchemaException;
 import app.dunhollow.db.tables.capture.LocalTransaction;
@@ -12,6 +13,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A rebuild that omits the assigned key keeps the source's keys, unless the app has read others.
@@ -131,6 +134,39 @@ class OmittedKeyRebuildTest extends TwoDeviceFixture {
           replaceItems(transaction);
         });
     assertSyncedRows("SELECT rowid, item_id FROM log", List.of(returned).toString());
+  }
+
+  @Test
+  void copyThatReferencesItselfKeepsTheSourceKeys() {
+    first.execute("UPDATE items SET parent_id = 1 WHERE id = 2");
+    executeScript(
+        first,
+        "CREATE TABLE copy (id INTEGER PRIMARY KEY, parent_id REFERENCES copy); INSERT INTO copy (parent_id) SELECT parent_id FROM items; DROP TABLE items");
+    assertSyncedRows("SELECT * FROM copy ORDER BY id", "[[1, null], [2, 1]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " DEFERRABLE INITIALLY DEFERRED"})
+  void childCanReferenceASourceKeyInTheCopy(String timingSql) {
+    rebuildItems(
+        "CREATE TABLE children (item_id REFERENCES copy"
+            + timingSql
+            + ");"
+            + COPY_NAMES
+            + "INSERT INTO children VALUES (2);");
+    assertSyncedRows("SELECT name FROM items JOIN children ON item_id = id", "[[b]]");
+  }
+
+  @Test
+  void failedReferenceLeavesTheNewKeys() {
+    first.execute("CREATE TABLE children (item_id REFERENCES items)");
+    first.runTransaction(
+        transaction -> {
+          copyItems(transaction);
+          assertThatThrownBy(() -> executeSql(transaction, "INSERT INTO children VALUES (9)"))
+              .isInstanceOf(ConstraintViolationException.class);
+        });
+    assertSyncedRows("SELECT count(*) FROM copy WHERE id > 2", "[[2]]");
   }
 
   @Test

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which copy continues a table's history, and which of its columns continue the source's. */
 class RebuildRecognitionTest extends TwoDeviceFixture {
@@ -182,6 +183,18 @@ class RebuildRecognitionTest extends TwoDeviceFixture {
   }
 
   @Test
+  @ExpectedToFail("Only a query whose FROM starts with a table counts as a copy")
+  void copyThroughASubqueryContinuesTheSource() {
+    createContacts();
+    executeScript(
+        first,
+        "CREATE TABLE copy (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO copy SELECT * FROM (SELECT id, name FROM contacts)"
+            + REPLACE_CONTACTS);
+    second.execute("UPDATE contacts SET name = upper(name)");
+    assertSyncedRows("SELECT name FROM contacts ORDER BY id", "[[ANN], [BEN]]");
+  }
+
+  @Test
   void rebuildThatWouldHideConcurrentValuesIsRefused() {
     String script =
         "CREATE TABLE copy (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO copy SELECT * FROM (SELECT id, name FROM contacts);"
@@ -330,10 +343,7 @@ class RebuildRecognitionTest extends TwoDeviceFixture {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {
-        "SELECT name FROM sqlite_schema WHERE name = 'contacts'",
-        "CREATE TABLE calls (contact REFERENCES contacts)"
-      })
+      strings = {"SELECT * FROM sqlite_schema", "CREATE TABLE calls (contact REFERENCES contacts)"})
   void laterBackupDoesNotContinueTheSource(String interveningSql) {
     createContacts();
     executeScript(

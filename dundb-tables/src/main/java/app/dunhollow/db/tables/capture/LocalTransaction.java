@@ -190,12 +190,20 @@ public final class LocalTransaction {
       }
       schema.prepareForInsert(statement);
       TableCopy copy = copies.parseCopy(statement);
-      StatementResult result =
-          copy == null
-              ? changeRows(statement, parameters, memory)
-              : copyRows(copy, parameters, memory);
-      copies.recordWrite(statement);
-      return result;
+      try {
+        StatementResult result =
+            copy == null
+                ? changeRows(statement, parameters, memory)
+                : copyRows(copy, parameters, memory);
+        copies.recordWrite(statement);
+        return result;
+      } catch (ConstraintViolationException e) {
+        copies
+            .getOmittedKeys()
+            .retryWithSourceKeys(
+                e, copy != null && copy.assignsKeys() ? copies.getChoices() : null);
+        throw e;
+      }
     }
     SchemaStatement schemaStatement = SchemaStatement.parse(statement.sql());
     if (!parameters.isEmpty()) {

@@ -156,7 +156,8 @@ final class MigrationNames {
             throw new ReplayRequest(
                 List.of(ambiguousChoices),
                 (choices, isApplied) -> choices.usesGroupNames = isApplied,
-                createRefusal(outdated));
+                createRefusal(outdated),
+                true);
           }
         });
     return results.get(0);

@@ -1,10 +1,13 @@
 package app.dunhollow.db.tables.capture;
 
+import app.dunhollow.db.error.ConstraintViolationException;
 import app.dunhollow.db.error.UnsupportedSchemaException;
 import app.dunhollow.db.tables.schema.TableCopy;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The copies that have omitted an assigned key. Their rows get new keys, as in any INSERT, so that
@@ -41,7 +44,27 @@ final class OmittedKeys {
           new UnsupportedSchemaException(
               String.format(
                   "The rebuild of %1$s would change rows or generated keys that the transaction has returned since its copy; copy the key or rowid of %1$s in the INSERT ... SELECT",
-                  sourceName)));
+                  sourceName)),
+          true);
+    }
+  }
+
+  /**
+   * Throws {@link ReplayRequest} if {@code violation} can be a reference to a source's key in its
+   * copy.
+   *
+   * @param running those of the failed statement, which can be a copy that references itself
+   */
+  void retryWithSourceKeys(
+      ConstraintViolationException violation, @Nullable StatementChoices running) {
+    List<StatementChoices> choices = new ArrayList<>();
+    parts.forEach(part -> choices.add(part.choice()));
+    Optional.ofNullable(running).ifPresent(choices::add);
+    choices.removeIf(choice -> choice.hasFailedReference);
+    if (!choices.isEmpty() && violation.getMessage().startsWith("FOREIGN KEY")) {
+      choices.forEach(choice -> choice.hasFailedReference = true);
+      throw new ReplayRequest(
+          choices, (choice, isApplied) -> choice.keepsKeys = isApplied, violation, true);
     }
   }
 

@@ -163,7 +163,8 @@ final class PendingRebuilds {
           throw new ReplayRequest(
               List.of(rebuild.choices()),
               (choices, isApplied) -> choices.continuesSource.put(copyId, isApplied),
-              createRefusal(rebuild));
+              createRefusal(rebuild),
+              false);
         }
       }
     }

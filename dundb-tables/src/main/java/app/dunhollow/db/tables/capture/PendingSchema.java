@@ -352,13 +352,15 @@ final class PendingSchema {
   }
 
   private void rebuildTable(TableCopy copy) {
+    String sourceName = requireNonNull(store.getCatalog().findTableById(copy.sourceId())).getName();
+    copies.getOmittedKeys().checkSourceKeys(copy, sourceName);
     publishLocalColumns(copy.sourceId());
     references.runDeferredChecks();
     savePendingRows.run();
     TableRebuilder rebuilder = new TableRebuilder(store, versions, copy);
     CatalogTable target = requireNonNull(store.getCatalog().findTableById(copy.targetId()));
     CatalogTable source = requireNonNull(store.getCatalog().findTableById(copy.sourceId()));
-    copies.getOmittedKeys().checkSourceKeys(copy, source.getName());
+
     List<ColumnConversion> converted = listConversions(source, rebuilder.listReplacedColumns());
     for (Definition dependent : store.getCatalog().listDependents(source)) {
       if (dependent instanceof Definition.SearchIndex

@@ -11,17 +11,22 @@ final class ReplayRequest extends RuntimeException {
   private final transient List<StatementChoices> choices;
   private final transient BiConsumer<StatementChoices, Boolean> setChoice;
   private final DunDbException refusal;
+  private final boolean changesRows;
 
   /**
    * Creates a request.
    *
    * @param setChoice makes the decision for one of {@code choices}, or with false reverts it
    * @param refusal the statement's failure if the replay would change a returned result
+   * @param changesRows false if all tables keep their rows, so that queries differ only in root
+   *     pages or order
    */
   ReplayRequest(
       List<StatementChoices> choices,
       BiConsumer<StatementChoices, Boolean> setChoice,
-      DunDbException refusal) {
+      DunDbException refusal,
+      boolean changesRows) {
+    this.changesRows = changesRows;
     this.choices = choices;
     this.setChoice = setChoice;
     this.refusal = refusal;
@@ -37,5 +42,9 @@ final class ReplayRequest extends RuntimeException {
 
   DunDbException getRefusal() {
     return refusal;
+  }
+
+  boolean changesRows() {
+    return changesRows;
   }
 }

@@ -12,6 +12,9 @@ final class StatementChoices {
   /** Whether its copy reads an omitted key from the source. */
   boolean keepsKeys;
 
+  /** Whether a foreign key has already failed once with the copy's new keys. */
+  boolean hasFailedReference;
+
   /** Whether it uses the group's names in place of outdated declarations. */
   boolean usesGroupNames;
 

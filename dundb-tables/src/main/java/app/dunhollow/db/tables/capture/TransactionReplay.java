@@ -170,9 +170,10 @@ final class TransactionReplay {
     try {
       return runCall(call, memory);
     } catch (ReplayRequest request) {
-      List<StatementChoices> choices = request.getChoices();
-      if (calls.stream().filter(earlier -> choices.contains(earlier.choice)).count()
-          < choices.size()) {
+      Set<StatementChoices> unrecorded = new HashSet<>(request.getChoices());
+      calls.forEach(earlier -> unrecorded.remove(earlier.choice));
+      unrecorded.remove(call.choice);
+      if (!unrecorded.isEmpty()) {
         throw createRefusal(request);
       }
       request.setApplied(true);
@@ -208,7 +209,9 @@ final class TransactionReplay {
     connection.getLastInsert().setKey(initialInsertKey);
     for (Call call : calls) {
       try (MemoryBudget.Reservation memory = MemoryBudget.RESULTS.createReservation()) {
-        if (!hashRows(runCall(call, memory)).equals(call.resultHash) || changesReadKey(call)) {
+        StatementResult result = runCall(call, memory);
+        boolean isCompared = request.changesRows() || result.changedRowCount() > 0;
+        if ((isCompared && !hashRows(result).equals(call.resultHash)) || changesReadKey(call)) {
           throw request.getRefusal();
         }
       }
