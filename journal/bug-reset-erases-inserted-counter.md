@@ -8,5 +8,7 @@
   nothing if that value is 0.
 - **Test:** `LostValueTest.resetDoesNotApplyToAConcurrentlyInsertedRow`.
 - **Cost:** Up to two more totals per counter.
+- **Failed attempt:** That total first also counted after an assignment had replaced the inserted value, so two resets
+  could give -12, as a model that tested this fix found.
 - **Limits:** The first reset of a nonzero value from a seed or an insert-if-absent still assigns, and a concurrent
   inserter gets `OVERWRITTEN`. Such rows share their totals, so a cancelled 12 could otherwise turn another's 5 into -7.

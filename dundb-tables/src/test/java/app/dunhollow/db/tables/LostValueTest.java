@@ -100,6 +100,20 @@ class LostValueTest extends TwoDeviceFixture {
   }
 
   @Test
+  void resetsOfAnInsertAndAConcurrentInsertIfAbsentGiveZero() {
+    write(first, "INSERT INTO scores VALUES (2, 12)");
+    write(first, "UPDATE scores SET points = 0");
+    write(second, "INSERT OR IGNORE INTO scores VALUES (2, 5)");
+    write(second, "UPDATE scores SET points = 0");
+    exchangeCommits();
+    assertSyncedRows(POINTS, "[[0], [0]]");
+    write(first, "UPDATE scores SET points = points + 3");
+    assertSyncedRows(POINTS, "[[3], [3]]");
+    write(first, "UPDATE scores SET points = 0");
+    assertSyncedRows(POINTS, "[[0], [0]]");
+  }
+
+  @Test
   void lostCounterRowListsItsInsertedValueWithItsIncrements() {
     write(first, "INSERT INTO scores VALUES (2, 100)");
     write(first, "UPDATE scores SET points = points + 5 WHERE id = 2");

@@ -164,7 +164,7 @@ final class PendingRow {
       Long initialCount = findInitialCount(rows, held, index);
       if (initialCount != null && kind == Base.Kind.NONE && resetColumnIds.contains(column)) {
         resetValues.put(
-            column, (Long) requireNonNull(Increments.subtractSum(target, column, initialCount)));
+            column, initialCount - (Long) requireNonNull(Increments.addSum(target, column, 0L)));
         // A reset that a concurrent delete discards is listed like an increment.
         amounts.put(column, 0L);
         initialCount = 0L;
@@ -215,9 +215,9 @@ final class PendingRow {
     resetValues.forEach(
         (column, assignedValue) -> {
           RowState merged = target.merge(new RowState(Base.NONE, cells));
-          Object value = Increments.subtractSum(merged, column, amounts.get(column));
-          if (!assignedValue.equals(value)) {
-            cells.put(column, new Cell(version, value));
+          Long amount = requireNonNull(amounts.get(column));
+          if (!amount.equals(Increments.addSum(merged, column, assignedValue))) {
+            cells.put(column, new Cell(version, Increments.subtractSum(merged, column, amount)));
           }
         });
   }

@@ -34,7 +34,10 @@ public final class Increments {
   /** Marks the count of a total that cancels the session with the inverted id, for a reset. */
   private static final long CANCEL_FLAG = 1L << 62;
 
-  /** The session of the total with which resets cancel the assigned value of a column. */
+  /**
+   * The session of the total with which resets cancel an inserted value, until an update replaces
+   * that.
+   */
   private static final long ASSIGNED_VALUE_SESSION_ID = 0;
 
   /**
@@ -107,10 +110,14 @@ public final class Increments {
 
   /** Returns the sum and the version of the increments of a visible row's column, or null. */
   public static @Nullable Cell findSum(RowState state, String columnId) {
+    return findSum(state, columnId, state.cells().containsKey(columnId));
+  }
+
+  private static @Nullable Cell findSum(RowState state, String columnId, boolean isUpdated) {
     Cell cell = state.cells().get(COLUMN_ID);
     return cell == null || !state.isVisible()
         ? null
-        : sumColumn(parseCell(cell).byAnchor.get(state.base().anchor()), columnId);
+        : sumColumn(parseCell(cell).byAnchor.get(state.base().anchor()), columnId, isUpdated);
   }
 
   /** Returns a session id whose high half identifies {@code author}. */
@@ -150,12 +157,14 @@ public final class Increments {
     return totals;
   }
 
-  private static @Nullable Cell sumColumn(@Nullable Totals totals, String columnId) {
+  private static @Nullable Cell sumColumn(
+      @Nullable Totals totals, String columnId, boolean isUpdated) {
     if (totals == null) {
       return null;
     }
     return totals.bySlot().entrySet().stream()
         .filter(entry -> entry.getKey().columnId().equals(columnId))
+        .filter(entry -> !isUpdated || entry.getKey().sessionId() != ASSIGNED_VALUE_SESSION_ID)
         .map(entry -> entry.getValue().sum())
         .reduce(Long::sum)
         .map(sum -> new Cell(totals.version(), sum))
@@ -165,15 +174,15 @@ public final class Increments {
   /** Returns what a column shows whose last assigned value is {@code value}. */
   public static @Nullable Object addSum(RowState state, String columnId, @Nullable Object value) {
     return value instanceof Long number && state.cells().containsKey(COLUMN_ID)
-        ? (Object) (number + getSum(state, columnId))
+        ? (Object) (number + getSum(findSum(state, columnId)))
         : value;
   }
 
-  /** Reverses {@link #addSum}. */
+  /** Returns the value of an update after which the column shows {@code value}. */
   public static @Nullable Object subtractSum(
       RowState state, String columnId, @Nullable Object value) {
     return value instanceof Long number && state.cells().containsKey(COLUMN_ID)
-        ? (Object) (number - getSum(state, columnId))
+        ? (Object) (number - getSum(findSum(state, columnId, /* isUpdated= */ true)))
         : value;
   }
 
@@ -255,8 +264,7 @@ public final class Increments {
                         }));
   }
 
-  private static long getSum(RowState state, String columnId) {
-    Cell cell = findSum(state, columnId);
+  private static long getSum(@Nullable Cell cell) {
     return cell != null && cell.value() instanceof Long sum ? sum : 0;
   }
 
