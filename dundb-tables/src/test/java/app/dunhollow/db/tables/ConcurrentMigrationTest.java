@@ -152,4 +152,18 @@ class ConcurrentMigrationTest extends TwoDeviceFixture {
     assertThat(second.database.getTableStore().getConnection().queryValue("PRAGMA integrity_check"))
         .isEqualTo("ok");
   }
+
+  @Test
+  void renameThatInvalidatesAStoredColumnKeepsLaterColumns() {
+    first.execute(
+        "ALTER TABLE costs ADD total AS (amount * 2) STORED",
+        "ALTER TABLE costs ADD buyer",
+        "ALTER TABLE costs ADD note",
+        "INSERT INTO costs VALUES (1, 7, 'Ann', 'gift')");
+    clock.wallMillis += 1000;
+    executeScript(second, REBUILD_COSTS.replace("amount", "price"));
+    assertSyncedRows("SELECT price, buyer, note FROM costs", "[[7, Ann, gift]]");
+    executeScript(second, "ALTER TABLE costs RENAME price TO amount");
+    assertSyncedRows("SELECT total, buyer, note FROM costs", "[[14, Ann, gift]]");
+  }
 }

@@ -1,5 +1,7 @@
 package app.dunhollow.db.tables.schema;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.error.InvalidSqlException;
@@ -497,6 +499,14 @@ public final class CatalogTable {
     GeneratedColumn generated = generatedColumns.get(column.id());
     return (generated == null ? column : generated.toStorageColumn())
         .toStorageSql(acceptsDefault(column));
+  }
+
+  /**
+   * Returns whether SQLite's records have a field for {@code column}, as for an invalid STORED one.
+   */
+  public boolean hasRecordField(Column column) {
+    GeneratedColumn generated = generatedColumns.get(column.id());
+    return generated == null || requireNonNull(generated.toStorageColumn().generator()).stored();
   }
 
   /** Returns whether the default of {@code column} is exempt from its constraints. */

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Changes the SQLite schema from one catalog to another. */
 final class SchemaMigrator {
+  private static final long VIRTUAL_COLUMN_CODE = 2;
+
   private final SqlConnection connection;
   private final IdDictionary ids;
   private final ChecksumTotals checksums;
@@ -96,7 +98,7 @@ final class SchemaMigrator {
           && !connection.hasObject(table.getDefinition().withName(table.getName()))) {
         renameTable(table.withName(table.getDefinition().name()), table);
       }
-      if (hasOutdatedGenerator(table)) {
+      if (hasOutdatedGenerator(table) && hasFieldsOf(table.getName(), table)) {
         dropIndexes(table);
         replaceStoredSql(table);
         mayDiffer = true;
@@ -144,7 +146,9 @@ final class SchemaMigrator {
 
   /** Creates {@code table} from the authored values, so its rows do not depend on arrival order. */
   private void buildTable(CatalogTable table, @Nullable CatalogTable oldTable) {
-    if (oldTable != null && describeRecords(oldTable).equals(describeRecords(table))) {
+    if (oldTable != null
+        && describeRecords(oldTable).equals(describeRecords(table))
+        && hasFieldsOf(oldTable.getName(), table)) {
       renameTable(oldTable, table);
       if (!oldTable.describeColumns().equals(table.describeColumns())) {
         replaceStoredSql(table);
@@ -207,7 +211,27 @@ final class SchemaMigrator {
   }
 
   private String toCreateSql(CatalogTable table) {
-    return (canCreate(table) ? table : table.withoutExpressions()).toStorageSql();
+    return toCreatableTable(table).toStorageSql();
+  }
+
+  private CatalogTable toCreatableTable(CatalogTable table) {
+    return canCreate(table) ? table : table.withoutExpressions();
+  }
+
+  /** Returns whether SQLite's table {@code storedName} has the virtual columns of {@code table}. */
+  private boolean hasFieldsOf(String storedName, CatalogTable table) {
+    CatalogTable created = toCreatableTable(table);
+    List<List<Object>> expected = new ArrayList<>();
+    created
+        .getDefinition()
+        .columns()
+        .forEach(column -> expected.add(List.of(created.hasRecordField(column) ? 1L : 0L)));
+    return connection
+        .queryRows(
+            "SELECT hidden != ? FROM pragma_table_xinfo(?) ORDER BY cid",
+            VIRTUAL_COLUMN_CODE,
+            storedName)
+        .equals(expected);
   }
 
   private boolean hasOutdatedGenerator(CatalogTable table) {
