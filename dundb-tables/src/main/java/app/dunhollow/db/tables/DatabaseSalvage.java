@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.error.DunDbException;
+import app.dunhollow.db.error.InvalidSqlException;
+import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.tables.merge.SnapshotCausality;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.schema.SchemaOverride;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.storage.ChecksumTotals;
@@ -261,11 +264,23 @@ public final class DatabaseSalvage implements AutoCloseable {
   }
 
   private void mergeSchema(TableStore store) {
-    if (!DatabaseFormat.lacksChecksums(source)) {
-      new ChecksumTotals().loadAndVerify(new KeyValueTable(source), store);
+    TableStore targetStore = target.getTableStore();
+    List<SchemaChange> changes = store.getCatalog().getChanges();
+    if (runUntilDamage(() -> new KeyValueTable(source).readValue(ChecksumTotals.KEY))) {
+      if (!DatabaseFormat.lacksChecksums(source)) {
+        new ChecksumTotals().loadAndVerify(new KeyValueTable(source), store);
+      }
+      targetStore.mergeSchema(changes);
+      Optional.ofNullable(store.readGroupName()).ifPresent(target.getMerger()::mergeGroupName);
+    } else {
+      // The checksum shares its page with the latest commits, so the same damage destroys both.
+      try {
+        changes.forEach(targetStore::checkChange);
+      } catch (InvalidSqlException e) {
+        throw StorageException.forDamage("A schema change is invalid", e);
+      }
+      targetStore.mergeSchema(changes);
     }
-    target.getTableStore().mergeSchema(store.getCatalog().getChanges());
-    Optional.ofNullable(store.readGroupName()).ifPresent(target.getMerger()::mergeGroupName);
   }
 
   private boolean mergeTable(TableStore store, ByteString tableId) {

@@ -101,6 +101,22 @@ class TableRepairTest extends VirtualGroupFixture {
   }
 
   @Test
+  void unsentTableSurvivesTheLossOfTheRecentRecords() throws Exception {
+    founder.stop();
+    writer.database.eraseReplacedRecords();
+    writer.execute("CREATE TABLE notes (id TEXT PRIMARY KEY)");
+    writer.execute("INSERT INTO notes VALUES ('unsent')");
+    writer.stop();
+    zeroPage(writer.file, writer.findRootPage("_dundb_recent"));
+
+    writer.start();
+    founder.start();
+    scheduler.advanceTime(120_000);
+
+    assertThat(founder.queryColumn("SELECT id FROM notes")).containsExactly("unsent");
+  }
+
+  @Test
   void flippedBitDoesNotEnterASnapshot() throws Exception {
     flipAmountBit(founder);
 
