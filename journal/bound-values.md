@@ -37,6 +37,9 @@ to the old one as correctness allows.
 `BoundValueTest` writes 17 types in each of five zones and reads them in another. It also runs the changelog's upgrade
 expressions.
 
+No later form can keep the dropped digits or the offset. Programs read a stored `Timestamp` as an integer of milliseconds,
+and no integer lies between two of those. SQLite compares keys by their bytes, so equal instants need equal text, whatever their offsets.
+
 ## jOOQ's RETURNING
 
 The open-source jOOQ assumes that a SQLite table may have triggers. It runs the INSERT alone, and then

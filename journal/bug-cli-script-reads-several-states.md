@@ -6,4 +6,4 @@
 - **Fix:** Every script of several statements is one transaction. Readers and removed devices may run a batch of
   queries.
 - **Test:** `UserCommandsTest#scriptOfQueriesIsOneTransactionAlsoOnAReader`.
-- **Cost:** Such a script holds the write lock, has the result limit of a transaction, and is refused during a join.
+- **Cost:** Such a script has the result limit of a transaction.

@@ -91,6 +91,7 @@ public interface Group {
   /**
    * Runs {@code statements} as one transaction; see {@link #runTransaction(String, Consumer)}. A
    * retry must have the same statements and parameters; any other reuse of the key is refused.
+   * Several queries without a key read one committed state, and do not take the write lock.
    */
   default Commit executeBatch(@Nullable String idempotencyKey, List<SqlStatement> statements) {
     return executeBatch(idempotencyKey, statements, CompletableFuture.completedFuture(null));

@@ -43,7 +43,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The Java types that JDBC and the Java API bind and read, in several default time zones. */
 class BoundValueTest {
@@ -287,13 +286,29 @@ class BoundValueTest {
   }
 
   @Test
-  @ExpectedToFail("A Timestamp of exactly 10:30 UTC has the stored form of a Date")
-  void timestampHasTheDayOfTheReadersZoneAtEveryTime() throws SQLException {
+  void timestampWithTheStoredFormOfADateReadsAsThatDate() throws SQLException {
     setZone("Pacific/Kiritimati");
+    Timestamp timestamp = Timestamp.valueOf("2027-01-08 00:30:00");
+    Date date = Date.valueOf("2027-01-07");
+    assertThat(runStatement(true, String.class, "SELECT quote(?)", timestamp))
+        .isEqualTo(runStatement(true, String.class, "SELECT quote(?)", date));
+    assertThat(runStatement(true, Date.class, "VALUES (?), (?)", timestamp, date))
+        .containsExactly(date, date);
+    assertThat(runStatement(true, Timestamp.class, "SELECT ?", timestamp))
+        .containsExactly(timestamp);
+  }
+
+  @Test
+  void timestampAndOffsetHaveTheirDocumentedStoredForms() throws SQLException {
+    OffsetDateTime value = OffsetDateTime.parse("2027-01-15T13:00:00.123456789+05:00");
     assertThat(
             runStatement(
-                true, LocalDate.class, "SELECT ?", Timestamp.valueOf("2027-01-08 00:30:00")))
-        .containsExactly(LocalDate.of(2027, 1, 8));
+                true,
+                String.class,
+                "VALUES (quote(?)), (?)",
+                Timestamp.from(value.toInstant()),
+                value))
+        .containsExactly("1800000000123", "2027-01-15T08:00:00.123456789Z");
   }
 
   /** Returns the first result column of {@code sql} as instances of {@code type}. */

@@ -32,6 +32,26 @@ class MemberManagementTest {
   @RegisterExtension final TestDevices devices = new TestDevices(() -> directory);
 
   @Test
+  void batchOfQueriesNeedsNeitherTheWriteLockNorAFinishedJoin() {
+    Device founder = devices.openDevice("admin");
+    Group admin = founder.createGroup("Queries", TestDevices.SCHEMA);
+    SqlStatement count = SqlStatement.of("SELECT count(*) FROM chores");
+    admin.runTransaction(
+        transaction -> {
+          transaction.execute(TestDevices.INSERT_CHORE, "Cook");
+          assertThat(admin.executeBatch(null, List.of(count, count)).getResults())
+              .map(result -> result.rows().get(0).getValue(0))
+              .containsExactly(0L, 0L);
+        });
+
+    String invitation = admin.createInvitation().text();
+    founder.close();
+    Group joiner = devices.openDevice("joiner").joinGroup(invitation);
+    SqlStatement constant = SqlStatement.of("SELECT 1");
+    assertThat(joiner.executeBatch(null, List.of(constant, constant)).getResults()).hasSize(2);
+  }
+
+  @Test
   void rolesLimitWhatAMemberCanDo() throws Exception {
     Group founder = devices.foundGroup();
     Group member =

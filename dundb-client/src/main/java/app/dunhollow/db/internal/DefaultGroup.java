@@ -38,6 +38,7 @@ import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.tables.storage.MemoryBudget;
+import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -158,6 +159,12 @@ final class DefaultGroup implements Group {
       CompletableFuture<?> resultsConsumed) {
     MemoryBudget.Reservation memory = MemoryBudget.RESULTS.createReservation();
     try {
+      if (idempotencyKey == null && statements.size() > 1 && reader.hasOnlyQueries(statements)) {
+        List<QueryResult> results = reader.runQueries(statements, memory);
+        return awaitCommit(
+            CompletableFuture.completedFuture(
+                new CommitReceipt(ByteString.EMPTY, 0, false, results)));
+      }
       return awaitCommit(
           engine.runBatch(
               idempotencyKey,

@@ -12,7 +12,6 @@ import jakarta.persistence.Id;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
 import java.util.List;
-import java.util.TimeZone;
 import org.hibernate.SessionFactory;
 import org.hibernate.cfg.Configuration;
 import org.jooq.SQLDialect;
@@ -23,12 +22,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The keys and value types that Hibernate and jOOQ derive by themselves. */
 class MappedValuesTest {
   @TempDir Path directory;
-  private final TimeZone originalZone = TimeZone.getDefault();
   private Device device;
   private Group group;
 
@@ -58,8 +55,20 @@ class MappedValuesTest {
 
   @AfterEach
   void closeDevice() {
-    TimeZone.setDefault(originalZone);
     device.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT size FROM boxes ORDER BY id",
+        "SELECT id FROM boxes WHERE id = 1 UNION ALL SELECT 2.5"
+      })
+  void plainQueryReadsAFractionInAColumnThatIsDeclaredAsAnInteger(String sql) {
+    group.execute("CREATE TABLE boxes (id INTEGER PRIMARY KEY, size INTEGER)");
+    group.execute("INSERT INTO boxes VALUES (1, 1), (2, 2.5)");
+    assertThat(DSL.using(group.getDataSource(), SQLDialect.SQLITE).fetch(sql).getValues(0))
+        .hasToString("[1, 2.5]");
   }
 
   @Test
@@ -96,29 +105,6 @@ class MappedValuesTest {
       assertThat(rows.get(wholeNumberCount))
           .extracting(Object::toString)
           .containsExactly("1", "19.9", "19.9");
-    }
-  }
-
-  @Test
-  @ExpectedToFail("Hibernate binds a LocalDateTime exactly like an instant in the writer's zone")
-  void localDateTimeIsTheSameInAnotherZone() {
-    assertSameInAnotherZone(configureHibernate(Meeting.class));
-  }
-
-  @Test
-  void directlyBoundLocalDateTimeIsTheSameInAnotherZone() {
-    assertSameInAnotherZone(
-        configureHibernate(Meeting.class)
-            .setProperty("hibernate.type.java_time_use_direct_jdbc", "true"));
-  }
-
-  private static void assertSameInAnotherZone(Configuration configuration) {
-    try (SessionFactory sessions = configuration.buildSessionFactory()) {
-      TimeZone.setDefault(TimeZone.getTimeZone("America/New_York"));
-      sessions.inTransaction(session -> session.persist(new Meeting()));
-      TimeZone.setDefault(TimeZone.getTimeZone("Europe/Berlin"));
-      assertThat(sessions.fromTransaction(session -> session.find(Meeting.class, 1L)).start)
-          .isEqualTo(new Meeting().start);
     }
   }
 

@@ -34,6 +34,21 @@ class AssignedKeyTest extends TwoDeviceFixture {
   }
 
   @Test
+  void keyOfATableWithoutRowidTakesItsConstantDefault() {
+    String definition =
+        "CREATE TABLE %s (id INTEGER PRIMARY KEY DEFAULT 1 CHECK (id = 1), theme TEXT)";
+    // Earlier versions stored the definition without the table option.
+    first.execute(
+        definition.formatted("stored"), definition.formatted("created") + " WITHOUT ROWID");
+    ensureSchema(first, definition.formatted("stored") + " WITHOUT ROWID");
+    first.execute(
+        "INSERT INTO stored (theme) VALUES ('dark')",
+        "INSERT INTO created (theme) VALUES ('dark')",
+        "REPLACE INTO created (theme) VALUES ('light')");
+    assertSyncedRows("SELECT * FROM stored, created", "[[1, dark, 1, light]]");
+  }
+
+  @Test
   void keysGrowWithTimeAndUnderAClockThatMovesBack() {
     first.execute(NOTES, "INSERT INTO notes (body) VALUES ('a'), ('b')");
     clock.wallMillis += 2_000;

@@ -22,6 +22,8 @@ class DecimalAsNumberTest extends TwoDeviceFixture {
         "SELECT id, coalesce(50 - price, #40) AS price FROM items ORDER BY price DESC",
         "SELECT DISTINCT coalesce(price, #5) FROM items",
         "SELECT sum(latitude) / 4 FROM items GROUP BY id HAVING sum(latitude) IN (#2)",
+        "SELECT x FROM (SELECT *, coalesce(value, #5) AS x FROM json_each('[1, null, 20]') ORDER BY 9)",
+        "SELECT natural + 1 > #1.5 FROM (SELECT 2 AS natural)",
         "SELECT price FROM items EXCEPT SELECT #5",
         "SELECT price FROM items INTERSECT SELECT #5",
         "SELECT id FROM items WHERE code COLLATE NOCASE IN (#1, 'X')",

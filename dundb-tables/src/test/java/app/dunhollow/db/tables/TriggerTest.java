@@ -10,7 +10,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A trigger runs once, on the writing device, and cannot harm a merge or a transaction. */
 class TriggerTest extends TwoDeviceFixture {
@@ -60,6 +62,46 @@ class TriggerTest extends TwoDeviceFixture {
     assertSyncedRows("SELECT count(*) FROM chores", "[[1]]");
     second.execute("DROP TRIGGER broken", INSERT);
     assertSyncedRows("SELECT count(*) FROM chores", "[[2]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT id FROM (SELECT old.id)                                              | 7
+          SELECT d.id + d.size FROM (SELECT abs(old.id), old.id, new.size) AS d       | 9
+          WITH d AS (SELECT DISTINCT new.id UNION SELECT id FROM parts) SELECT sum(id) FROM d | 10
+          SELECT id FROM (SELECT old.id FROM parts WHERE id = 2)                      | 7
+          SELECT id + weight FROM (SELECT old.id, weight FROM parts ORDER BY id DESC LIMIT 1) | 27
+          SELECT count(*) FROM (SELECT old.size FROM parts WHERE weight = size)       | 1
+          """)
+  void oldAndNewKeepTheirColumnNamesInASubquery(String query, int expected) {
+    first.execute(
+        "CREATE TABLE boxes (id INTEGER PRIMARY KEY, size INTEGER)",
+        "CREATE TABLE parts (id INTEGER PRIMARY KEY, weight INTEGER)",
+        "CREATE TABLE totals (size INTEGER PRIMARY KEY, total INTEGER)",
+        "INSERT INTO boxes VALUES (7, 1)",
+        "INSERT INTO parts VALUES (1, 10), (2, 20)",
+        "INSERT INTO totals VALUES (10, 0)",
+        "CREATE TRIGGER resized AFTER UPDATE ON boxes BEGIN UPDATE totals SET total = ("
+            + query
+            + "); END",
+        "UPDATE boxes SET size = 2");
+    assertThat(first.query("SELECT total FROM totals")).isEqualTo("[[" + expected + "]]");
+  }
+
+  @Test
+  @ExpectedToFail("The result gets no alias, because only tables are searched for the bare name")
+  void oldKeepsItsColumnNameInASubqueryThatFiltersAViewByThatName() {
+    first.execute(
+        "CREATE TABLE boxes (id INTEGER PRIMARY KEY)",
+        "CREATE TABLE removed (box_id INTEGER PRIMARY KEY)",
+        "CREATE VIEW settings AS SELECT 1 AS id",
+        "CREATE TRIGGER logged AFTER DELETE ON boxes BEGIN INSERT INTO removed SELECT id FROM (SELECT old.id FROM settings WHERE id = 1); END",
+        "INSERT INTO boxes VALUES (7)",
+        "DELETE FROM boxes");
+    assertThat(first.query("SELECT * FROM removed")).isEqualTo("[[7]]");
   }
 
   @Test

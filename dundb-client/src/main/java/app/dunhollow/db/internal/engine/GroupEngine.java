@@ -224,11 +224,6 @@ public final class GroupEngine {
     }
   }
 
-  private boolean hasOnlyQueries(List<SqlStatement> statements) {
-    return !statements.isEmpty()
-        && statements.stream().allMatch(statement -> reader.isQuery(statement.sql()));
-  }
-
   /**
    * Runs {@code body} on this thread unless {@code idempotencyKey} is known, and returns the
    * acknowledgement. The future is already complete.
@@ -270,7 +265,7 @@ public final class GroupEngine {
     try (transaction) {
       if (idempotencyKey == null || transaction.claimIdempotencyKey(idempotencyKey, statements)) {
         if (replica.getStatus().state() != JoinState.WRITABLE
-            && (idempotencyKey != null || !hasOnlyQueries(statements))) {
+            && (idempotencyKey != null || !reader.hasOnlyQueries(statements))) {
           checkRole(false);
         }
         body.accept(transaction);

@@ -10,6 +10,7 @@ import app.dunhollow.db.QueryResult;
 import app.dunhollow.db.Row;
 import app.dunhollow.db.RowChange;
 import app.dunhollow.db.SqlStatement;
+import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.error.NotYetSyncedException;
 import app.dunhollow.db.error.StorageException;
@@ -18,6 +19,7 @@ import app.dunhollow.db.replication.engine.Replica;
 import app.dunhollow.db.tables.GroupDatabase;
 import app.dunhollow.db.tables.merge.TableChanges;
 import app.dunhollow.db.tables.merge.TableConflict;
+import app.dunhollow.db.tables.query.ReadSnapshot;
 import app.dunhollow.db.tables.query.StatementResult;
 import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.row.Values;
@@ -123,6 +125,37 @@ public final class GroupReader {
     return toQueryResult(StatementResult.readFrom(startQuery(query), false, memory));
   }
 
+  /** Runs {@code queries} on one committed state. Their results count toward {@code memory}. */
+  public List<QueryResult> runQueries(List<SqlStatement> queries, MemoryBudget.Reservation memory) {
+    List<QueryResult> results = new ArrayList<>();
+    try {
+      return callQuery(
+          replica.getStatus().state(),
+          () ->
+              indexBuilder.callWithIndexes(
+                  () -> {
+                    try (ReadSnapshot snapshot = getOpenDatabase().openReadSnapshot()) {
+                      queries.forEach(
+                          query -> results.add(querySnapshot(database, snapshot, query, memory)));
+                      return results;
+                    }
+                  },
+                  results::clear));
+    } catch (DunDbException e) {
+      throw e.initStatementIndex(results.size());
+    }
+  }
+
+  static QueryResult querySnapshot(
+      GroupDatabase database,
+      ReadSnapshot snapshot,
+      SqlStatement query,
+      MemoryBudget.Reservation memory) {
+    return toQueryResult(
+        snapshot.runQuery(
+            database.parseStatement(query.sql(), query.parameters()), query.parameters(), memory));
+  }
+
   public Cursor openCursor(SqlStatement query) {
     OpenCursor cursor = new OpenCursor(startQuery(query));
     openCursors.add(cursor);
@@ -131,6 +164,20 @@ public final class GroupReader {
 
   public ReadTransaction beginReadTransaction() {
     return new ReadTransaction(getOpenDatabase(), lock, indexBuilder, replica.getStatus().state());
+  }
+
+  /** Returns false for an empty list. */
+  public boolean hasOnlyQueries(List<SqlStatement> statements) {
+    for (int index = 0; index < statements.size(); index++) {
+      try {
+        if (!isQuery(statements.get(index).sql())) {
+          return false;
+        }
+      } catch (DunDbException e) {
+        throw e.initStatementIndex(index);
+      }
+    }
+    return !statements.isEmpty();
   }
 
   public boolean isQuery(String sql) {

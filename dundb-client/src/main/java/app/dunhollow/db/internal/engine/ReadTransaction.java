@@ -9,6 +9,7 @@ import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.tables.GroupDatabase;
 import app.dunhollow.db.tables.query.ReadSnapshot;
 import app.dunhollow.db.tables.schema.Catalog;
+import app.dunhollow.db.tables.storage.MemoryBudget;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,9 +113,9 @@ public final class ReadTransaction implements AutoCloseable {
   }
 
   private QueryResult querySnapshot(ReadSnapshot source, SqlStatement query) {
-    return GroupReader.toQueryResult(
-        source.runQuery(
-            database.parseStatement(query.sql(), query.parameters()), query.parameters()));
+    try (MemoryBudget.Reservation memory = MemoryBudget.RESULTS.createReservation()) {
+      return GroupReader.querySnapshot(database, source, query, memory);
+    }
   }
 
   private static boolean hasSameResult(Read read, Function<SqlStatement, QueryResult> runQuery) {

@@ -27,13 +27,14 @@ final class BufferedCursor {
   }
 
   /**
-   * Returns whether it is certain that the remaining rows have only integers or NULL in a column.
+   * Returns whether the remaining rows have only integers or NULL in a column. Its declared type
+   * decides for the rows beyond the buffer.
    */
   boolean hasOnlyIntegers(int columnIndex) {
-    if (cursor instanceof GroupReader.OpenCursor open
-        && Names.normalize(open.readDeclaredType(columnIndex)).contains("int")) {
-      return true;
-    }
+    boolean isDeclaredInteger =
+        !exhausted
+            && cursor instanceof GroupReader.OpenCursor open
+            && Names.normalize(open.readDeclaredType(columnIndex)).contains("int");
     long byteCount = 0;
     for (Row row : bufferedRows) {
       byteCount += Values.estimateSize(row.getValues());
@@ -48,7 +49,7 @@ final class BufferedCursor {
         byteCount += Values.estimateSize(row.getValues());
       }
     }
-    return exhausted
+    return (exhausted || isDeclaredInteger)
         && bufferedRows.stream()
             .map(row -> row.getValue(columnIndex))
             .allMatch(value -> value == null || value instanceof Long);

@@ -190,7 +190,8 @@ final class AppTrigger {
    * Makes {@code sql} read OLD and NEW from the view, report RAISE(IGNORE), and raise any error as
    * ABORT.
    */
-  private String rewriteText(String sql) {
+  private String rewriteText(String originalSql) {
+    String sql = ResultAliases.addAliases(originalSql, catalog);
     StringBuilder text = new StringBuilder();
     int offset = 0;
     for (TokenStream tokens = new TokenStream(sql); !tokens.isAtEnd(); ) {

@@ -2,6 +2,7 @@ package app.dunhollow.db.tables.query;
 
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.sql.ParsedStatement;
+import app.dunhollow.db.tables.storage.MemoryBudget;
 import app.dunhollow.db.tables.storage.UserExecution;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,11 +15,14 @@ import org.jspecify.annotations.Nullable;
 public record ReadSnapshot(ReaderPool.PinnedReader reader, Catalog catalog, long commitCount)
     implements AutoCloseable {
   public StatementResult runQuery(
-      ParsedStatement query, List<? extends @Nullable Object> parameters) {
+      ParsedStatement query,
+      List<? extends @Nullable Object> parameters,
+      MemoryBudget.Reservation memory) {
     try {
       return StatementResult.readFrom(
           UserExecution.startStatement(reader.connection(), query, parameters, catalog, () -> {}),
-          false);
+          false,
+          memory);
     } finally {
       reader.connection().setLengthLimit(Integer.MAX_VALUE);
     }

@@ -282,6 +282,16 @@ public record Column(
     return new Column(name, id, type, affinity, collation, literal, true, notNull, checks, null);
   }
 
+  /** Turns a constant default, which an INTEGER PRIMARY KEY ignores, into an expression. */
+  Column toKeyWithoutRowid() {
+    if (!Names.normalize(type).equals("integer") || defaultSql.isEmpty() || !constantDefault) {
+      return this;
+    }
+    String expression = "(coalesce(" + defaultSql + ", NULL))";
+    return new Column(
+        name, id, type, affinity, collation, expression, false, notNull, checks, generator);
+  }
+
   /** Expresses the rules of a STRICT table as a constraint. */
   Column toStrict() {
     if (Names.normalize(type).equals("any")) {

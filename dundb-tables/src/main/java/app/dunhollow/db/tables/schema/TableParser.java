@@ -70,7 +70,9 @@ final class TableParser {
       if (tokens.accept("STRICT")) {
         columns.replaceAll((id, column) -> column.toStrict());
       }
-      tokens.accept("WITHOUT", "ROWID");
+      if (tokens.accept("WITHOUT", "ROWID") && keyIds.size() == 1) {
+        columns.computeIfPresent(keyIds.get(0), (id, key) -> key.toKeyWithoutRowid());
+      }
     } while (tokens.accept(","));
     return buildTable();
   }

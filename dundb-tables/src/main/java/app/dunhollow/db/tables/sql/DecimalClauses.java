@@ -56,6 +56,7 @@ final class DecimalClauses {
   private boolean isDistinct;
   private boolean hasSetOperation;
   private boolean isNaturalJoin;
+  private boolean hasUnknownColumns;
 
   /** With {@code isSource}, the parentheses are in a FROM clause, and so can contain a join. */
   DecimalClauses(DecimalPlaceholders parser, @Nullable Scope parent, boolean isSource) {
@@ -145,7 +146,7 @@ final class DecimalClauses {
     } else if (clause.equals("FROM") && previous.matchesAny("FROM", "JOIN", ",", "(")) {
       readSource();
       addNaturalJoin();
-    } else if (parser.accept("NATURAL")) {
+    } else if (clause.equals("FROM") && parser.peek(1).isIdentifier() && parser.accept("NATURAL")) {
       isNaturalJoin = true;
     } else if (parser.accept("USING")) {
       readNames().forEach(this::addJoinColumn);
@@ -249,6 +250,7 @@ final class DecimalClauses {
           row.add(column);
         }
       }
+      hasUnknownColumns |= source.columns().isEmpty();
       Limits.checkLimit("Result columns of a query", row.size(), MAX_COLUMN_COUNT);
     }
   }
@@ -260,6 +262,12 @@ final class DecimalClauses {
 
   private void addSortKey(Term key) {
     int index = findResultColumn(key);
+    if (index >= 0 && hasUnknownColumns && !editor.getToken(key.start()).isIdentifier()) {
+      // The position can be that of any result.
+      rows.forEach(
+          row -> row.forEach(column -> casts.addUse(column.flow(), Use.SORTED_WITH_NUMBERS)));
+      return;
+    }
     Term expression = index < 0 ? key : rows.size() == 1 ? resultTerms.get(index) : null;
     DecimalFlow flow = index < 0 ? key.flow() : mergeColumn(index);
     if (!flow.hasNumbers() && !precedesRangeFrame()) {

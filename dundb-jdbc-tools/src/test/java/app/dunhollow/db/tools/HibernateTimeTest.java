@@ -1,0 +1,158 @@
+package app.dunhollow.db.tools;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.Device;
+import jakarta.persistence.Column;
+import jakarta.persistence.Entity;
+import jakarta.persistence.Id;
+import jakarta.persistence.OptimisticLockException;
+import jakarta.persistence.Version;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.List;
+import java.util.Map;
+import java.util.TimeZone;
+import java.util.function.Function;
+import javax.sql.DataSource;
+import org.hibernate.Session;
+import org.hibernate.SessionFactory;
+import org.hibernate.cfg.Configuration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.sqlite.SQLiteDataSource;
+
+/** Hibernate's {@code java.time} values, on DunDB and on a plain SQLite file. */
+class HibernateTimeTest {
+  private static final Map<String, String> DIRECT_BINDING =
+      Map.of("hibernate.type.java_time_use_direct_jdbc", "true");
+
+  private record Outcome(int hourInBerlin, String year, long futureCount, boolean mergesVersion) {}
+
+  @Entity(name = "meetings")
+  static class Meeting {
+    @Id Long id = 1L;
+    LocalDateTime start = LocalDateTime.of(2027, 3, 1, 9, 0);
+    LocalDate due = LocalDate.of(2999, 1, 1);
+    @Version Instant version;
+  }
+
+  @Entity(name = "notes")
+  static class Note {
+    @Id Long id = 1L;
+
+    @Version
+    @Column(secondPrecision = 3)
+    Instant version;
+  }
+
+  @TempDir Path directory;
+  private final TimeZone originalZone = TimeZone.getDefault();
+  private Device device;
+  private DataSource dataSource;
+
+  @BeforeEach
+  void openGroup() {
+    device = Device.builder(directory.resolve("device")).open();
+    dataSource = device.createGroup("Home", List.of()).getDataSource();
+  }
+
+  @AfterEach
+  void closeDevice() {
+    TimeZone.setDefault(originalZone);
+    device.close();
+  }
+
+  @Test
+  void defaultSettingsHaveTheLimitsOfPlainSqlite() {
+    SQLiteDataSource sqlite = new SQLiteDataSource();
+    sqlite.setUrl("jdbc:sqlite:" + directory.resolve("plain.db"));
+    assertThat(measureOutcome(dataSource, Map.of()))
+        .isEqualTo(measureOutcome(sqlite, Map.of()))
+        .isEqualTo(new Outcome(15, "null", 0, false));
+  }
+
+  @Test
+  void directBindingRemovesTheLimitsOfLocalValues() {
+    assertThat(measureOutcome(dataSource, DIRECT_BINDING))
+        .isEqualTo(new Outcome(9, "2999", 1, false));
+  }
+
+  @Test
+  void storedDatesCompareWithDirectParametersAfterTheirConversion() {
+    try (SessionFactory sessions = buildSessionFactory(dataSource, Map.of())) {
+      sessions.inTransaction(session -> session.persist(new Meeting()));
+    }
+    try (SessionFactory sessions = buildSessionFactory(dataSource, DIRECT_BINDING)) {
+      Function<Session, Long> countOverdue =
+          session ->
+              session
+                  .createQuery("select count(*) from meetings where due < :day", Long.class)
+                  .setParameter("day", LocalDate.of(2020, 1, 1))
+                  .getSingleResult();
+      assertThat(sessions.fromTransaction(countOverdue)).isOne();
+      device.getGroups().get(0).execute("UPDATE meetings SET due = date(due / 1000, 'unixepoch')");
+      assertThat(sessions.fromTransaction(countOverdue)).isZero();
+    }
+  }
+
+  @Test
+  void versionInMillisecondsMergesWithDefaultSettings() {
+    try (SessionFactory sessions = buildSessionFactory(dataSource, Map.of())) {
+      assertThat(persistAndMerge(sessions, new Note())).isTrue();
+    }
+  }
+
+  private static Outcome measureOutcome(DataSource source, Map<String, String> settings) {
+    try (SessionFactory sessions = buildSessionFactory(source, settings)) {
+      TimeZone.setDefault(TimeZone.getTimeZone("America/New_York"));
+      Meeting meeting;
+      boolean mergesVersion;
+      int attemptCount = 0;
+      // One generated version in 1,000 has no digits below a millisecond.
+      do {
+        sessions.inTransaction(
+            session -> session.createMutationQuery("delete from meetings").executeUpdate());
+        meeting = new Meeting();
+        mergesVersion = persistAndMerge(sessions, meeting);
+      } while (meeting.version.equals(Instant.ofEpochMilli(meeting.version.toEpochMilli())) && ++attemptCount < 10);
+      TimeZone.setDefault(TimeZone.getTimeZone("Europe/Berlin"));
+      return new Outcome(
+          queryValue(sessions, "from meetings", Meeting.class).start.getHour(),
+          String.valueOf(queryValue(sessions, "select year(due) from meetings", Integer.class)),
+          queryValue(
+              sessions, "select count(*) from meetings where due > current_date", Long.class),
+          mergesVersion);
+    }
+  }
+
+  private static boolean persistAndMerge(SessionFactory sessions, Object entity) {
+    sessions.inTransaction(session -> session.persist(entity));
+    try {
+      sessions.inTransaction(session -> session.merge(entity));
+      return true;
+    } catch (OptimisticLockException e) {
+      return false;
+    }
+  }
+
+  private static <T> T queryValue(SessionFactory sessions, String query, Class<T> type) {
+    return sessions.fromTransaction(session -> session.createQuery(query, type).getSingleResult());
+  }
+
+  private static SessionFactory buildSessionFactory(
+      DataSource source, Map<String, String> settings) {
+    Configuration configuration =
+        new Configuration()
+            .addAnnotatedClass(Meeting.class)
+            .addAnnotatedClass(Note.class)
+            .setProperty("hibernate.hbm2ddl.auto", "update");
+    configuration.getProperties().putAll(settings);
+    configuration.getProperties().put("jakarta.persistence.nonJtaDataSource", source);
+    return configuration.buildSessionFactory();
+  }
+}

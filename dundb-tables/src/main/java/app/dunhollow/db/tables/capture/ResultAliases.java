@@ -1,0 +1,137 @@
+package app.dunhollow.db.tables.capture;
+
+import app.dunhollow.db.tables.schema.Catalog;
+import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.sql.Names;
+import app.dunhollow.db.tables.sql.Token;
+import app.dunhollow.db.tables.sql.TokenStream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Gives a result such as {@code old.id} in a derived table of a trigger its name as an alias,
+ * because {@link AppTrigger} replaces the reference.
+ */
+final class ResultAliases {
+  private static final String[] CLAUSE_KEYWORDS =
+      "SELECT FROM WHERE GROUP HAVING ORDER LIMIT SET".split(" ", -1);
+
+  /** The statement, or one pair of parentheses. */
+  private static final class Scope {
+    /** The end offset of each result that needs an alias, by its name. */
+    final Map<String, Integer> resultEnds = new HashMap<>();
+
+    /** The unqualified names after those results, in which SQLite could resolve an alias. */
+    final Set<String> bareNames = new HashSet<>();
+
+    final Set<String> sourceColumns = new HashSet<>();
+    boolean namesColumns;
+    String clause = "";
+  }
+
+  private final Catalog catalog;
+  private final List<Token> tokens = new ArrayList<>();
+  private final Deque<Scope> outerScopes = new ArrayDeque<>();
+  private final Map<Integer, String> insertions = new TreeMap<>();
+  private Scope scope = new Scope();
+
+  private ResultAliases(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  static String addAliases(String sql, Catalog catalog) {
+    ResultAliases aliases = new ResultAliases(catalog);
+    for (TokenStream stream = new TokenStream(sql); !stream.isAtEnd(); ) {
+      aliases.tokens.add(stream.next());
+    }
+    for (int index = 0; index < aliases.tokens.size(); index++) {
+      aliases.readToken(index);
+    }
+    StringBuilder text = new StringBuilder();
+    int offset = 0;
+    for (Map.Entry<Integer, String> insertion : aliases.insertions.entrySet()) {
+      text.append(sql, offset, insertion.getKey()).append(insertion.getValue());
+      offset = insertion.getKey();
+    }
+    return text + sql.substring(offset);
+  }
+
+  private void readToken(int index) {
+    Token token = getToken(index);
+    Token previous = getToken(index - 1);
+    boolean startsSource = scope.clause.equals("from") && previous.matchesAny("FROM", "JOIN", ",");
+    if (token.matches("(")) {
+      outerScopes.push(scope);
+      scope = new Scope();
+      scope.namesColumns = startsSource || previous.matchesAny("AS", "MATERIALIZED");
+    } else if (token.matches(")") && !outerScopes.isEmpty()) {
+      finishSelect();
+      outerScopes.element().bareNames.addAll(scope.bareNames);
+      scope = outerScopes.pop();
+    } else if (token.matchesAny("UNION", "EXCEPT", "INTERSECT")) {
+      finishSelect();
+    } else if (token.matchesAny(CLAUSE_KEYWORDS) && !previous.matches("DISTINCT")) {
+      if (scope.namesColumns && scope.clause.equals("select")) {
+        scope.bareNames.clear();
+      }
+      scope.clause = getName(index);
+    } else if (token.isIdentifier() && !previous.matches(".")) {
+      CatalogTable table = startsSource ? catalog.findTable(getName(index)) : null;
+      if (table != null) {
+        table.getDefinition().columns().forEach(column -> scope.sourceColumns.add(column.id()));
+      }
+      readName(index);
+    }
+  }
+
+  private void readName(int index) {
+    String name = getName(index);
+    Token previous = getToken(index - 1);
+    if (!getToken(index + 1).matches(".")) {
+      scope.bareNames.add(name);
+      if (scope.clause.equals("order")
+          && previous.matchesAny("BY", ",")
+          && scope.resultEnds.containsKey(name)) {
+        // An alias takes precedence over a column only if it is the whole term.
+        insertions.put(getToken(index).start(), "+");
+      }
+    } else if (scope.namesColumns
+        && scope.clause.equals("select")
+        && (name.equals("old") || name.equals("new"))
+        && previous.matchesAny("SELECT", "DISTINCT", "ALL", ",")
+        && (getToken(index + 3).matchesAny(CLAUSE_KEYWORDS)
+            || getToken(index + 3).matchesAny(",", ")", "UNION", "EXCEPT", "INTERSECT"))) {
+      scope.resultEnds.putIfAbsent(getName(index + 2), getToken(index + 2).end());
+    }
+  }
+
+  /** Adds the aliases that cannot hide a column of an enclosing query. */
+  private void finishSelect() {
+    scope.bareNames.removeAll(scope.sourceColumns);
+    scope.resultEnds.forEach(
+        (name, offset) -> {
+          if (!scope.bareNames.contains(name)) {
+            insertions.put(offset, " AS " + Names.quote(name));
+          }
+        });
+    scope.resultEnds.clear();
+    scope.namesColumns = false;
+  }
+
+  private String getName(int index) {
+    return Names.normalize(getToken(index).value());
+  }
+
+  private Token getToken(int index) {
+    return index >= 0 && index < tokens.size()
+        ? tokens.get(index)
+        : new Token(Token.Type.END, "", 0, 0);
+  }
+}

@@ -1,0 +1,9 @@
+# OLD and NEW lost their column names in a subquery
+
+- **Found by:** a model that tested the clients independently.
+- **Symptom:** A trigger with `SELECT id FROM (SELECT old.id)` failed with "no such column" when it fired.
+- **Cause:** `AppTrigger` replaces the reference, from which SQLite derives the name of the result.
+- **Fix:** `ResultAliases` adds the name as an alias.
+- **Test:** `TriggerTest#oldAndNewKeepTheirColumnNamesInASubquery`.
+- **Cost:** The alias could hide a column of an enclosing query. So it is omitted if the subquery also uses that name
+  unqualified, and none of its own tables has the column. That case still fails.
