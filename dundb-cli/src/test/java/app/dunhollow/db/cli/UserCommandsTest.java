@@ -353,7 +353,9 @@ class UserCommandsTest {
   @Test
   void unreadableGroupIsReportedAndIsNotReplacedByAnother() throws IOException {
     try (Stream<Path> files = Files.list(directory.resolve("founder/groups"))) {
-      Files.writeString(files.findFirst().orElseThrow(), "x".repeat(8192));
+      Files.writeString(
+          files.filter(file -> file.toString().endsWith(".db")).findFirst().orElseThrow(),
+          "x".repeat(8192));
     }
     runOn("founder", "sql", "SELECT 1").assertFailure(ExitCode.FAILURE, "STORAGE_FAILURE");
     runOn("founder", "sync", "--timeout=1").assertFailure(ExitCode.RETRYABLE, "STORAGE_FAILURE");

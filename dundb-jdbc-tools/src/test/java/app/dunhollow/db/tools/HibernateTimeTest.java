@@ -119,7 +119,8 @@ class HibernateTimeTest {
             session -> session.createMutationQuery("delete from meetings").executeUpdate());
         meeting = new Meeting();
         mergesVersion = persistAndMerge(sessions, meeting);
-      } while (meeting.version.equals(Instant.ofEpochMilli(meeting.version.toEpochMilli())) && ++attemptCount < 10);
+      } while (meeting.version.equals(Instant.ofEpochMilli(meeting.version.toEpochMilli()))
+          && ++attemptCount < 10);
       TimeZone.setDefault(TimeZone.getTimeZone("Europe/Berlin"));
       return new Outcome(
           queryValue(sessions, "from meetings", Meeting.class).start.getHour(),
