@@ -14,7 +14,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Entries and snapshots that a later release wrote. */
 class UnknownFormatTest {
@@ -273,13 +272,13 @@ class UnknownFormatTest {
   @Test
   void removalOfTheAuthorOfAControlRecordResumesAdmissions() {
     TestGroup group = new TestGroup(1, 50);
-    TestMachine reader = group.addMember(group.founder, Role.READER);
-    reader.replica.appendControl(LATER_CONTROL_RECORD);
-    reader.replica.flush();
+    TestMachine writer = group.addMember(group.founder, Role.WRITER);
+    writer.replica.appendControl(LATER_CONTROL_RECORD);
+    writer.replica.flush();
     group.waitUntilQuiet();
     assertUpgradeRequired(group.founder);
 
-    group.founder.removeDevice(reader);
+    group.founder.removeDevice(writer);
 
     assertThat(group.addMember().getStatus().lastError()).isNull();
     assertThat(group.founder.getStatus().lastError()).isNull();
@@ -303,7 +302,6 @@ class UnknownFormatTest {
   }
 
   @Test
-  @ExpectedToFail("A reader's record of a later format stops all admissions until its removal")
   void readersUnknownRecordStopsNoJoin() {
     TestGroup group = new TestGroup(0, 50);
     TestMachine reader = group.addMember(group.founder, Role.READER);

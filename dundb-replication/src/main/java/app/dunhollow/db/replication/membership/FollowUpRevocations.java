@@ -89,7 +89,9 @@ public final class FollowUpRevocations {
     List<InvitationGrant> invitations =
         graph.invitationsByRecord.values().stream()
             .filter(new MissedInvitations(membership, false)::containsInvitation)
-            .filter(invitation -> !hasOwnRevocation(own -> own.invitations().contains(invitation)))
+            // A revocation that unconfirms its author would void records that have already applied.
+            .filter(invitation -> invitation != authority.device().invitation)
+            .filter(invitation -> !hasFollowUp(invitation))
             .filter(
                 invitation ->
                     authority.isAdmin()
@@ -97,6 +99,13 @@ public final class FollowUpRevocations {
                             == authority.device().member)
             .collect(toList());
     return invitations.isEmpty() ? null : editor.createInvitationsRevocation(invitations);
+  }
+
+  private boolean hasFollowUp(InvitationGrant invitation) {
+    return graph.revocations.stream()
+        .filter(other -> other.seenIds().isEmpty() && other.invitations().contains(invitation))
+        .map(Revocation::source)
+        .anyMatch(other -> other.author.equals(self) || membership.getResolution().isValid(other));
   }
 
   private boolean hasOwnRevocation(Predicate<Revocation> condition) {

@@ -57,6 +57,10 @@ final class InvitationGrant {
     return JoinProofs.deriveInvitationId(source.author, publicKey);
   }
 
+  int getRecordIdPrefix() {
+    return source.id.asReadOnlyByteBuffer().getInt();
+  }
+
   /** Returns whether this is a recovery key, from the founding record or from a proposal. */
   boolean isRecovery() {
     return !source.content.hasInvitation();

@@ -20,19 +20,14 @@ public final class MemberInvitations {
 
   /**
    * Returns what the user must do instead, or null if {@code device} has used the invitation or has
-   * all that it grants. An invitation without a record counts as a writer's, which is the default.
+   * all that it grants. Also returns null until the invitation's record has arrived.
    */
   public static @Nullable String findRefusal(
       Membership membership, MachineId device, ByteString invitationId) {
     Authority authority = membership.getResolution().findAuthority(device);
     InvitationGrant invitation = membership.findInvitation(invitationId);
     if (authority == null
-        || (invitation != null
-            && invitation.admitted.stream()
-                .anyMatch(
-                    grant ->
-                        grant.device.equals(device)
-                            || grant.member == authority.device().member))) {
+        || invitation == null || invitation.admitted.stream().anyMatch(grant -> grant.device.equals(device) || grant.member == authority.device().member)) {
       return null;
     }
     MemberGrants member = authority.device().member;
@@ -41,15 +36,15 @@ public final class MemberInvitations {
             + member.getMemberId()
             + " with role "
             + authority.role().role;
-    if (invitation != null && invitation.isRecovery()) {
+    if (invitation.isRecovery()) {
       return prefix + ", and this recovery key is not in effect; use the present one";
     }
-    if (invitation != null && invitation.terms.getLinkDevice()) {
+    if (invitation.terms.getLinkDevice()) {
       return requireNonNull(invitation.findInviter()).device().member == member
           ? null
           : prefix + "; to link it to another member, remove it from the group first";
     }
-    Role invitedRole = invitation == null ? Role.WRITER : Role.fromCode(invitation.terms.getRole());
+    Role invitedRole =  Role.fromCode(invitation.terms.getRole());
     return invitedRole.compareTo(authority.role().role) < 0
         ? prefix + ", and an invitation changes no role; ask an admin to change that member's role"
         : null;

@@ -146,16 +146,14 @@ public final class MembershipEditor {
         }
         // An admin keeps every record, and the list must omit those of its removed devices.
         if (role != Role.ADMIN) {
-          if (active.contains(grant)) {
-            addSeenRecords(revocation, grant);
-          } else {
-            addValidRecords(revocation, grant);
-          }
+          addSeenRecords(revocation, grant);
         }
       }
-      if (role == Role.ADMIN) {
+      addIneffectiveRevocations(revocation, member);
+if (role == Role.ADMIN || active.stream().anyMatch(grant -> grant.role == Role.ADMIN)) {
         repeatRemovals(revocation, member);
-      } else if (member != authority.device().member) {
+      }
+      if (role != Role.ADMIN && member != authority.device().member) {
         addDuplicateGrants(revocation, member);
       }
       addOpenInvitations(
@@ -279,7 +277,7 @@ public final class MembershipEditor {
     Resolution resolution = membership.getResolution();
     for (DeviceGrant grant : member.devices) {
       if (resolution.revokedGrants.contains(grant) || resolution.excludedNodes.contains(grant)) {
-        addValidRecords(revocation.addDeviceGrants(grant.id), grant);
+        addDeviceGrant(revocation, grant);
       } else if (grant.linkDepth > 0 && resolution.unconfirmedGrants.contains(grant)) {
         InvitationGrant link = requireNonNull(grant.invitation);
         revocation.addInvitationRecords(link.source.id);
@@ -296,7 +294,7 @@ public final class MembershipEditor {
         .filter(grant -> belongsTo(grant.device, member.getMemberId()))
         .flatMap(grant -> graph.getGrants(grant.device).stream())
         .filter(grant -> grant.member != member && membership.getResolution().isActive(grant))
-        .forEach(grant -> addSeenRecords(revocation.addDeviceGrants(grant.id), grant));
+        .forEach(grant -> addDeviceGrant(revocation, grant));
   }
 
   /** A {@code repetition} of an earlier removal revokes only the invitations of {@code devices}. */
@@ -314,10 +312,13 @@ public final class MembershipEditor {
     checkSeniority(authority, undisputedGrants);
     checkAdminRemains(grants);
     RevocationRecord.Builder revocation = RevocationRecord.newBuilder().setRepetition(repetition);
-    for (DeviceGrant grant : grants) {
-      addSeenRecords(revocation.addDeviceGrants(grant.id), grant);
-    }
+    grants.forEach(grant -> addDeviceGrant(revocation, grant));
     boolean revokesAll = authority.isAdmin() && !devices.contains(self) && !repetition;
+    if (revokesAll) {
+      graph.invitationsByRecord.values().stream()
+          .filter(membership.getResolution().revokedInvitations::contains)
+          .forEach(invitation -> revocation.addKnownInvitations(invitation.getRecordIdPrefix()));
+    }
     // A resignation may name no invitation of another member, to which a device once belonged.
     List<DeviceGrant> inviters = new ArrayList<>(grants);
     inviters.removeIf(grant -> devices.contains(self) && grant.member != member);
@@ -393,18 +394,32 @@ public final class MembershipEditor {
     invitation.admitted.forEach(grant -> revocation.addSeen(grant.id));
   }
 
-  private static void addSeenRecords(RevocationRecord.Builder revocation, Node grant) {
+  void addDeviceGrant(RevocationRecord.Builder revocation, DeviceGrant grant) {
+    addSeenRecords(revocation.addDeviceGrants(grant.id), grant);
+  }
+
+  /** Lists no void record, because {@code revocation} may end the cause of its exclusion. */
+  private void addSeenRecords(RevocationRecord.Builder revocation, Node grant) {
+    Resolution resolution = membership.getResolution();
     for (Node dependent : grant.dependents) {
-      if (dependent instanceof RecordNode record) {
+      if (dependent instanceof RecordNode record
+          && (resolution.isValid(record) || resolution.appliedRevocations.contains(record))) {
         revocation.addSeen(record.id);
       }
     }
   }
 
-  private void addValidRecords(RevocationRecord.Builder revocation, Node grant) {
-    for (Node dependent : grant.dependents) {
-      if (dependent instanceof RecordNode record && membership.getResolution().isValid(record)) {
-        revocation.addSeen(record.id);
+  /** Lists the revocations from which only its present rank protects a device of {@code member}. */
+  private void addIneffectiveRevocations(RevocationRecord.Builder change, MemberGrants member) {
+    Resolution resolution = membership.getResolution();
+    for (Revocation earlier : graph.revocations) {
+      boolean awaitsWitnesses = earlier.source().content.hasSeniorRemoval() && resolution.isActive(earlier.author().device());
+      for (DeviceGrant grant : member.devices) {
+        if (!awaitsWitnesses && resolution.outranks(grant, earlier.author())
+            && (earlier.devices().contains(grant)
+                || (earlier.invitations().contains(grant.invitation) && !earlier.seenIds().contains(grant.id)))) {
+          change.addSeen(RevocationTargets.createProtectionId(earlier, grant));
+        }
       }
     }
   }

@@ -1,17 +1,20 @@
 package app.dunhollow.db.replication.membership;
 
+import java.util.ArrayList;
+import java.util.List;
 import app.dunhollow.db.replication.membership.wire.RevocationRecord;
 import java.util.HashSet;
 import java.util.Set;
 
 /**
- * Finds the open invitations that an admin's removal of a device would have revoked, had its author
+ * Finds the invitations that an admin's removal of a device would have revoked, had its author
  * known of them. The result depends on this machine's order of arrival, so no resolution uses it.
  */
 final class MissedInvitations {
+  private record Removal(Revocation revocation, Set<Integer> knownPrefixes) {}
+
   private final Resolution resolution;
-  private long removalArrivalIndex;
-  private long removalSequence;
+  private final List<Removal> removals = new ArrayList<>();
 
   MissedInvitations(Membership membership, boolean includesLegacyRemovals) {
     resolution = membership.getResolution();
@@ -31,18 +34,36 @@ final class MissedInvitations {
           && resolution.isValid(source)
           // The unwitnessed copy of a proposal is no further removal.
           && (!source.content.hasSeniorRemoval() || distinctRemovals.add(content))) {
-        removalArrivalIndex = Math.max(removalArrivalIndex, source.arrivalIndex);
-        // An honest sequence never exceeds the arrival index; a greater one would end all joins.
-        removalSequence =
-            Math.max(removalSequence, Math.min(source.content.getSequence(), source.arrivalIndex));
+        removals.add(new Removal(removal, new HashSet<>(content.getKnownInvitationsList())));
       }
     }
   }
 
+  /** A revoked {@code invitation} counts too, because its revoker may have seen later joiners. */
   boolean containsInvitation(InvitationGrant invitation) {
+    boolean revoked = resolution.isRevoked(invitation);
     return !invitation.isRecovery()
-        && !resolution.isRevoked(invitation)
-        && (invitation.source.arrivalIndex < removalArrivalIndex
-            || invitation.source.content.getSequence() <= removalSequence);
+        && (!revoked || invitation.admitted.stream().anyMatch(this::isConfirmed))
+        && removals.stream()
+            .anyMatch(
+                removal ->
+                    cannotPrecede(removal.revocation().source(), invitation.source)
+                        && (!revoked || wasUnknownTo(removal, invitation)));
+  }
+
+  private boolean isConfirmed(DeviceGrant grant) {
+    return resolution.isActive(grant) && !resolution.unconfirmedGrants.contains(grant);
+  }
+
+  private static boolean cannotPrecede(RecordNode removal, RecordNode invitation) {
+    // An honest sequence never exceeds the arrival index; a greater one would end all joins.
+    return invitation.arrivalIndex < removal.arrivalIndex
+        || invitation.content.getSequence() <= Math.min(removal.content.getSequence(), removal.arrivalIndex);
+  }
+
+  private static boolean wasUnknownTo(Removal removal, InvitationGrant invitation) {
+    return !removal.revocation().source().hasLegacyAction()
+        && !removal.revocation().invitations().contains(invitation)
+        && !removal.knownPrefixes().contains(invitation.getRecordIdPrefix());
   }
 }

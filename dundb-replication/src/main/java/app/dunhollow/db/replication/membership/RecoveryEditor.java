@@ -1,5 +1,8 @@
 package app.dunhollow.db.replication.membership;
 
+import app.dunhollow.db.replication.membership.wire.AttestationRecord;
+import app.dunhollow.db.replication.membership.wire.ControlRecord;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.Identity;
@@ -92,32 +95,44 @@ public final class RecoveryEditor {
 
   /**
    * Returns the records of {@link #createRecovery} in log order. A recovery restores a demoted
-   * founder's rank, so it repeats the removals of her devices. That record comes first, because no
-   * machine may hold the recovery without it.
+   * founder's rank, so it repeats the removals of her devices. It also ends the caller's grants in
+   * other members, and cancels the resignations that were ignored for lack of another admin. Those
+   * records come first, because no machine may hold the recovery without them.
    */
   public List<ByteString> createRecoveryRecords(Identity recoveryKey) {
     ByteString recovery = createRecovery(recoveryKey);
     MemberGrants founder = graph.getFounderMember();
     RevocationRecord.Builder removals = RevocationRecord.newBuilder().setRepetition(true);
+    MembershipEditor editor = new MembershipEditor(membership, self);
     if (!membership.getResolution().isActive(founder.roles.get(0))) {
-      new MembershipEditor(membership, self).repeatRemovals(removals, founder);
+      editor.repeatRemovals(removals, founder);
     }
-    if (removals.getDeviceGrantsCount() + removals.getInvitationRecordsCount() == 0) {
-      return List.of(recovery);
+    for (DeviceGrant grant : graph.getGrants(self)) {
+      if (grant.member != founder && membership.getResolution().isActive(grant)) {
+        editor.addDeviceGrant(removals, grant);
+      }
+    }
+    List<ControlRecord.Builder> records = new ArrayList<>();
+    // One record that names both a device and its link would remove the link's unconfirmed joiners.
+    if (removals.getDeviceGrantsCount() > 0) {
+      records.add(membership.createRecordBuilder(null).setRevocation(removals.clone().clearInvitationRecords()));
+    }
+    if (removals.getInvitationRecordsCount() > 0) {
+      records.add(membership.createRecordBuilder(null).setRevocation(removals.clearDeviceGrants()));
+    }
+    for (RecordNode resignation : membership.getResolution().ignoredResignations) {
+      records.add(membership.createRecordBuilder(null).setAttestation(
+          AttestationRecord.newBuilder().setRevocationRecord(resignation.id).addPreceding(resignation.id)));
     }
     RecoveryRecord content = requireNonNull(Membership.parseRecord(recovery)).getRecovery();
     ByteString grantId =
         RecordOrder.toId(
             RecoveryLinker.computeRecoveryHash(
                 graph.groupId, content.getKeyRecord(), self, content.getGeneration()));
-    return List.of(
-        membership
-            .createRecordBuilder(null)
-            .setDeviceGrant(grantId)
-            .setRevocation(removals)
-            .build()
-            .toByteString(),
-        recovery);
+    List<ByteString> payloads = new ArrayList<>();
+    records.forEach(record -> payloads.add(record.setDeviceGrant(grantId).build().toByteString()));
+    payloads.add(recovery);
+    return payloads;
   }
 
   private InvitationGrant getPresentKey(Identity recoveryKey) {

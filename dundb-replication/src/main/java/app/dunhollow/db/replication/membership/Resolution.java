@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.membership;
 
+import java.util.ArrayList;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.membership.wire.ControlRecord;
 import java.util.ArrayDeque;
@@ -21,6 +22,18 @@ final class Resolution {
 
   /** Grants issued concurrently with the revocation of their invitation, until confirmed. */
   final Set<DeviceGrant> unconfirmedGrants = new HashSet<>();
+
+  /** The resignations that have no effect, because no admin would remain. */
+  final List<RecordNode> ignoredResignations = new ArrayList<>(0);
+
+  /** The revocations that have applied, although another one may have excluded them afterward. */
+  final Set<RecordNode> appliedRevocations = new HashSet<>();
+
+  /**
+   * The revoked grants that keep their rank, so that the end of a grant does not change how the
+   * revocations of junior admins affect its records.
+   */
+  final Set<DeviceGrant> rankedFormerGrants = new HashSet<>();
 
   /** The excluded grants past a use limit. */
   final Set<DeviceGrant> surplusGrants = new HashSet<>();
@@ -133,9 +146,11 @@ final class Resolution {
 
   /** Returns the most senior authority that {@code grant} provides, or null if it is not active. */
   @Nullable Authority findAuthority(DeviceGrant grant) {
-    if (!isActive(grant) || isReplacedByRecovery(grant)) {
-      return null;
-    }
+    return isActive(grant) && !isReplacedByRecovery(grant) ? findRank(grant) : null;
+  }
+
+  /** Returns the authority that {@code grant} has, or would have if it were active. */
+  @Nullable Authority findRank(DeviceGrant grant) {
     Authority best = null;
     for (RoleGrant role : grant.member.roles) {
       if (isActive(role)) {
@@ -175,10 +190,13 @@ final class Resolution {
 
   /** Returns whether {@code grant} belongs to an admin whom {@code revoker} cannot affect. */
   boolean isProtected(DeviceGrant grant, Authority revoker) {
-    Authority authority = findAuthority(grant);
-    return authority != null
-        && isConfirmed(authority)
-        && seniority.isSeniorAdmin(authority, revoker);
+    return !rankedFormerGrants.contains(grant) && outranks(grant, revoker);
+  }
+
+  /** Like {@link #isProtected}, but also for one of {@link #rankedFormerGrants}. */
+  boolean outranks(DeviceGrant grant, Authority revoker) {
+    Authority authority = rankedFormerGrants.contains(grant) ? findRank(grant) : findAuthority(grant);
+    return authority != null && isConfirmed(authority) && seniority.isSeniorAdmin(authority, revoker);
   }
 
   boolean isAnyProtected(List<DeviceGrant> grants, Authority revoker) {

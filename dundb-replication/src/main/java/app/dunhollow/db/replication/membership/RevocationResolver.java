@@ -7,7 +7,6 @@ import app.dunhollow.db.replication.membership.wire.ConfirmationRecord;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -51,6 +50,7 @@ final class RevocationResolver {
   /** The nodes that are excluded for any reason other than a role change. */
   private final Set<Node> excludedWithDevice = new HashSet<>();
 
+  private final Set<DeviceGrant> legacyRevokedDevices = new HashSet<>();
   private final Set<Node> pinnedNodes = new HashSet<>();
   private final List<Revocation> adminResignations = new ArrayList<>();
 
@@ -82,15 +82,16 @@ final class RevocationResolver {
   static Resolution resolve(AuthorityGraph graph, List<Proposal> acceptedProposals) {
     List<Revocation> revocations = new ArrayList<>(graph.revocations);
     // A resignation precedes its author's other revocations, so that it excludes later ones.
-    revocations.sort(
-        Comparator.comparing(Revocation::author, new Seniority(acceptedProposals))
+    Comparator<Revocation> order = Comparator.comparing(Revocation::author, new Seniority(acceptedProposals))
             .thenComparing(revocation -> !revocation.isResignation())
-            .thenComparing(revocation -> revocation.source().getOrder()));
+            .thenComparing(revocation -> revocation.source().getOrder());
+ revocations.sort(order);
     Set<ByteString> confirmationIds = new HashSet<>();
     Set<DeviceGrant> surplusGrants = new HashSet<>();
     Set<DeviceGrant> confirmedLinks = new HashSet<>();
     Map<RecordNode, Set<MachineId>> receiptSigners = new HashMap<>();
     PriorEffects priorEffects = new PriorEffects();
+    IgnoredResignations resignations = new IgnoredResignations(graph, revocations, order);
     while (true) {
       RevocationResolver pass =
           new RevocationResolver(
@@ -109,15 +110,9 @@ final class RevocationResolver {
           || surplusGrants.addAll(SurplusAdmissions.findGrants(graph, pass.resolution))) {
         continue;
       }
-      if (pass.adminResignations.isEmpty()
-          || graph.deviceGrants.values().stream().anyMatch(pass.resolution::isAdmin)) {
+      if (!resignations.updateRevocations(pass.resolution, pass.adminResignations)) {
         return pass.resolution;
       }
-      // The last admins resigned concurrently. The latest resignation has no effect.
-      revocations.remove(
-          Collections.max(
-              pass.adminResignations,
-              Comparator.comparing(resignation -> resignation.source().getOrder())));
       priorEffects = new PriorEffects();
     }
   }
@@ -235,6 +230,12 @@ final class RevocationResolver {
         remaining.add(revocation);
       }
     }
+    // A writer's departure is an admin's if its demotion was ignored, or it was promoted meanwhile.
+    revocations.stream()
+        .filter(revocation -> revocation.isResignation() && !revocation.author().isAdmin())
+        .filter(revocation -> !revocation.source().hasLegacyAction() && resolution.isValid(revocation.source()))
+        .filter(revocation -> revocation.author().device().member.roles.stream().anyMatch(role -> role.role == Role.ADMIN && resolution.isActive(role)))
+        .forEach(adminResignations::add);
     remaining.forEach(this::applyRevocation);
   }
 
@@ -250,12 +251,20 @@ final class RevocationResolver {
 
   private void applyRevocation(Revocation revocation) {
     Authority author = revocation.author();
+    resolution.appliedRevocations.add(revocation.source());
     List<DeviceGrant> devices = new ArrayList<>(revocation.devices());
     devices.removeIf(device -> targets.isProtected(device, revocation));
     List<RoleGrant> roles = targets.selectRoles(revocation);
-    boolean precedesPromotion = resolution.isAnyProtected(devices, author);
+    targets.keepProtection(revocation);
+ boolean precedesPromotion = devices.stream().anyMatch(device -> resolution.outranks(device, author));
+    boolean isAuthorRemoved = resolution.rankedFormerGrants.contains(author.device());
     resolution.revokedGrants.addAll(devices);
     resolution.revokedGrants.addAll(roles);
+    if (revocation.source().hasLegacyAction()) {
+      legacyRevokedDevices.addAll(devices);
+} else {
+ devices.stream().filter(device -> !legacyRevokedDevices.contains(device)).forEach(resolution.rankedFormerGrants::add);
+}
 
     List<Node> excluded = new ArrayList<>();
     devices.forEach(
@@ -279,7 +288,8 @@ final class RevocationResolver {
     }
     resolution.excludedNodes.addAll(excluded);
     if (excluded.stream().anyMatch(resolution::isValid)) {
-      pinSeniorGrants(author);
+      // A device that has seen this resignation cannot outlast it by removing its author.
+      pinSeniorGrants(author, revocation.isResignation() && isAuthorRemoved);
       resolution.recomputeValidity(pinnedNodes);
     }
   }
@@ -309,10 +319,12 @@ final class RevocationResolver {
   private void revokeInvitation(
       InvitationGrant invitation, Revocation revocation, List<Node> excluded) {
     resolution.revokedInvitations.add(invitation);
+    DeviceGrant inviter = requireNonNull(invitation.source.authority).device();
     boolean linksRemovedDevice =
         invitation.terms.getLinkDevice()
-            && resolution.revokedGrants.contains(
-                requireNonNull(invitation.source.authority).device());
+            && (revocation.source().hasLegacyAction()
+                ? legacyRevokedDevices.contains(inviter)
+                : revocation.roles().isEmpty() && revocation.devices().contains(inviter) && resolution.revokedGrants.contains(inviter));
     for (DeviceGrant grant : invitation.admitted) {
       if (revocation.seenIds().contains(grant.id) || targets.isProtected(grant, revocation)) {
         continue;
@@ -390,13 +402,13 @@ final class RevocationResolver {
   /**
    * Keeps the admins from {@code author} upward valid, even if an excluded record admitted them.
    */
-  private void pinSeniorGrants(Authority author) {
+  private void pinSeniorGrants(Authority author, boolean omitsOwnMember) {
     if (author.isAdmin() && resolution.isValid(author.role())) {
       pinnedNodes.add(author.device());
       pinnedNodes.add(author.role());
     }
     for (DeviceGrant grant : graph.deviceGrants.values()) {
-      if (resolution.isProtected(grant, author)) {
+      if (resolution.isProtected(grant, author) && !(omitsOwnMember && grant.member == author.device().member)) {
         pinnedNodes.add(grant);
         pinnedNodes.add(requireNonNull(resolution.findAuthority(grant)).role());
       }

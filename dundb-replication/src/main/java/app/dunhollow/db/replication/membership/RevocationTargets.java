@@ -1,5 +1,7 @@
 package app.dunhollow.db.replication.membership;
 
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.MachineId;
@@ -20,8 +22,10 @@ final class RevocationTargets {
   /** The grants of role changes that a more senior admin's concurrent change has ended. */
   private final Set<RoleGrant> supersededRoles = new HashSet<>();
 
-  RevocationTargets(
-      AuthorityGraph graph, Resolution resolution, Map<RecordNode, Set<MachineId>> receiptSigners) {
+  /** By the record of a revocation: see {@link #keepProtection}. */
+  private final Map<RecordNode, Set<DeviceGrant>> formerlyProtected = new HashMap<>();
+
+  RevocationTargets(AuthorityGraph graph, Resolution resolution, Map<RecordNode, Set<MachineId>> receiptSigners) {
     this.graph = graph;
     this.resolution = resolution;
     this.receiptSigners = receiptSigners;
@@ -29,15 +33,38 @@ final class RevocationTargets {
 
   /** Returns whether {@code grant} outranked the author when {@code revocation} was written. */
   boolean isProtected(DeviceGrant grant, Revocation revocation) {
-    return resolution.isProtected(grant, revocation.author())
-        && !precedesPromotion(revocation, grant);
+    return formerlyProtected.getOrDefault(revocation.source(), Set.of()).contains(grant)
+        || (resolution.outranks(grant, revocation.author()) && !precedesPromotion(revocation, grant));
+  }
+
+  /** Returns the entry of a role change's {@code seen} for {@link #keepProtection}. */
+  static ByteString createProtectionId(Revocation earlier, DeviceGrant grant) {
+    return earlier.source().id.concat(grant.id);
+  }
+
+  /**
+   * Keeps the devices of a role {@code change} protected from the earlier revocations that it lists.
+   * Call it before the change applies.
+   */
+  void keepProtection(Revocation change) {
+    int idLength = change.source().id.size();
+    if (change.roles().isEmpty() || change.seenIds().stream().allMatch(id -> id.size() == idLength)) {
+      return;
+    }
+    for (Revocation earlier : graph.revocations) {
+      for (DeviceGrant grant : change.roles().get(0).member.devices) {
+        if (change.seenIds().contains(createProtectionId(earlier, grant)) && isProtected(grant, earlier)) {
+          formerlyProtected.computeIfAbsent(earlier.source(), unused -> new HashSet<>()).add(grant);
+        }
+      }
+    }
   }
 
   /**
    * Returns whether a receipt may show that {@code revocation} preceded the rank of {@code grant}.
    */
   boolean dependsOnReceipts(Revocation revocation, DeviceGrant grant) {
-    return resolution.isProtected(grant, revocation.author())
+    return resolution.outranks(grant, revocation.author())
         && !hasOnlyLegacyRecords(revocation, grant);
   }
 
@@ -103,7 +130,7 @@ final class RevocationTargets {
     if (hasOnlyLegacyRecords(revocation, grant)) {
       return false;
     }
-    if (grant == author.device()) {
+    if (grant == author.device() || getPresentRole(grant).source == revocation.source()) {
       return true;
     }
     if (getPresentRole(grant) == grant.member.roles.get(0)
@@ -130,6 +157,6 @@ final class RevocationTargets {
   }
 
   private RoleGrant getPresentRole(DeviceGrant grant) {
-    return requireNonNull(resolution.findAuthority(grant)).role();
+    return requireNonNull(resolution.findRank(grant)).role();
   }
 }

@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.membership;
 
+import java.util.Collections;
 import app.dunhollow.db.core.id.Bytes;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -49,11 +50,11 @@ final class Seniority implements Comparator<Authority> {
   Seniority(List<Proposal> acceptedProposals) {
     List<Proposal> proposals = new ArrayList<>(acceptedProposals);
     proposals.sort(Comparator.comparing(proposal -> proposal.source().getOrder()));
-    for (Proposal proposal : proposals) {
-      if (proposal.removal() != null) {
-        proposal.removal().devices().forEach(target -> inheritRank(proposal.author(), target));
-      }
-    }
+    proposals.forEach(this::inheritRanks);
+    // A target may have inherited a rank concurrently, by a record with a greater sequence.
+    Collections.reverse(proposals);
+    proposals.removeIf(proposal -> proposal.source().hasLegacyAction());
+    proposals.forEach(this::inheritRanks);
   }
 
   /** Returns whether {@code admin} is an admin whom {@code other} may neither remove nor demote. */
@@ -68,6 +69,12 @@ final class Seniority implements Comparator<Authority> {
       comparison = RANK_ORDER.compare(getRank(first), getRank(second));
     }
     return comparison != 0 ? comparison : TIE_ORDER.compare(first, second);
+  }
+
+  private void inheritRanks(Proposal proposal) {
+    if (proposal.removal() != null) {
+      proposal.removal().devices().forEach(target -> inheritRank(proposal.author(), target));
+    }
   }
 
   private void inheritRank(Authority author, DeviceGrant target) {

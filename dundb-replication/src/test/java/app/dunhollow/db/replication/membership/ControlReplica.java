@@ -1,5 +1,7 @@
 package app.dunhollow.db.replication.membership;
 
+import java.util.stream.Stream;
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -87,6 +89,36 @@ public final class ControlReplica {
     for (ControlReplica source : sources) {
       source.getEntries().forEach(this::addEntry);
     }
+  }
+
+  /**
+   * Copies the records of {@code source}, and reviews them after every {@code batchSize} records as
+   * a replica does. Returns whether this machine has gained a record.
+   */
+  boolean receiveBatches(ControlReplica source, int batchSize) {
+    int previousCount = entries.size();
+    List<ControlEntry> missing =
+        source.entries.stream().filter(entry -> !entries.contains(entry)).toList();
+    for (int index = 0; index <= missing.size(); index++) {
+      if (index % batchSize == 0 || index == missing.size()) {
+        reviewRevocations();
+        appendFollowUps();
+      }
+      if (index < missing.size()) {
+        if (receipts.isDueBefore(missing.get(index).payload())) {
+          Optional.ofNullable(receipts.createRecord(getId())).ifPresent(this::appendRecord);
+        }
+        addEntry(missing.get(index));
+      }
+    }
+    return entries.size() > previousCount;
+  }
+
+  void appendFollowUps() {
+    FollowUpRevocations followUps = new FollowUpRevocations(membership, getId());
+    Stream.generate(followUps::createNextRecord)
+        .takeWhile(Objects::nonNull)
+        .forEach(this::appendRecord);
   }
 
   public IssuedInvitation issueInvitation(InvitationOptions options) {

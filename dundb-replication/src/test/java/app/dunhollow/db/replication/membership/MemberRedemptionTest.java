@@ -12,19 +12,39 @@ import app.dunhollow.db.replication.TestMachine;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A member redeems another invitation. */
 class MemberRedemptionTest {
   private final TestGroup group = new TestGroup(0, 50);
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 30_000})
-  void readerIsToldToAskForARoleChange(int delayMillis) {
+  @Test
+  void readerGetsTheErrorWhenTheRecordOfAWriterInvitationArrives() {
+    TestMachine reader = group.addMember(group.founder, Role.READER);
+
+    reader.replica.join(group.founder.createInvitation());
+    group.waitUntilQuiet();
+
+    assertThat(reader.getStatus().lastError().message()).contains("ask an admin", reader.getStatus().memberId());
+    assertThat(reader.getStatus().state()).isEqualTo(JoinState.READ_ONLY);
+  }
+
+  @Test
+  void readerRedeemsAnInvitationBeforeItLearnsOfItsRemoval() {
+    TestMachine reader = group.addMember(group.founder, Role.READER);
+    group.network.isolateMachine(reader.transport);
+    group.founder.removeDevice(reader);
+
+    reader.replica.join(group.founder.createInvitation(new InvitationOptions(Role.READER, 600_000, 0, false)));
+    group.healAfterQuietPeriod();
+
+    assertThat(group.founder.replica.getMembership().getRole(reader.identity.getId())).isEqualTo(Role.READER);
+  }
+
+  @Test
+  void readerIsToldToAskForARoleChange() {
     TestMachine reader = group.addMember(group.founder, Role.READER);
     Invitation invitation = group.founder.createInvitation();
-    group.scheduler.advanceTime(delayMillis);
+    group.waitUntilQuiet();
 
     assertThatThrownBy(() -> reader.replica.join(invitation))
         .isInstanceOf(InvalidRequestException.class)

@@ -171,4 +171,38 @@ class OldInvitationTest {
     founder.applyEdit(editor -> editor.createConfirmation(invitee.getId()));
     assertThat(founder.getRoleOf(invitee)).isEqualTo(Role.ADMIN);
   }
+
+  @Test
+  void revocationOfAnInvitationThatTheRemoverLackedConfirmsNoJoiner() {
+    ControlReplica partner = group.addMember(founder, Role.ADMIN);
+    ControlReplica member = group.addMember(founder, Role.WRITER);
+    ControlReplica guest = group.addMember(founder, Role.WRITER);
+    founder.removeDevice(guest);
+    partner.syncFrom(founder);
+    founder.removeDevice(member);
+    ControlReplica joiner = group.addMember(partner, Role.WRITER);
+    partner.removeDevice(member);
+
+    founder.syncFrom(partner);
+    founder.appendFollowUps();
+
+    assertThat(founder.membership.isUnconfirmed(joiner.getId())).isTrue();
+    assertThat(founder.membership.isUnconfirmed(partner.getId())).isFalse();
+  }
+
+  @Test
+  void followUpOfAConcurrentJoinerVoidsNoneOfItsRoleChanges() {
+    ControlReplica partner = group.addMember(founder, Role.ADMIN);
+    ControlReplica member = group.addMember(founder, Role.WRITER);
+    ControlReplica guest = group.addMember(founder, Role.WRITER);
+    partner.syncFrom(founder);
+    partner.removeDevice(guest);
+    ControlReplica linked = group.linkDevice(founder);
+    linked.changeRole(member, Role.READER);
+
+    linked.syncFrom(partner);
+    linked.appendFollowUps();
+
+    assertThat(linked.getRoleOf(member)).isEqualTo(Role.READER);
+  }
 }
