@@ -86,24 +86,37 @@ public final class FollowUpRevocations {
 
   /** The members that joined after a legacy removal are established, and stay confirmed. */
   private @Nullable ByteString revokeMissedInvitations(Authority authority) {
+    MissedInvitations missed = new MissedInvitations(membership, false);
     List<InvitationGrant> invitations =
         graph.invitationsByRecord.values().stream()
-            .filter(new MissedInvitations(membership, false)::containsInvitation)
+            .filter(missed::containsInvitation)
             // A revocation that unconfirms its author would void records that have already applied.
             .filter(invitation -> invitation != authority.device().invitation)
-            .filter(invitation -> !hasFollowUp(invitation))
+            .filter(
+                invitation ->
+                    !missed.listRemovals(invitation).stream()
+                        .allMatch(removal -> hasFollowUp(invitation, removal)))
             .filter(
                 invitation ->
                     authority.isAdmin()
                         || requireNonNull(invitation.findInviter()).device().member
                             == authority.device().member)
             .collect(toList());
-    return invitations.isEmpty() ? null : editor.createInvitationsRevocation(invitations);
+    return invitations.isEmpty() ? null : editor.createInvitationsRevocation(invitations, missed);
   }
 
-  private boolean hasFollowUp(InvitationGrant invitation) {
+  private boolean hasFollowUp(InvitationGrant invitation, Revocation removal) {
     return graph.revocations.stream()
-        .filter(other -> other.seenIds().isEmpty() && other.invitations().contains(invitation))
+        .filter(other -> other.invitations().contains(invitation))
+        .filter(
+            other ->
+                other.seenIds().isEmpty()
+                    || other
+                        .source()
+                        .content
+                        .getRevocation()
+                        .getCompletedRemovalsList()
+                        .contains(removal.source().id))
         .map(Revocation::source)
         .anyMatch(other -> other.author.equals(self) || membership.getResolution().isValid(other));
   }

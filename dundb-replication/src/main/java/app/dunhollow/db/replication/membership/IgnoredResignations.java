@@ -16,7 +16,8 @@ final class IgnoredResignations {
   private final List<Revocation> candidates = new ArrayList<>(0);
 
   /** Modifies {@code revocations}, and keeps it sorted by {@code order}. */
-  IgnoredResignations(AuthorityGraph graph, List<Revocation> revocations, Comparator<Revocation> order) {
+  IgnoredResignations(
+      AuthorityGraph graph, List<Revocation> revocations, Comparator<Revocation> order) {
     this.graph = graph;
     this.revocations = revocations;
     this.order = order;
@@ -30,7 +31,8 @@ final class IgnoredResignations {
     }
     if (!adminResignations.isEmpty()) {
       Revocation latest =
-          Collections.max(adminResignations, Comparator.comparing(each -> each.source().getOrder()));
+          Collections.max(
+              adminResignations, Comparator.comparing(each -> each.source().getOrder()));
       if (graph.deviceGrants.values().stream()
           .noneMatch(grant -> resolution.isAdmin(grant) && !isLaterRecoveryJoin(grant, latest))) {
         Revocation omitted = findEarlierDemotion(latest, adminResignations);
@@ -60,7 +62,10 @@ final class IgnoredResignations {
     return false;
   }
 
-  /** Returns a self-demotion that ends the role under which {@code latest} acts, else {@code latest}. */
+  /**
+   * Returns a self-demotion that ends the role under which {@code latest} acts, else {@code
+   * latest}.
+   */
   private static Revocation findEarlierDemotion(Revocation latest, List<Revocation> resignations) {
     return resignations.stream()
         .filter(earlier -> !latest.source().hasLegacyAction() && latest.roles().isEmpty())
@@ -79,7 +84,11 @@ final class IgnoredResignations {
                         && record.authority.device().recovery != null
                         && record.authority.device().linkDepth == 0
                         && resolution.isValid(record)
-                        && record.content.getAttestation().getPrecedingList().contains(revocation.source().id));
+                        && record
+                            .content
+                            .getAttestation()
+                            .getPrecedingList()
+                            .contains(revocation.source().id));
   }
 
   /** Such a joiner has yet to write its recovery, and with it the cancellation. */

@@ -27,7 +27,11 @@ public final class MemberInvitations {
     Authority authority = membership.getResolution().findAuthority(device);
     InvitationGrant invitation = membership.findInvitation(invitationId);
     if (authority == null
-        || invitation == null || invitation.admitted.stream().anyMatch(grant -> grant.device.equals(device) || grant.member == authority.device().member)) {
+        || invitation == null
+        || invitation.admitted.stream()
+            .anyMatch(
+                grant ->
+                    grant.device.equals(device) || grant.member == authority.device().member)) {
       return null;
     }
     MemberGrants member = authority.device().member;
@@ -44,7 +48,7 @@ public final class MemberInvitations {
           ? null
           : prefix + "; to link it to another member, remove it from the group first";
     }
-    Role invitedRole =  Role.fromCode(invitation.terms.getRole());
+    Role invitedRole = Role.fromCode(invitation.terms.getRole());
     return invitedRole.compareTo(authority.role().role) < 0
         ? prefix + ", and an invitation changes no role; ask an admin to change that member's role"
         : null;

@@ -82,7 +82,10 @@ public final class Membership {
     return findUnknownRecordAuthor() != null;
   }
 
-  /** Returns a present member or host that has written a record of an unknown kind, or null. A member that has always been a reader does not count. */
+  /**
+   * Returns a present member or host that has written a record of an unknown kind, or null. A
+   * member that has always been a reader does not count.
+   */
   public @Nullable MachineId findUnknownRecordAuthor() {
     for (MachineId author : unknownRecordAuthors) {
       if ((getRole(author) != null && couldCommit(author, false)) || isHost(author)) {

@@ -150,7 +150,7 @@ public final class MembershipEditor {
         }
       }
       addIneffectiveRevocations(revocation, member);
-if (role == Role.ADMIN || active.stream().anyMatch(grant -> grant.role == Role.ADMIN)) {
+      if (role == Role.ADMIN || active.stream().anyMatch(grant -> grant.role == Role.ADMIN)) {
         repeatRemovals(revocation, member);
       }
       if (role != Role.ADMIN && member != authority.device().member) {
@@ -261,11 +261,24 @@ if (role == Role.ADMIN || active.stream().anyMatch(grant -> grant.role == Role.A
 
   /**
    * Revokes {@code invitations} for a removal whose author lacked them, and so had seen none of
-   * their admissions. Needs an admin, unless the caller's member wrote all of them.
+   * their admissions. It spares the joiners that outrank every such author. Needs an admin, unless
+   * the caller's member wrote all of them.
    */
-  ByteString createInvitationsRevocation(List<InvitationGrant> invitations) {
+  ByteString createInvitationsRevocation(
+      List<InvitationGrant> invitations, MissedInvitations missed) {
     RevocationRecord.Builder revocation = RevocationRecord.newBuilder();
-    invitations.forEach(invitation -> revocation.addInvitationRecords(invitation.source.id));
+    Resolution resolution = membership.getResolution();
+    Set<ByteString> removalIds = new TreeSet<>(Bytes.ORDER);
+    for (InvitationGrant invitation : invitations) {
+      revocation.addInvitationRecords(invitation.source.id);
+      List<DeviceGrant> spared = new ArrayList<>(invitation.admitted);
+      for (Revocation removal : missed.listRemovals(invitation)) {
+        removalIds.add(removal.source().id);
+        spared.removeIf(grant -> !resolution.outranks(grant, removal.author()));
+      }
+      spared.forEach(grant -> revocation.addSeen(grant.id));
+    }
+    revocation.addAllCompletedRemovals(removalIds);
     return buildRevocation(getAuthority(Role.READER, "Revoking an invitation"), revocation);
   }
 
@@ -413,11 +426,15 @@ if (role == Role.ADMIN || active.stream().anyMatch(grant -> grant.role == Role.A
   private void addIneffectiveRevocations(RevocationRecord.Builder change, MemberGrants member) {
     Resolution resolution = membership.getResolution();
     for (Revocation earlier : graph.revocations) {
-      boolean awaitsWitnesses = earlier.source().content.hasSeniorRemoval() && resolution.isActive(earlier.author().device());
+      boolean awaitsWitnesses =
+          earlier.source().content.hasSeniorRemoval()
+              && resolution.isActive(earlier.author().device());
       for (DeviceGrant grant : member.devices) {
-        if (!awaitsWitnesses && resolution.outranks(grant, earlier.author())
+        if (!awaitsWitnesses
+            && resolution.outranks(grant, earlier.author())
             && (earlier.devices().contains(grant)
-                || (earlier.invitations().contains(grant.invitation) && !earlier.seenIds().contains(grant.id)))) {
+                || (earlier.invitations().contains(grant.invitation)
+                    && !earlier.seenIds().contains(grant.id)))) {
           change.addSeen(RevocationTargets.createProtectionId(earlier, grant));
         }
       }

@@ -1,9 +1,11 @@
 package app.dunhollow.db.replication.membership;
 
-import java.util.ArrayList;
-import java.util.List;
+import static java.util.stream.Collectors.toList;
+
 import app.dunhollow.db.replication.membership.wire.RevocationRecord;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -39,16 +41,25 @@ final class MissedInvitations {
     }
   }
 
-  /** A revoked {@code invitation} counts too, because its revoker may have seen later joiners. */
   boolean containsInvitation(InvitationGrant invitation) {
+    return !listRemovals(invitation).isEmpty();
+  }
+
+  /**
+   * Returns the removals that missed {@code invitation}. A revoked one counts too, because its
+   * revoker may have seen later joiners.
+   */
+  List<Revocation> listRemovals(InvitationGrant invitation) {
     boolean revoked = resolution.isRevoked(invitation);
-    return !invitation.isRecovery()
-        && (!revoked || invitation.admitted.stream().anyMatch(this::isConfirmed))
-        && removals.stream()
-            .anyMatch(
-                removal ->
-                    cannotPrecede(removal.revocation().source(), invitation.source)
-                        && (!revoked || wasUnknownTo(removal, invitation)));
+    if (invitation.isRecovery()
+        || (revoked && invitation.admitted.stream().noneMatch(this::isConfirmed))) {
+      return List.of();
+    }
+    return removals.stream()
+        .filter(removal -> cannotPrecede(removal.revocation().source(), invitation.source))
+        .filter(removal -> !revoked || wasUnknownTo(removal, invitation))
+        .map(Removal::revocation)
+        .collect(toList());
   }
 
   private boolean isConfirmed(DeviceGrant grant) {
@@ -58,7 +69,8 @@ final class MissedInvitations {
   private static boolean cannotPrecede(RecordNode removal, RecordNode invitation) {
     // An honest sequence never exceeds the arrival index; a greater one would end all joins.
     return invitation.arrivalIndex < removal.arrivalIndex
-        || invitation.content.getSequence() <= Math.min(removal.content.getSequence(), removal.arrivalIndex);
+        || invitation.content.getSequence()
+            <= Math.min(removal.content.getSequence(), removal.arrivalIndex);
   }
 
   private static boolean wasUnknownTo(Removal removal, InvitationGrant invitation) {

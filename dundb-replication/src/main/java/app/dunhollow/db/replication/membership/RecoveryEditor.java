@@ -1,19 +1,19 @@
 package app.dunhollow.db.replication.membership;
 
-import app.dunhollow.db.replication.membership.wire.AttestationRecord;
-import app.dunhollow.db.replication.membership.wire.ControlRecord;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.PermissionDeniedException;
+import app.dunhollow.db.replication.membership.wire.AttestationRecord;
+import app.dunhollow.db.replication.membership.wire.ControlRecord;
 import app.dunhollow.db.replication.membership.wire.KeyShares;
 import app.dunhollow.db.replication.membership.wire.RecoveryKeyRecord;
 import app.dunhollow.db.replication.membership.wire.RecoveryRecord;
 import app.dunhollow.db.replication.membership.wire.RevocationRecord;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -115,14 +115,22 @@ public final class RecoveryEditor {
     List<ControlRecord.Builder> records = new ArrayList<>();
     // One record that names both a device and its link would remove the link's unconfirmed joiners.
     if (removals.getDeviceGrantsCount() > 0) {
-      records.add(membership.createRecordBuilder(null).setRevocation(removals.clone().clearInvitationRecords()));
+      records.add(
+          membership
+              .createRecordBuilder(null)
+              .setRevocation(removals.clone().clearInvitationRecords()));
     }
     if (removals.getInvitationRecordsCount() > 0) {
       records.add(membership.createRecordBuilder(null).setRevocation(removals.clearDeviceGrants()));
     }
     for (RecordNode resignation : membership.getResolution().ignoredResignations) {
-      records.add(membership.createRecordBuilder(null).setAttestation(
-          AttestationRecord.newBuilder().setRevocationRecord(resignation.id).addPreceding(resignation.id)));
+      records.add(
+          membership
+              .createRecordBuilder(null)
+              .setAttestation(
+                  AttestationRecord.newBuilder()
+                      .setRevocationRecord(resignation.id)
+                      .addPreceding(resignation.id)));
     }
     RecoveryRecord content = requireNonNull(Membership.parseRecord(recovery)).getRecovery();
     ByteString grantId =

@@ -1,9 +1,9 @@
 package app.dunhollow.db.replication.membership;
 
-import java.util.ArrayList;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.membership.wire.ControlRecord;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
@@ -195,8 +195,11 @@ final class Resolution {
 
   /** Like {@link #isProtected}, but also for one of {@link #rankedFormerGrants}. */
   boolean outranks(DeviceGrant grant, Authority revoker) {
-    Authority authority = rankedFormerGrants.contains(grant) ? findRank(grant) : findAuthority(grant);
-    return authority != null && isConfirmed(authority) && seniority.isSeniorAdmin(authority, revoker);
+    Authority authority =
+        rankedFormerGrants.contains(grant) ? findRank(grant) : findAuthority(grant);
+    return authority != null
+        && isConfirmed(authority)
+        && seniority.isSeniorAdmin(authority, revoker);
   }
 
   boolean isAnyProtected(List<DeviceGrant> grants, Authority revoker) {

@@ -82,10 +82,11 @@ final class RevocationResolver {
   static Resolution resolve(AuthorityGraph graph, List<Proposal> acceptedProposals) {
     List<Revocation> revocations = new ArrayList<>(graph.revocations);
     // A resignation precedes its author's other revocations, so that it excludes later ones.
-    Comparator<Revocation> order = Comparator.comparing(Revocation::author, new Seniority(acceptedProposals))
+    Comparator<Revocation> order =
+        Comparator.comparing(Revocation::author, new Seniority(acceptedProposals))
             .thenComparing(revocation -> !revocation.isResignation())
             .thenComparing(revocation -> revocation.source().getOrder());
- revocations.sort(order);
+    revocations.sort(order);
     Set<ByteString> confirmationIds = new HashSet<>();
     Set<DeviceGrant> surplusGrants = new HashSet<>();
     Set<DeviceGrant> confirmedLinks = new HashSet<>();
@@ -233,8 +234,13 @@ final class RevocationResolver {
     // A writer's departure is an admin's if its demotion was ignored, or it was promoted meanwhile.
     revocations.stream()
         .filter(revocation -> revocation.isResignation() && !revocation.author().isAdmin())
-        .filter(revocation -> !revocation.source().hasLegacyAction() && resolution.isValid(revocation.source()))
-        .filter(revocation -> revocation.author().device().member.roles.stream().anyMatch(role -> role.role == Role.ADMIN && resolution.isActive(role)))
+        .filter(
+            revocation ->
+                !revocation.source().hasLegacyAction() && resolution.isValid(revocation.source()))
+        .filter(
+            revocation ->
+                revocation.author().device().member.roles.stream()
+                    .anyMatch(role -> role.role == Role.ADMIN && resolution.isActive(role)))
         .forEach(adminResignations::add);
     remaining.forEach(this::applyRevocation);
   }
@@ -256,15 +262,18 @@ final class RevocationResolver {
     devices.removeIf(device -> targets.isProtected(device, revocation));
     List<RoleGrant> roles = targets.selectRoles(revocation);
     targets.keepProtection(revocation);
- boolean precedesPromotion = devices.stream().anyMatch(device -> resolution.outranks(device, author));
+    boolean precedesPromotion =
+        devices.stream().anyMatch(device -> resolution.outranks(device, author));
     boolean isAuthorRemoved = resolution.rankedFormerGrants.contains(author.device());
     resolution.revokedGrants.addAll(devices);
     resolution.revokedGrants.addAll(roles);
     if (revocation.source().hasLegacyAction()) {
       legacyRevokedDevices.addAll(devices);
-} else {
- devices.stream().filter(device -> !legacyRevokedDevices.contains(device)).forEach(resolution.rankedFormerGrants::add);
-}
+    } else {
+      devices.stream()
+          .filter(device -> !legacyRevokedDevices.contains(device))
+          .forEach(resolution.rankedFormerGrants::add);
+    }
 
     List<Node> excluded = new ArrayList<>();
     devices.forEach(
@@ -324,7 +333,9 @@ final class RevocationResolver {
         invitation.terms.getLinkDevice()
             && (revocation.source().hasLegacyAction()
                 ? legacyRevokedDevices.contains(inviter)
-                : revocation.roles().isEmpty() && revocation.devices().contains(inviter) && resolution.revokedGrants.contains(inviter));
+                : revocation.roles().isEmpty()
+                    && revocation.devices().contains(inviter)
+                    && resolution.revokedGrants.contains(inviter));
     for (DeviceGrant grant : invitation.admitted) {
       if (revocation.seenIds().contains(grant.id) || targets.isProtected(grant, revocation)) {
         continue;
@@ -408,7 +419,8 @@ final class RevocationResolver {
       pinnedNodes.add(author.role());
     }
     for (DeviceGrant grant : graph.deviceGrants.values()) {
-      if (resolution.isProtected(grant, author) && !(omitsOwnMember && grant.member == author.device().member)) {
+      if (resolution.isProtected(grant, author)
+          && !(omitsOwnMember && grant.member == author.device().member)) {
         pinnedNodes.add(grant);
         pinnedNodes.add(requireNonNull(resolution.findAuthority(grant)).role());
       }

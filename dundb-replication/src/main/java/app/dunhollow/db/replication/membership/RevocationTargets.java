@@ -1,11 +1,11 @@
 package app.dunhollow.db.replication.membership;
 
-import com.google.protobuf.ByteString;
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.MachineId;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +25,8 @@ final class RevocationTargets {
   /** By the record of a revocation: see {@link #keepProtection}. */
   private final Map<RecordNode, Set<DeviceGrant>> formerlyProtected = new HashMap<>();
 
-  RevocationTargets(AuthorityGraph graph, Resolution resolution, Map<RecordNode, Set<MachineId>> receiptSigners) {
+  RevocationTargets(
+      AuthorityGraph graph, Resolution resolution, Map<RecordNode, Set<MachineId>> receiptSigners) {
     this.graph = graph;
     this.resolution = resolution;
     this.receiptSigners = receiptSigners;
@@ -34,7 +35,8 @@ final class RevocationTargets {
   /** Returns whether {@code grant} outranked the author when {@code revocation} was written. */
   boolean isProtected(DeviceGrant grant, Revocation revocation) {
     return formerlyProtected.getOrDefault(revocation.source(), Set.of()).contains(grant)
-        || (resolution.outranks(grant, revocation.author()) && !precedesPromotion(revocation, grant));
+        || (resolution.outranks(grant, revocation.author())
+            && !precedesPromotion(revocation, grant));
   }
 
   /** Returns the entry of a role change's {@code seen} for {@link #keepProtection}. */
@@ -43,17 +45,19 @@ final class RevocationTargets {
   }
 
   /**
-   * Keeps the devices of a role {@code change} protected from the earlier revocations that it lists.
-   * Call it before the change applies.
+   * Keeps the devices of a role {@code change} protected from the earlier revocations that it
+   * lists. Call it before the change applies.
    */
   void keepProtection(Revocation change) {
     int idLength = change.source().id.size();
-    if (change.roles().isEmpty() || change.seenIds().stream().allMatch(id -> id.size() == idLength)) {
+    if (change.roles().isEmpty()
+        || change.seenIds().stream().allMatch(id -> id.size() == idLength)) {
       return;
     }
     for (Revocation earlier : graph.revocations) {
       for (DeviceGrant grant : change.roles().get(0).member.devices) {
-        if (change.seenIds().contains(createProtectionId(earlier, grant)) && isProtected(grant, earlier)) {
+        if (change.seenIds().contains(createProtectionId(earlier, grant))
+            && isProtected(grant, earlier)) {
           formerlyProtected.computeIfAbsent(earlier.source(), unused -> new HashSet<>()).add(grant);
         }
       }

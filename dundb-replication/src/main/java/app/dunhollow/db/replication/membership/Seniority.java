@@ -1,8 +1,8 @@
 package app.dunhollow.db.replication.membership;
 
-import java.util.Collections;
 import app.dunhollow.db.core.id.Bytes;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

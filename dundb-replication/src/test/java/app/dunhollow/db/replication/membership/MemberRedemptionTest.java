@@ -24,7 +24,8 @@ class MemberRedemptionTest {
     reader.replica.join(group.founder.createInvitation());
     group.waitUntilQuiet();
 
-    assertThat(reader.getStatus().lastError().message()).contains("ask an admin", reader.getStatus().memberId());
+    assertThat(reader.getStatus().lastError().message())
+        .contains("ask an admin", reader.getStatus().memberId());
     assertThat(reader.getStatus().state()).isEqualTo(JoinState.READ_ONLY);
   }
 
@@ -34,10 +35,12 @@ class MemberRedemptionTest {
     group.network.isolateMachine(reader.transport);
     group.founder.removeDevice(reader);
 
-    reader.replica.join(group.founder.createInvitation(new InvitationOptions(Role.READER, 600_000, 0, false)));
+    reader.replica.join(
+        group.founder.createInvitation(new InvitationOptions(Role.READER, 600_000, 0, false)));
     group.healAfterQuietPeriod();
 
-    assertThat(group.founder.replica.getMembership().getRole(reader.identity.getId())).isEqualTo(Role.READER);
+    assertThat(group.founder.replica.getMembership().getRole(reader.identity.getId()))
+        .isEqualTo(Role.READER);
   }
 
   @Test

@@ -27,9 +27,9 @@ final class MembershipModel {
   enum Kind {
     JOIN,
     REMOVAL,
-/** The removal of a more senior own device, which awaits its witnesses. */
-PROPOSAL,
-ROLE_CHANGE,
+    /** The removal of a more senior own device, which awaits its witnesses. */
+    PROPOSAL,
+    ROLE_CHANGE,
     RECOVERY,
     CONFIRMATION,
     INVITATION_REVOCATION
@@ -99,8 +99,6 @@ ROLE_CHANGE,
     healedDeviceCount = deviceCount;
   }
 
-  
-
   /** Returns whether a removal since the last heal must be in effect after the next one. */
   boolean mustBeRemoved(int device) {
     List<Operation> changes =
@@ -140,7 +138,8 @@ ROLE_CHANGE,
     // Of the last admins' concurrent resignations, one has no effect.
     if (isResignation(operation)
         && operations.stream()
-            .anyMatch(other -> other.partition() != operation.partition() && isResignation(other))) {
+            .anyMatch(
+                other -> other.partition() != operation.partition() && isResignation(other))) {
       return true;
     }
     Set<Integer> devices = new HashSet<>(operation.authors());

@@ -14,7 +14,6 @@ import app.dunhollow.db.replication.membership.MembershipModel.Operation;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +30,12 @@ class MembershipModelTest {
 
   /** {@code endedIn} has the partitions in which {@code issued} must admit nobody. */
   private record OpenInvitation(
-      IssuedInvitation issued, int inviter, String memberId, Role role, boolean link, Set<Integer> endedIn) {}
+      IssuedInvitation issued,
+      int inviter,
+      String memberId,
+      Role role,
+      boolean link,
+      Set<Integer> endedIn) {}
 
   private final List<ControlReplica> devices = new ArrayList<>();
   private final List<OpenInvitation> invitations = new ArrayList<>();
@@ -40,9 +44,9 @@ class MembershipModelTest {
   private final Set<Integer> revokers = new HashSet<>();
 
   /** The targets of proposals, which a demotion of their member puts into effect. */
-private final Set<Integer> proposedRemovals = new HashSet<>();
+  private final Set<Integer> proposedRemovals = new HashSet<>();
 
-private final List<String> trace = new ArrayList<>();
+  private final List<String> trace = new ArrayList<>();
   private ControlGroup group;
   private Random random;
   private MembershipModel model;
@@ -85,7 +89,7 @@ private final List<String> trace = new ArrayList<>();
     devices.forEach(device -> selectRandom(partitions).add(device));
     for (partition = 0; partition < partitionCount; partition++) {
       machines = partitions.get(partition);
-proposedRemovals.clear();
+      proposedRemovals.clear();
       trace.add("partition " + partition + " has " + listActors());
       for (int step = random.nextInt(6); step > 0 && !listActors().isEmpty(); step--) {
         runOperation(selectRandom(listActors()));
@@ -137,7 +141,14 @@ proposedRemovals.clear();
     IssuedInvitation issued =
         devices.get(actor).issueInvitation(new InvitationOptions(role, 1_000, 0, link));
     trace.add(actor + " creates invitation " + invitations.size() + ": " + (link ? "link" : role));
-    invitations.add(new OpenInvitation(issued, actor, model.getView(partition).get(actor).memberId(), role, link, new HashSet<>()));
+    invitations.add(
+        new OpenInvitation(
+            issued,
+            actor,
+            model.getView(partition).get(actor).memberId(),
+            role,
+            link,
+            new HashSet<>()));
     return invitations.get(invitations.size() - 1);
   }
 
@@ -159,10 +170,17 @@ proposedRemovals.clear();
       machines.add(joiner);
     }
     if (invitation.link()) {
-      Role role = view.values().stream().filter(state -> state.confirmed() && state.memberId().equals(invitation.memberId())).map(DeviceState::role).findFirst().orElse(joiner.getRoleOf(joiner));
+      Role role =
+          view.values().stream()
+              .filter(state -> state.confirmed() && state.memberId().equals(invitation.memberId()))
+              .map(DeviceState::role)
+              .findFirst()
+              .orElse(joiner.getRoleOf(joiner));
       view.put(index, new DeviceState(invitation.memberId(), role, true));
     } else {
-      view.put(index, new DeviceState(joiner.membership.getMemberId(joiner.getId()), invitation.role(), true));
+      view.put(
+          index,
+          new DeviceState(joiner.membership.getMemberId(joiner.getId()), invitation.role(), true));
     }
     recordOperation(Kind.JOIN, List.of(donor, invitation.inviter()), Set.of(index), "");
   }
@@ -185,8 +203,8 @@ proposedRemovals.clear();
             && state.equals(view.get(actor))
             && readView(device).containsKey(target);
     if (awaitsWitnesses) {
- proposedRemovals.add(target);
-} else {
+      proposedRemovals.add(target);
+    } else {
       view.keySet().removeAll(targets);
       invitations.stream()
           .filter(invitation -> byAdmin || targets.contains(invitation.inviter()))
@@ -201,7 +219,13 @@ proposedRemovals.clear();
     devices.get(actor).changeRole(devices.get(target), role);
     trace.add(actor + " makes " + target + " " + role);
     setRole(memberId, role);
-    model.getView(partition).keySet().removeIf(index -> proposedRemovals.contains(index) && !readView(devices.get(actor)).containsKey(index));
+    model
+        .getView(partition)
+        .keySet()
+        .removeIf(
+            index ->
+                proposedRemovals.contains(index)
+                    && !readView(devices.get(actor)).containsKey(index));
     recordOperation(Kind.ROLE_CHANGE, List.of(actor), Set.of(), memberId);
   }
 

@@ -205,4 +205,21 @@ class OldInvitationTest {
 
     assertThat(linked.getRoleOf(member)).isEqualTo(Role.READER);
   }
+
+  @Test
+  void followUpSparesAJoinerThatOutranksTheRemover() {
+    ControlReplica partner = group.addMember(founder, Role.ADMIN);
+    ControlReplica guest = group.addMember(founder, Role.WRITER);
+    partner.syncFrom(founder);
+    partner.removeDevice(guest);
+    group.syncThroughHosts(partner);
+    ControlReplica linked = group.linkDevice(founder);
+    linked.changeRole(partner, Role.WRITER);
+
+    founder.syncFrom(linked, partner);
+    founder.appendFollowUps();
+
+    assertThat(founder.getRoleOf(partner)).isEqualTo(Role.WRITER);
+    assertThat(founder.getRoleOf(linked)).isEqualTo(Role.ADMIN);
+  }
 }

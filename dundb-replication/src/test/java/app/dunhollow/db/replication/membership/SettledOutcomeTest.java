@@ -72,7 +72,8 @@ class SettledOutcomeTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void ineffectiveRevocationOfALinkStaysIneffective(boolean demotes) {
-    IssuedInvitation link = senior.issueInvitation(new InvitationOptions(Role.ADMIN, 1_000, 0, true));
+    IssuedInvitation link =
+        senior.issueInvitation(new InvitationOptions(Role.ADMIN, 1_000, 0, true));
     junior.syncFrom(senior);
     junior.applyEdit(editor -> editor.createInvitationRevocation(link.invitationId()));
     ControlReplica linked = group.admitDevice(link.invitation(), senior);
@@ -92,7 +93,8 @@ class SettledOutcomeTest {
 
   @Test
   void confirmedDeviceOutlastsTheDeviceThatLinkedIt() {
-    IssuedInvitation link = phone.issueInvitation(new InvitationOptions(Role.WRITER, 1_000, 0, true));
+    IssuedInvitation link =
+        phone.issueInvitation(new InvitationOptions(Role.WRITER, 1_000, 0, true));
     junior.syncFrom(phone);
     junior.applyEdit(editor -> editor.createInvitationRevocation(link.invitationId()));
     ControlReplica linked = group.admitDevice(link.invitation(), phone);
