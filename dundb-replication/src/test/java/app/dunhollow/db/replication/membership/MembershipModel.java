@@ -41,7 +41,12 @@ final class MembershipModel {
    * @param memberId the member whose role it sets, or the empty string
    */
   record Operation(
-      int partition, Kind kind, List<Integer> authors, Set<Integer> targets, String memberId) {}
+      int index,
+      int partition,
+      Kind kind,
+      List<Integer> authors,
+      Set<Integer> targets,
+      String memberId) {}
 
   private final List<Map<Integer, DeviceState>> views = new ArrayList<>();
   private final List<Operation> operations = new ArrayList<>();
@@ -72,9 +77,10 @@ final class MembershipModel {
     return views.get(partition);
   }
 
-  void recordOperation(Operation operation) {
-    operations.add(operation);
-    recordMemberIds(getView(operation.partition()));
+  void recordOperation(
+      int partition, Kind kind, List<Integer> authors, Set<Integer> targets, String memberId) {
+    operations.add(new Operation(operations.size(), partition, kind, authors, targets, memberId));
+    recordMemberIds(getView(partition));
   }
 
   void checkHeal(Map<Integer, DeviceState> actual, int deviceCount) {
@@ -157,7 +163,7 @@ final class MembershipModel {
 
   private boolean isResignation(Operation operation) {
     return (operation.kind() == Kind.REMOVAL || operation.kind() == Kind.ROLE_CHANGE)
-        && streamChanges(operation.authors().get(0)).anyMatch(change -> change == operation);
+        && streamChanges(operation.authors().get(0)).anyMatch(operation::equals);
   }
 
   /** Partition 0 has the hosts, whose receipts keep a removal. */
@@ -177,11 +183,8 @@ final class MembershipModel {
         && (concurrent.kind() == Kind.ROLE_CHANGE || concurrent.kind() == Kind.REMOVAL);
   }
 
-  private boolean precedes(Operation first, Operation second) {
-    return first != second
-        && first.partition() == second.partition()
-        && operations.stream().filter(each -> each == first || each == second).findFirst().get()
-            == first;
+  private static boolean precedes(Operation first, Operation second) {
+    return first.partition() == second.partition() && first.index() < second.index();
   }
 
   private Stream<Operation> streamChanges(int device) {

@@ -10,7 +10,6 @@ import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.invitation.IssuedInvitation;
 import app.dunhollow.db.replication.membership.MembershipModel.DeviceState;
 import app.dunhollow.db.replication.membership.MembershipModel.Kind;
-import app.dunhollow.db.replication.membership.MembershipModel.Operation;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -312,7 +311,7 @@ class MembershipModelTest {
     if (kind == Kind.REMOVAL || kind == Kind.ROLE_CHANGE) {
       revokers.add(authors.get(0));
     }
-    model.recordOperation(new Operation(partition, kind, authors, targets, memberId));
+    model.recordOperation(partition, kind, authors, targets, memberId);
   }
 
   private void healPartitions() {
