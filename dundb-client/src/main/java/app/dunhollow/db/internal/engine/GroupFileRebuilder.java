@@ -82,6 +82,7 @@ record GroupFileRebuilder(Machine machine, GroupId groupId, Path file, GroupFile
   void prepareOpen() {
     try {
       WalRecovery.repairWal(file, copier::readPage, machine.environment().clock());
+      SchemaRecovery.restoreWriteVersion(file);
       SchemaRecovery.clearOutdatedPageCount(file, this::markRebuildDue);
     } catch (IOException e) {
       throw createFailure(e);

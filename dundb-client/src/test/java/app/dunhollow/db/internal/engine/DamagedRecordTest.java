@@ -116,6 +116,19 @@ class DamagedRecordTest extends VirtualGroupFixture {
   }
 
   @Test
+  void headerWithAChangedWriteVersionAcceptsWrites() throws Exception {
+    writer.stop();
+    byte[] content = Files.readAllBytes(writer.file);
+    content[18] ^= 4;
+    Files.write(writer.file, content);
+
+    writer.start();
+    writer.execute(INSERT_UNSENT);
+
+    assertAllDevicesHave("rent=amount-10", "unsent=1");
+  }
+
+  @Test
   void syncContinuesAfterACorruptGateRecord() throws Exception {
     assertSyncAfterCorruption(writer, 'G');
   }

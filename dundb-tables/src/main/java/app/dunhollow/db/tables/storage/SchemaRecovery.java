@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.sql.Names;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -25,6 +27,9 @@ public final class SchemaRecovery {
   static final String LOCAL_ROOTS_PROPERTY = "local root pages";
 
   private static final int HEADER_BYTES = 100;
+  private static final String MAGIC = "SQLite format 3";
+  private static final int WRITE_VERSION_OFFSET = 18;
+  private static final int WAL_WRITE_VERSION = 2;
   private static final int PAGE_COUNT_OFFSET = 28;
 
   private static final String SELECT_SALVAGED_COLUMNS =
@@ -90,6 +95,24 @@ public final class SchemaRecovery {
           content.seek(PAGE_COUNT_OFFSET);
           content.write(new byte[Integer.BYTES]);
         }
+      }
+    }
+  }
+
+  /**
+   * Restores a write version with which SQLite would open {@code file} as read-only. No connection
+   * to {@code file} may be open.
+   */
+  public static void restoreWriteVersion(Path file) throws IOException {
+    if (file.toFile().length() >= HEADER_BYTES) {
+      byte[] start = new byte[WRITE_VERSION_OFFSET + 1];
+      try (DataInputStream input = new DataInputStream(Files.newInputStream(file))) {
+        input.readFully(start);
+      }
+      if (new String(start, StandardCharsets.US_ASCII).startsWith(MAGIC)
+          && Byte.toUnsignedInt(start[WRITE_VERSION_OFFSET]) > WAL_WRITE_VERSION) {
+        start[WRITE_VERSION_OFFSET] = WAL_WRITE_VERSION;
+        overwriteStart(file, start);
       }
     }
   }
