@@ -41,11 +41,16 @@ public final class FleetEditor {
     }
   }
 
-  /** Adds a host under a stable id that was never used, and returns its key file. */
+  /** Adds a host under a stable id that no list or key file has, and returns its key file. */
   public Path addHost(Address address, Random random) throws IOException {
     Set<String> usedIds = new HashSet<>();
     directory.listKnownHosts().forEach(host -> usedIds.add(host.stableId()));
-    String stableId = "host-" + usedIds.size();
+    // A restored directory can lack the lists that named a former host, and still have its key.
+    int number = usedIds.size();
+    String stableId;
+    do {
+      stableId = "host-" + number++;
+    } while (usedIds.contains(stableId) || Files.exists(directory.getHostKeyFile(stableId)));
     return addMachine(stableId, address, directory.getHostKeyFile(stableId), random);
   }
 
@@ -88,7 +93,7 @@ public final class FleetEditor {
     hosts.forEach(host -> addresses.addAll(host.endpoint().addresses()));
     FleetDirectory.checkAddresses(addresses, current.getRelays());
     FleetCredential credential = readCredential();
-    // The file exists if an earlier attempt was interrupted.
+    // The file exists if an earlier replacement was interrupted.
     Identity key = Files.exists(keyFile) ? FleetFiles.readKey(keyFile) : Identity.generate(random);
     hosts.add(new FleetHost(stableId, new Endpoint(key.getId(), List.of(address))));
     FleetFiles.writeKey(keyFile, key);

@@ -1,5 +1,7 @@
 package app.dunhollow.db.server.host;
 
+import java.nio.file.Files;
+import java.io.IOException;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.files.DataDirectory;
@@ -79,9 +81,17 @@ public final class Host implements MeterBinder, AutoCloseable {
       resources.addResource(() -> service.closeReplicas().join());
       resources.addResource(network);
     } catch (RuntimeException e) {
+      long usableBytes = options.dataDirectory().toFile().getUsableSpace();
       resources.close();
-      throw e;
+      throw Files.isDirectory(options.dataDirectory()) ? classifyFailure(e, usableBytes) : e;
     }
+  }
+
+  /** An {@link IOException} has no error number, so the volume's space identifies a full disk. */
+  static RuntimeException classifyFailure(RuntimeException failure, long usableBytes) {
+    return failure instanceof StorageException && failure.getCause() instanceof IOException && usableBytes == 0
+        ? StorageException.forFullDisk(String.valueOf(failure.getMessage()), failure.getCause())
+        : failure;
   }
 
   public Address getListenAddress() {

@@ -1,5 +1,8 @@
 package app.dunhollow.db.server.host;
 
+import app.dunhollow.db.error.StorageException;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -40,6 +43,11 @@ final class RepairQueue {
   private static final long YIELD_MILLIS = 25;
 
   private static final long RETRY_DELAY_MILLIS = 3_000;
+
+  /** Differs from every digest, so its group is synced in a session. */
+  private static final ByteString UNREADABLE_DIGEST = ByteString.copyFromUtf8("unreadable");
+
+  private static final Logger LOG = LoggerFactory.getLogger(RepairQueue.class);
 
   /** Fetches the group from {@code source}, or hands it over if that is null. */
   private record Task(GroupId groupId, @Nullable MachineId source) {}
@@ -127,12 +135,22 @@ final class RepairQueue {
     MachineId source = task.source();
     if (source == null) {
       return !context.policy().isOwner(context.self(), task.groupId())
-          && context.storage().findDigest(task.groupId()) != null;
+          && findDigest(task) != null;
     }
     // A source that becomes reachable again sends all of its summaries again.
-    return !sourceDigest.equals(context.storage().findDigest(task.groupId()))
+    return !sourceDigest.equals(findDigest(task))
         && context.peers().isReachable(source)
         && listOwners(task).containsAll(List.of(context.self(), source));
+  }
+
+  /** Does not throw, because a task that has left its queue would stay pending forever. */
+  private @Nullable ByteString findDigest(Task task) {
+    try {
+      return context.storage().findDigest(task.groupId());
+    } catch (StorageException e) {
+      LOG.warn("Cannot read a digest: groupId={}, cause={}", task.groupId(), e.getMessage());
+      return UNREADABLE_DIGEST;
+    }
   }
 
   private List<MachineId> listOwners(Task task) {
@@ -142,7 +160,7 @@ final class RepairQueue {
   private void queueTask(Task task) {
     if (task.source() != null
         && !sessionOnlyTasks.contains(task)
-        && context.storage().findDigest(task.groupId()) == null) {
+        && findDigest(task) == null) {
       copyTasks.computeIfAbsent(task.source(), source -> new ArrayDeque<>()).add(task);
     } else {
       sessionTasks.add(task);
@@ -346,7 +364,7 @@ final class RepairQueue {
     // A task also ends when its source becomes unreachable, which fetches nothing.
     if (sourceDigest != null
         && task.source() != null
-        && sourceDigest.equals(context.storage().findDigest(task.groupId()))) {
+        && sourceDigest.equals(findDigest(task))) {
       context.policy().getEpoch().markFetched(task.groupId(), task.source());
     }
     removeTask(task);

@@ -9,11 +9,12 @@ import org.rocksdb.WalProcessingOption;
 import org.rocksdb.WriteBatch;
 
 /**
- * Ends the replay of the write-ahead log at a gap in its sequence numbers. A backup that is copied
+ * Ends the replay of the write-ahead log at a gap in its sequence numbers, or at a file that repeats earlier ones. A backup that is copied
  * over a data directory leaves later log files there, and RocksDB would replay them.
  */
 final class WalGapFilter extends AbstractWalFilter {
   private long expectedSequence;
+  private long lastLogNumber = -1;
   private boolean gapFound;
 
   /** With an {@code expectedSequence} of 0, nothing is replayed. */
@@ -35,10 +36,11 @@ final class WalGapFilter extends AbstractWalFilter {
     try {
       // A batch starts with its first sequence number.
       long sequence = ByteBuffer.wrap(batch.data()).order(ByteOrder.LITTLE_ENDIAN).getLong();
-      if (sequence > expectedSequence) {
+      if (sequence > expectedSequence || (sequence < expectedSequence && logNumber != lastLogNumber)) {
         gapFound = true;
         return new LogRecordFoundResult(WalProcessingOption.STOP_REPLAY, false);
       }
+      lastLogNumber = logNumber;
       expectedSequence = Math.max(expectedSequence, sequence + batch.count());
       return LogRecordFoundResult.CONTINUE_UNCHANGED;
     } catch (RocksDBException e) {

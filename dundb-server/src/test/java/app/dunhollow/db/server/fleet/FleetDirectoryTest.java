@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,6 +54,41 @@ class FleetDirectoryTest {
         .containsExactlyInAnyOrder("host-0", "host-1", "host-2", "host-4");
     assertThat(list.findHost(FleetFiles.readKey(keyFile).getId()).stableId()).isEqualTo("host-0");
     assertThat(fleet.listKnownHosts()).hasSize(6);
+  }
+
+  @Test
+  void restoredDirectoryAddsAHostUnderAnUnlistedId() throws IOException {
+    addHosts(7403, 7404);
+    new FleetEditor(fleet).drainHost("host-2");
+    deleteArchivedLists();
+    Files.delete(fleet.getHostKeyFile("host-2"));
+    Files.delete(fleet.getHostKeyFile("host-3"));
+
+    assertThat(addHosts(7405)).containsExactly(fleet.getHostKeyFile("host-4"));
+  }
+
+  @Test
+  void restoredDirectoryDoesNotReuseTheKeyOfADrainedHost() throws IOException {
+    addHosts(7403, 7404);
+    new FleetEditor(fleet).drainHost("host-3");
+    deleteArchivedLists();
+
+    assertThat(addHosts(7405)).containsExactly(fleet.getHostKeyFile("host-4"));
+  }
+
+  private List<Path> addHosts(int... ports) throws IOException {
+    List<Path> keyFiles = new ArrayList<>();
+    for (int port : ports) {
+      keyFiles.add(new FleetEditor(fleet).addHost(Address.parse("127.0.0.1:" + port), random));
+    }
+    return keyFiles;
+  }
+
+  private void deleteArchivedLists() throws IOException {
+    long currentVersion = FleetFiles.readHostList(fleet.getHostListFile()).getVersion();
+    for (long version = 1; version < currentVersion; version++) {
+      Files.delete(fleet.getArchivedListFile(version));
+    }
   }
 
   @Test

@@ -1,5 +1,8 @@
 package app.dunhollow.db.server.host;
 
+import app.dunhollow.db.error.ErrorCode;
+import app.dunhollow.db.error.StorageException;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -70,6 +73,16 @@ class HostTest {
           .hasMessageContaining(usedAddress.getServerUri().getAuthority());
       startHost(key, "second", null).close();
     }
+  }
+
+  @Test
+  void failedFileWriteAtTheStartIsAFullDiskOnlyWithoutUsableSpace() throws IOException {
+    Path file = Files.createFile(directory.resolve("file"));
+    StorageException failure = catchThrowableOfType(StorageException.class, () -> new HostListFiles(file, key.getId()).saveList(hostList));
+
+    assertThat(Host.classifyFailure(failure, 0)).hasMessage(failure.getMessage()).hasFieldOrPropertyWithValue("code", ErrorCode.STORAGE_FULL);
+    assertThat(Host.classifyFailure(failure, 4_096)).isSameAs(failure);
+    assertThatThrownBy(() -> startHost(key, "file/data", null)).hasFieldOrPropertyWithValue("code", ErrorCode.STORAGE_FAILURE);
   }
 
   @Test

@@ -28,6 +28,9 @@ final class MemoryHostStorage implements HostStorage {
   /** Fails the next listing of a single group, as the scrubber requests it. */
   boolean listingFailing;
 
+  /** Counts down with each read of a digest. The read that takes it to 0 fails. */
+  int digestReadsUntilFailure;
+
   @Override
   public GroupStore getStore(GroupId groupId) {
     return stores.computeIfAbsent(groupId.bytes(), id -> new FillableStore());
@@ -54,6 +57,14 @@ final class MemoryHostStorage implements HostStorage {
                     .setDigest(entry.getValue().get(DIGEST_KEY))
                     .build())
         .toList();
+  }
+
+  @Override
+  public ByteString findDigest(GroupId groupId) {
+    if (--digestReadsUntilFailure == 0) {
+      throw StorageException.forFailure("The test disk fails a read", null);
+    }
+    return HostStorage.super.findDigest(groupId);
   }
 
   @Override

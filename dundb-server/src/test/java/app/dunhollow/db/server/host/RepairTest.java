@@ -15,6 +15,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -39,6 +40,22 @@ class RepairTest {
     assertThat(host.readGauge("dundb.stored.groups")).isEqualTo(80);
     fleet.awaitSettled(founders);
     fleet.waitUntil(() -> host.readGauge("dundb.loaded.groups") == 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void refillEndsAfterAFailedRead(int readNumber) {
+    List<VirtualDevice> founders = fleet.foundOfflineGroups(2);
+    fleet.waitUntil(
+        () -> fleet.hosts.stream().allMatch(each -> each.readGauge("dundb.loaded.groups") == 0));
+    host.kill();
+    host.storage = new MemoryHostStorage();
+    host.storage.digestReadsUntilFailure = readNumber;
+    host.start();
+
+    assertThat(fleet.pollStatus()).isTrue();
+    assertThat(host.storage.digestReadsUntilFailure).isNotPositive();
+    fleet.awaitSettled(founders);
   }
 
   @Test

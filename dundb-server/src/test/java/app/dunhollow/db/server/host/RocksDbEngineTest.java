@@ -24,6 +24,9 @@ import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import java.util.stream.LongStream;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -212,6 +215,46 @@ class RocksDbEngineTest {
     assertThat(listPositions(directory)).containsExactly(1L, 4L);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 1", "false, 3", "true, 1", "true, 3"})
+  void newerBackupGetsNoWritesThatFollowedAnOlderOne(
+      boolean emptyWal, int commitCount, @TempDir Path olderBackup, @TempDir Path newerBackup)
+      throws IOException {
+    commitInNewProcess(directory, 1);
+    copyFiles(directory, olderBackup);
+    commitInNewProcess(directory, 2, 3);
+    if (emptyWal) {
+      commitInNewProcess(directory);
+    }
+    copyFiles(directory, newerBackup);
+    commitInNewProcess(directory, 4);
+    copyFiles(olderBackup, directory);
+    commitInNewProcess(directory, LongStream.range(10, 10 + commitCount).toArray());
+
+    copyFiles(newerBackup, directory);
+    commitInNewProcess(directory, 5);
+
+    assertThat(listPositions(directory)).containsExactly(1L, 2L, 3L, 5L);
+  }
+
+  @Test
+  void commitsDuringFlushesSurviveARestart() {
+    List<Long> positions = new ArrayList<>();
+    try (HostStorage engine = new RocksDbEngine(directory)) {
+      // The fourth flushed file starts a compaction.
+      for (int flushCount = 0; flushCount < 6; flushCount++) {
+        CompletableFuture<Void> flushed = CompletableFuture.runAsync(engine::flushImports);
+        do {
+          positions.add(positions.size() + 1L);
+          engine.getStore(createGroupId(0)).commit(createLogItem(positions.size()));
+        } while (!flushed.isDone());
+        flushed.join();
+      }
+    }
+
+    assertThat(listPositions(directory)).isEqualTo(positions);
+  }
+
   @Test
   void commitAfterAnUnflushedImportSurvivesACrash(@TempDir Path crashImage) throws IOException {
     commitInNewProcess(directory, 1);
@@ -252,9 +295,9 @@ class RocksDbEngineTest {
     return changes;
   }
 
-  private void commitInNewProcess(Path storage, long position) {
+  private void commitInNewProcess(Path storage, long... positions) {
     try (HostStorage engine = new RocksDbEngine(storage)) {
-      engine.getStore(createGroupId(0)).commit(createLogItem(position));
+for (long position : positions) { engine.getStore(createGroupId(0)).commit(createLogItem(position)); }
     }
   }
 
