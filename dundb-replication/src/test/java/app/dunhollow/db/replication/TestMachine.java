@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication;
 
+import java.util.function.Consumer;
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
@@ -42,6 +43,8 @@ public final class TestMachine {
 
   /** On a restored device: its new key, with a transport of its own. */
   public TestMachine restoredKey;
+
+  Consumer<ByteString> onMessage = message -> {};
 
   private final TestGroup group;
   private final boolean host;
@@ -194,6 +197,7 @@ public final class TestMachine {
   private void countMessage(MachineId sender, ByteString message) {
     receivedBytes.merge(sender, (long) message.size(), Long::sum);
     group.messageBytes += message.size();
+    onMessage.accept(message);
   }
 
   private HostPolicy createHostPolicy() {

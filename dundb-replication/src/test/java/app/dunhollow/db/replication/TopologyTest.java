@@ -203,9 +203,8 @@ class TopologyTest {
 
     assertThat(machines).allMatch(machine -> machine.disk.commitCount == 0);
     assertThat(group.messageBytes).isZero();
-    if (hostCount > 0) {
-      assertThat(packetCount.getAsLong() - initialCount).isLessThan(1_000);
-    }
+    // Without hosts, the limit is 1,000 packets for each of the three other members.
+    assertThat(packetCount.getAsLong() - initialCount).isLessThanOrEqualTo(hostCount > 0 ? 999 : 3_000);
   }
 
   @Test

@@ -108,7 +108,8 @@ class DifferentialTest {
       generator.listSchema(true).forEach(this::runOnSqlite);
       List<String> schema = generator.listSchema(false);
       author.execute(schema.toArray(String[]::new));
-      for (int step = 0; step < 100; step++) {
+      // Some schemas make most statements fail, so the run continues until enough have committed.
+      for (int step = 0; step < 1_000 && (step % 100 > 0 || author.commits.size() <= 30); step++) {
         String sql = generator.createStatement();
         author.runTransaction(transaction -> compareStatement(transaction, sql));
         if (step % 10 == 9) {
@@ -120,7 +121,7 @@ class DifferentialTest {
         }
       }
       assertThat(replica.dumpDatabase()).isEqualTo(author.dumpDatabase());
-      assertThat(author.commits).hasSizeGreaterThan(5);
+      assertThat(author.commits).hasSizeGreaterThan(30);
     }
   }
 

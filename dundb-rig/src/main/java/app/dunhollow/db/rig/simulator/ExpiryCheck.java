@@ -14,6 +14,9 @@ final class ExpiryCheck {
   /** Covers the timeouts of the replication and of the first join. */
   private static final long LIFETIME_MILLIS = 2L * ProbeGroup.TIMEOUT_MILLIS;
 
+  /** What a fast inviter adds to the hosts' time, because its reading of that can lag. */
+  private static final long BACKDATING_MARGIN_MILLIS = 5_000;
+
   private static final List<Long> CLOCK_ERRORS_MILLIS =
       List.of(TimeUnit.HOURS.toMillis(1), TimeUnit.DAYS.toMillis(8), FaultInjector.YEAR_MILLIS);
 
@@ -30,9 +33,14 @@ final class ExpiryCheck {
   }
 
   void runScenario() {
-    setWrongClock();
+    boolean fastInviter = setWrongClock();
     long expiryMillis = world.scheduler.getMonotonicMillis() + LIFETIME_MILLIS;
     TrackedInvitation invitation = probe.createInvitation(LIFETIME_MILLIS);
+    if (hosted && fastInviter) {
+      // Its lifetime counts from the delivery to a host.
+      probe.waitUntilReplicated();
+      expiryMillis = world.scheduler.getMonotonicMillis() + LIFETIME_MILLIS + BACKDATING_MARGIN_MILLIS;
+    }
     if (hosted && choices.drawPercent(50)) {
       probe.waitUntilReplicated();
       probe.founder.machine.crash();
@@ -53,17 +61,18 @@ final class ExpiryCheck {
     world.trace.countState(RareState.INVITATION_EXPIRED);
   }
 
-  /** A sole host has no majority against it, and hosts do not correct a fast inviter. */
-  private void setWrongClock() {
+  /** Returns whether the inviter's clock is fast. Spares a sole host, which no majority corrects. */
+  private boolean setWrongClock() {
     List<SimulatedMachine> candidates = new ArrayList<>(List.of(probe.founder.machine));
     if (probe.group.listOwners().size() == HostList.HOSTS_PER_GROUP) {
       candidates.addAll(world.hosts);
     }
     SimulatedMachine machine = choices.pickOne(candidates);
-    boolean slow = choices.drawPercent(50) || (hosted && machine.equals(probe.founder.machine));
+    boolean slow = choices.drawPercent(50);
     long offsetMillis = choices.pickOne(CLOCK_ERRORS_MILLIS) * (slow ? -1 : 1);
     world.trace.logEvent(machine + " has a clock offset of " + offsetMillis + " ms");
     machine.setClockOffsetMillis(offsetMillis);
+    return !slow && machine.equals(probe.founder.machine);
   }
 
   private static boolean isExpired(DeviceReplica joiner) {

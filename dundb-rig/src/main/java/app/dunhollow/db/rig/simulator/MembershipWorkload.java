@@ -1,5 +1,6 @@
 package app.dunhollow.db.rig.simulator;
 
+import app.dunhollow.db.replication.store.RecordStore;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.Identity;
@@ -250,7 +251,7 @@ final class MembershipWorkload {
             inviter.getMembership().getHosts().size(),
             inviter.getHeldWrites(),
             new HashSet<>());
-    appendRecord(
+    ByteString entryHash = appendRecord(
         inviter,
         "creates " + issued + " with " + options,
         issued.controlRecord(),
@@ -258,9 +259,7 @@ final class MembershipWorkload {
     group.invitations.add(invitation);
     group.revocations.recordInvitation(
         issued.invitationId(),
-        inviter.readRecords(RecordType.CONTROL, LogItem.parser()).stream()
-            .map(LogItem::getHash)
-            .toList());
+entryHash, StorageHistory.readControlHashes(new RecordStore(inviter.getStore())));
     return invitation;
   }
 
@@ -272,7 +271,7 @@ final class MembershipWorkload {
     group.recordRestrictions(author.getMembership());
   }
 
-  private void appendRecord(
+  private ByteString appendRecord(
       DeviceReplica author, String description, ByteString record, RareState state) {
     world.trace.logEvent(author + " " + description);
     world.trace.countState(state);
@@ -281,6 +280,7 @@ final class MembershipWorkload {
       group.revocations.recordRemovalEntry(appended.hash());
     }
     author.getReplica().flush();
+    return appended.hash();
   }
 
   private Optional<DeviceReplica> pickAdmin() {

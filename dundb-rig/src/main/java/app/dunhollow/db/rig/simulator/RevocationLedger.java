@@ -1,5 +1,6 @@
 package app.dunhollow.db.rig.simulator;
 
+import java.util.function.Supplier;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.membership.Role;
@@ -20,6 +21,8 @@ import java.util.function.Predicate;
 final class RevocationLedger {
   private record Redemption(MachineId device, TrackedInvitation invitation) {}
 
+  private record MissedRemoval(String invitationId, ByteString invitationHash, ByteString removalHash) {}
+
   private final Set<MachineId> targets = new HashSet<>();
   private final Set<MachineId> demotedDevices = new HashSet<>();
   private final Set<String> revokedInvitationIds = new HashSet<>();
@@ -32,6 +35,7 @@ final class RevocationLedger {
   private final Map<String, Set<MachineId>> seenDevicesByInvitation = new HashMap<>();
 
   private final Set<ByteString> removalHashes = new HashSet<>();
+  private final List<MissedRemoval> missedRemovals = new ArrayList<>();
   private final MachineId founder;
   private final List<TrackedInvitation> invitations;
 
@@ -59,11 +63,28 @@ final class RevocationLedger {
     removalHashes.add(entryHash);
   }
 
-  /** A removal also revokes an invitation whose author lacks it among {@code heldEntryHashes}. */
-  void recordInvitation(String invitationId, List<ByteString> heldEntryHashes) {
-    if (!heldEntryHashes.containsAll(removalHashes)) {
-      recordRevokedInvitation(invitationId);
-      seenDevicesByInvitation.put(invitationId, new HashSet<>());
+  /** Records the removals that the invitation's author lacks among {@code heldEntryHashes}. */
+  void recordInvitation(String invitationId, ByteString entryHash, List<ByteString> heldEntryHashes) {
+    for (ByteString removalHash : removalHashes) {
+      if (!heldEntryHashes.contains(removalHash)) {
+        missedRemovals.add(new MissedRemoval(invitationId, entryHash, removalHash));
+      }
+    }
+  }
+
+  /** A missed removal revokes an invitation once one replica stores the entries of both. */
+  void recordStoredEntries(Supplier<List<ByteString>> readEntryHashes) {
+    if (missedRemovals.isEmpty()) {
+      return;
+    }
+    List<ByteString> entryHashes = readEntryHashes.get();
+    for (MissedRemoval missed : List.copyOf(missedRemovals)) {
+      if (entryHashes.containsAll(List.of(missed.invitationHash(), missed.removalHash()))) {
+        missedRemovals.remove(missed);
+        recordRevokedInvitation(missed.invitationId());
+        // The follow-up revocation lists no admission as seen.
+        seenDevicesByInvitation.put(missed.invitationId(), new HashSet<>());
+      }
     }
   }
 
@@ -189,19 +210,28 @@ final class RevocationLedger {
                         && removableDevices.contains(redemption.device()));
   }
 
-  /**
-   * Returns whether {@code invitation} may grant more than another that {@code device} redeemed.
-   */
+  /** Returns whether {@code device} was admitted, and {@code invitation} may grant it more than it has. */
   boolean mayExceedMembership(MachineId device, TrackedInvitation invitation) {
-    InvitationOptions options = invitation.options();
-    return (options.linkDevice()
-            || options.role() == Role.ADMIN
-            || (options.role() == Role.WRITER && mayBeReader(device)))
-        && (device.equals(founder)
-            || redemptions.stream()
-                .anyMatch(
-                    other ->
-                        other.device().equals(device) && !other.invitation().equals(invitation)));
+    List<TrackedInvitation> others =
+        redemptions.stream()
+            .filter(other -> other.device().equals(device) && !other.invitation().equals(invitation))
+            .map(Redemption::invitation)
+            .toList();
+    if (!device.equals(founder) && (others.isEmpty() || !admittersByDevice.containsKey(device))) {
+      return false;
+    }
+    if (invitation.options().linkDevice()) {
+      return !invitation.inviter().equals(device)
+          && (device.equals(founder)
+              || others.stream().anyMatch(other -> !other.options().linkDevice() || !other.inviter().equals(invitation.inviter())));
+    }
+    return switch (invitation.options().role()) {
+      case ADMIN ->
+          findDependents(other -> false).contains(device)
+              || others.stream().map(TrackedInvitation::options).anyMatch(options -> options.role() != Role.ADMIN);
+      case WRITER -> mayBeReader(device);
+      case READER -> false;
+    };
   }
 
   private boolean mayBeConcurrent(Redemption redemption) {

@@ -40,6 +40,13 @@ final class StorageHistory {
         recordItem(store.getMessageOrEmpty(key, LogItem.parser()));
       }
     }
+    if (keys.stream().anyMatch(RecordType.CONTROL::matchesKey)) {
+      group.revocations.recordStoredEntries(() -> readControlHashes(store));
+    }
+  }
+
+  static List<ByteString> readControlHashes(RecordStore store) {
+    return store.readMessages(RecordType.CONTROL, 0, Long.MAX_VALUE, LogItem.parser()).stream().map(LogItem::getHash).toList();
   }
 
   /** Returns the hosts that store or once stored the write {@code number}. */
