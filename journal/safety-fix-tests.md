@@ -61,7 +61,7 @@ tests of `dundb-tables` use `GroupDatabase`, and `ModifiedPeerTest` has to forge
 | A reader keeps a refused commit that a connected writer holds | `RemovalTest.readerBetweenAVouchingWriterAndTheFounderErasesOnlyOnce` |
 | It discards that commit when the writer has gone, and no other | `ReaderErasureTest.readerErasesNoCommitThatOnlyItHasConfirmed` |
 | It keeps accepted commits in its log (403750) | `ReaderErasureTest.readerKeepsAcceptedRowsThatItsNextUpstreamLacks` |
-| Its store can restore its tables at any time (400894) | None of its own. The previous row tests that the log keeps the commits; no test damages the tables during a rebuild. |
+| Its store can restore its tables at any time (400894) | `ReaderRebuildDamageTest` |
 | A drop needs a valid control record | `FormerAdminTest.dropAfterTheDemotionHasNoEffectInACommitOrASnapshot` |
 | Staged records follow the log's membership | `ModifiedPeerTest.demotedWritersCommitsAndSnapshotsChangeNothing` |
 | A demotion revokes the redeemed invitation | `SeniorityTest.demotionRevokesTheInvitationThatGrantsTheFormerRole` |

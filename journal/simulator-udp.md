@@ -15,9 +15,9 @@ faults of single datagrams. It now has `PACKET_LOSS`, `BLOCKED_UDP` and `NAT_REB
 | 1903, 1941, 2108, 2958 | An opening that had crossed a one-way link counted as a connection, and so did a suspected join transfer. A host then hid an unreachable host from its devices, without end. | The transport reports the confirmation, and the topology uses only two-way sessions. This replaces its own guess, `searching`. | `TopologyTest` |
 | 304551, 321906 | A joiner with a corrupt stored chunk failed at each resumption, before it could ask for a repair. | Delete the download. | `UnknownFormatTest` |
 | 303381 | Reading its trace showed that a session dies before its search tries TCP. Behind a firewall that passes the start of each UDP flow, that repeated forever. | The next dial opens TCP at once. | `FirewallTest` |
-| 300878 | A responder repeated packets on a dead TCP connection, while pings on another kept the session healthy. | Prefer connections without a late packet. | None that fails without the fix |
+| 300878 | A responder repeated packets on a dead TCP connection, while pings on another kept the session healthy. | Prefer connections without a late packet. | `PathSetTest` |
 | 16302, 309062 | In a hosted group, a device cancelled its dials on finding any member. | They linger unless the upstream is a host. | Seed 16302 |
-| 29015 | A host's control chain had forked, which caused a false assumption. | Two tips of a control chain are a known fork. | None |
+| 29015 | A host's control chain had forked, which caused a false assumption. | Two tips of a control chain are a known fork. | `ForkedControlChainTest` |
 | 29015 | At 900 ms a cut took 4.1 s to detect, where the budget assumes 3 s. | Such a path pings each second for 30 s after data. | `LivenessTest` |
 | 29015 | Two devices that had dialed each other returned each entry on the other session, which used up its redundancy budget. | Assume those entries, which the peer verifies. | `TopologyTest` |
 

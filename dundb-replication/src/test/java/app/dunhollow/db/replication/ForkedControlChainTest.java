@@ -1,15 +1,15 @@
 package app.dunhollow.db.replication;
 
-import app.dunhollow.db.replication.store.RecordType;
-import app.dunhollow.db.replication.store.RecordStore;
-import app.dunhollow.db.replication.proto.LogItem;
-import com.google.protobuf.ByteString;
-import app.dunhollow.db.replication.channel.OpeningMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import app.dunhollow.db.replication.proto.SyncMessage;
-import app.dunhollow.db.replication.proto.Batch;
+import app.dunhollow.db.replication.channel.OpeningMessage;
 import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.proto.Batch;
+import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.replication.store.RecordType;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -43,18 +43,26 @@ class ForkedControlChainTest {
     group.waitUntilQuiet();
     group.founder.powerOff();
     int invitationCount = receiver.replica.getMembership().getInvitations().size();
-    List<ByteString> heldHashes = new RecordStore(receiver.disk).readMessages(RecordType.CONTROL, 0, Long.MAX_VALUE, LogItem.parser()).stream().map(LogItem::getHash).toList();
+    List<ByteString> heldHashes =
+        new RecordStore(receiver.disk)
+            .readMessages(RecordType.CONTROL, 0, Long.MAX_VALUE, LogItem.parser()).stream()
+                .map(LogItem::getHash)
+                .toList();
     List<Batch> batches = new ArrayList<>();
     receiver.onMessage = message -> batches.add(parseBatch(message));
 
     group.healAfterQuietPeriod();
 
     assertThat(receiver.replica.getMembership().getInvitations()).hasSize(invitationCount + 1);
-    assertThat(batches).isNotEmpty().flatMap(Batch::getAssumedList).allMatch(tip -> heldHashes.contains(tip.getHash()));
+    assertThat(batches)
+        .isNotEmpty()
+        .flatMap(Batch::getAssumedList)
+        .allMatch(tip -> heldHashes.contains(tip.getHash()));
   }
 
   private static Batch parseBatch(ByteString bytes) {
-    ByteString message = OpeningMessage.isGroupStream(bytes) ? OpeningMessage.parse(bytes).message() : bytes;
+    ByteString message =
+        OpeningMessage.isGroupStream(bytes) ? OpeningMessage.parse(bytes).message() : bytes;
     return RefusedInputException.parseInput(SyncMessage.parser(), message).getBatch();
   }
 }

@@ -1,6 +1,5 @@
 package app.dunhollow.db.replication;
 
-import java.util.function.Consumer;
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
@@ -22,6 +21,7 @@ import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** A device or host of a {@link TestGroup}. */

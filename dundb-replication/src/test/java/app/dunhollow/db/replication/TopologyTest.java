@@ -204,7 +204,8 @@ class TopologyTest {
     assertThat(machines).allMatch(machine -> machine.disk.commitCount == 0);
     assertThat(group.messageBytes).isZero();
     // Without hosts, the limit is 1,000 packets for each of the three other members.
-    assertThat(packetCount.getAsLong() - initialCount).isLessThanOrEqualTo(hostCount > 0 ? 999 : 3_000);
+    assertThat(packetCount.getAsLong() - initialCount)
+        .isLessThanOrEqualTo(hostCount > 0 ? 999 : 3_000);
   }
 
   @Test

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.InvitationOptions;
 import app.dunhollow.db.Role;
+import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
-import app.dunhollow.db.replication.proto.GateRecord;
 import org.junit.jupiter.api.Test;
 
 /** Damage to the tables of a reader that has begun to discard a refused commit. */

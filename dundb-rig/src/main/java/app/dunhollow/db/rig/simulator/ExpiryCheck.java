@@ -39,7 +39,8 @@ final class ExpiryCheck {
     if (hosted && fastInviter) {
       // Its lifetime counts from the delivery to a host.
       probe.waitUntilReplicated();
-      expiryMillis = world.scheduler.getMonotonicMillis() + LIFETIME_MILLIS + BACKDATING_MARGIN_MILLIS;
+      expiryMillis =
+          world.scheduler.getMonotonicMillis() + LIFETIME_MILLIS + BACKDATING_MARGIN_MILLIS;
     }
     if (hosted && choices.drawPercent(50)) {
       probe.waitUntilReplicated();
@@ -61,7 +62,9 @@ final class ExpiryCheck {
     world.trace.countState(RareState.INVITATION_EXPIRED);
   }
 
-  /** Returns whether the inviter's clock is fast. Spares a sole host, which no majority corrects. */
+  /**
+   * Returns whether the inviter's clock is fast. Spares a sole host, which no majority corrects.
+   */
   private boolean setWrongClock() {
     List<SimulatedMachine> candidates = new ArrayList<>(List.of(probe.founder.machine));
     if (probe.group.listOwners().size() == HostList.HOSTS_PER_GROUP) {

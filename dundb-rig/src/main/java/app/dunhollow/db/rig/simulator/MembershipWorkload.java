@@ -1,6 +1,5 @@
 package app.dunhollow.db.rig.simulator;
 
-import app.dunhollow.db.replication.store.RecordStore;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.Identity;
@@ -15,8 +14,7 @@ import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.invitation.IssuedInvitation;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.membership.Role;
-import app.dunhollow.db.replication.proto.LogItem;
-import app.dunhollow.db.replication.store.RecordType;
+import app.dunhollow.db.replication.store.RecordStore;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.List;
@@ -251,15 +249,17 @@ final class MembershipWorkload {
             inviter.getMembership().getHosts().size(),
             inviter.getHeldWrites(),
             new HashSet<>());
-    ByteString entryHash = appendRecord(
-        inviter,
-        "creates " + issued + " with " + options,
-        issued.controlRecord(),
-        RareState.INVITATION_CREATED);
+    ByteString entryHash =
+        appendRecord(
+            inviter,
+            "creates " + issued + " with " + options,
+            issued.controlRecord(),
+            RareState.INVITATION_CREATED);
     group.invitations.add(invitation);
     group.revocations.recordInvitation(
         issued.invitationId(),
-entryHash, StorageHistory.readControlHashes(new RecordStore(inviter.getStore())));
+        entryHash,
+        StorageHistory.readControlHashes(new RecordStore(inviter.getStore())));
     return invitation;
   }
 

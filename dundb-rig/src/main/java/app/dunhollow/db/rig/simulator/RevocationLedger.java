@@ -1,6 +1,5 @@
 package app.dunhollow.db.rig.simulator;
 
-import java.util.function.Supplier;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.membership.Role;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * The devices and invitations that the workload has revoked, and the grants that depend on them. It
@@ -21,7 +21,8 @@ import java.util.function.Predicate;
 final class RevocationLedger {
   private record Redemption(MachineId device, TrackedInvitation invitation) {}
 
-  private record MissedRemoval(String invitationId, ByteString invitationHash, ByteString removalHash) {}
+  private record MissedRemoval(
+      String invitationId, ByteString invitationHash, ByteString removalHash) {}
 
   private final Set<MachineId> targets = new HashSet<>();
   private final Set<MachineId> demotedDevices = new HashSet<>();
@@ -64,7 +65,8 @@ final class RevocationLedger {
   }
 
   /** Records the removals that the invitation's author lacks among {@code heldEntryHashes}. */
-  void recordInvitation(String invitationId, ByteString entryHash, List<ByteString> heldEntryHashes) {
+  void recordInvitation(
+      String invitationId, ByteString entryHash, List<ByteString> heldEntryHashes) {
     for (ByteString removalHash : removalHashes) {
       if (!heldEntryHashes.contains(removalHash)) {
         missedRemovals.add(new MissedRemoval(invitationId, entryHash, removalHash));
@@ -210,11 +212,15 @@ final class RevocationLedger {
                         && removableDevices.contains(redemption.device()));
   }
 
-  /** Returns whether {@code device} was admitted, and {@code invitation} may grant it more than it has. */
+  /**
+   * Returns whether {@code device} was admitted, and {@code invitation} may grant it more than it
+   * has.
+   */
   boolean mayExceedMembership(MachineId device, TrackedInvitation invitation) {
     List<TrackedInvitation> others =
         redemptions.stream()
-            .filter(other -> other.device().equals(device) && !other.invitation().equals(invitation))
+            .filter(
+                other -> other.device().equals(device) && !other.invitation().equals(invitation))
             .map(Redemption::invitation)
             .toList();
     if (!device.equals(founder) && (others.isEmpty() || !admittersByDevice.containsKey(device))) {
@@ -223,12 +229,18 @@ final class RevocationLedger {
     if (invitation.options().linkDevice()) {
       return !invitation.inviter().equals(device)
           && (device.equals(founder)
-              || others.stream().anyMatch(other -> !other.options().linkDevice() || !other.inviter().equals(invitation.inviter())));
+              || others.stream()
+                  .anyMatch(
+                      other ->
+                          !other.options().linkDevice()
+                              || !other.inviter().equals(invitation.inviter())));
     }
     return switch (invitation.options().role()) {
       case ADMIN ->
           findDependents(other -> false).contains(device)
-              || others.stream().map(TrackedInvitation::options).anyMatch(options -> options.role() != Role.ADMIN);
+              || others.stream()
+                  .map(TrackedInvitation::options)
+                  .anyMatch(options -> options.role() != Role.ADMIN);
       case WRITER -> mayBeReader(device);
       case READER -> false;
     };

@@ -46,7 +46,9 @@ final class StorageHistory {
   }
 
   static List<ByteString> readControlHashes(RecordStore store) {
-    return store.readMessages(RecordType.CONTROL, 0, Long.MAX_VALUE, LogItem.parser()).stream().map(LogItem::getHash).toList();
+    return store.readMessages(RecordType.CONTROL, 0, Long.MAX_VALUE, LogItem.parser()).stream()
+        .map(LogItem::getHash)
+        .toList();
   }
 
   /** Returns the hosts that store or once stored the write {@code number}. */

@@ -15,8 +15,11 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 class SimulationTest {
@@ -59,6 +62,22 @@ class SimulationTest {
         index -> firstLines.add(runRegressionSeed(rows.get((int) index))));
 
     assertThat(firstLines).isNotEmpty().filteredOn(line -> !line.startsWith("State")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Some heals exceed their budget while links stay cut")
+  void everySeedWithAnOpenFailurePasses() {
+    assertThat(
+            LongStream.of(110, 7000938, 7001561, 7006803)
+                .parallel()
+                .mapToObj(
+                    seed ->
+                        runRegressionSeed(
+                            seed
+                                + ","
+                                + String.join(
+                                    " ", Stream.of(Feature.values()).map(Feature::name).toList()))))
+        .noneMatch(line -> line.startsWith("FAILED"));
   }
 
   @Test

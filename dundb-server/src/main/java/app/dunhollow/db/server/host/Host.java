@@ -1,7 +1,5 @@
 package app.dunhollow.db.server.host;
 
-import java.nio.file.Files;
-import java.io.IOException;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.files.DataDirectory;
@@ -20,6 +18,8 @@ import app.dunhollow.db.transport.session.SessionNetwork;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 
@@ -89,7 +89,9 @@ public final class Host implements MeterBinder, AutoCloseable {
 
   /** An {@link IOException} has no error number, so the volume's space identifies a full disk. */
   static RuntimeException classifyFailure(RuntimeException failure, long usableBytes) {
-    return failure instanceof StorageException && failure.getCause() instanceof IOException && usableBytes == 0
+    return failure instanceof StorageException
+            && failure.getCause() instanceof IOException
+            && usableBytes == 0
         ? StorageException.forFullDisk(String.valueOf(failure.getMessage()), failure.getCause())
         : failure;
   }

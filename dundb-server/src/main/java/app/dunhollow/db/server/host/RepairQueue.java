@@ -1,13 +1,11 @@
 package app.dunhollow.db.server.host;
 
-import app.dunhollow.db.error.StorageException;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.HostEpoch;
 import app.dunhollow.db.server.proto.CopyRequest;
 import app.dunhollow.db.server.proto.FleetRequest;
@@ -25,6 +23,8 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The groups that this host has to fetch from, or hand over to, other hosts. Groups that it lacks
@@ -134,8 +134,7 @@ final class RepairQueue {
   private boolean isRequired(Task task, ByteString sourceDigest) {
     MachineId source = task.source();
     if (source == null) {
-      return !context.policy().isOwner(context.self(), task.groupId())
-          && findDigest(task) != null;
+      return !context.policy().isOwner(context.self(), task.groupId()) && findDigest(task) != null;
     }
     // A source that becomes reachable again sends all of its summaries again.
     return !sourceDigest.equals(findDigest(task))
@@ -158,9 +157,7 @@ final class RepairQueue {
   }
 
   private void queueTask(Task task) {
-    if (task.source() != null
-        && !sessionOnlyTasks.contains(task)
-        && findDigest(task) == null) {
+    if (task.source() != null && !sessionOnlyTasks.contains(task) && findDigest(task) == null) {
       copyTasks.computeIfAbsent(task.source(), source -> new ArrayDeque<>()).add(task);
     } else {
       sessionTasks.add(task);
@@ -362,9 +359,7 @@ final class RepairQueue {
       return false;
     }
     // A task also ends when its source becomes unreachable, which fetches nothing.
-    if (sourceDigest != null
-        && task.source() != null
-        && sourceDigest.equals(findDigest(task))) {
+    if (sourceDigest != null && task.source() != null && sourceDigest.equals(findDigest(task))) {
       context.policy().getEpoch().markFetched(task.groupId(), task.source());
     }
     removeTask(task);

@@ -9,8 +9,9 @@ import org.rocksdb.WalProcessingOption;
 import org.rocksdb.WriteBatch;
 
 /**
- * Ends the replay of the write-ahead log at a gap in its sequence numbers, or at a file that repeats earlier ones. A backup that is copied
- * over a data directory leaves later log files there, and RocksDB would replay them.
+ * Ends the replay of the write-ahead log at a gap in its sequence numbers, or at a file that
+ * repeats earlier ones. A backup that is copied over a data directory leaves later log files there,
+ * and RocksDB would replay them.
  */
 final class WalGapFilter extends AbstractWalFilter {
   private long expectedSequence;
@@ -36,7 +37,8 @@ final class WalGapFilter extends AbstractWalFilter {
     try {
       // A batch starts with its first sequence number.
       long sequence = ByteBuffer.wrap(batch.data()).order(ByteOrder.LITTLE_ENDIAN).getLong();
-      if (sequence > expectedSequence || (sequence < expectedSequence && logNumber != lastLogNumber)) {
+      if (sequence > expectedSequence
+          || (sequence < expectedSequence && logNumber != lastLogNumber)) {
         gapFound = true;
         return new LogRecordFoundResult(WalProcessingOption.STOP_REPLAY, false);
       }

@@ -1,10 +1,8 @@
 package app.dunhollow.db.server.host;
 
-import app.dunhollow.db.error.ErrorCode;
-import app.dunhollow.db.error.StorageException;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.files.RestoreDetector;
@@ -12,7 +10,9 @@ import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.error.ErrorCode;
 import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.fleet.FleetHost;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.server.metrics.MetricsServer;
@@ -78,11 +78,16 @@ class HostTest {
   @Test
   void failedFileWriteAtTheStartIsAFullDiskOnlyWithoutUsableSpace() throws IOException {
     Path file = Files.createFile(directory.resolve("file"));
-    StorageException failure = catchThrowableOfType(StorageException.class, () -> new HostListFiles(file, key.getId()).saveList(hostList));
+    StorageException failure =
+        catchThrowableOfType(
+            StorageException.class, () -> new HostListFiles(file, key.getId()).saveList(hostList));
 
-    assertThat(Host.classifyFailure(failure, 0)).hasMessage(failure.getMessage()).hasFieldOrPropertyWithValue("code", ErrorCode.STORAGE_FULL);
+    assertThat(Host.classifyFailure(failure, 0))
+        .hasMessage(failure.getMessage())
+        .hasFieldOrPropertyWithValue("code", ErrorCode.STORAGE_FULL);
     assertThat(Host.classifyFailure(failure, 4_096)).isSameAs(failure);
-    assertThatThrownBy(() -> startHost(key, "file/data", null)).hasFieldOrPropertyWithValue("code", ErrorCode.STORAGE_FAILURE);
+    assertThatThrownBy(() -> startHost(key, "file/data", null))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.STORAGE_FAILURE);
   }
 
   @Test

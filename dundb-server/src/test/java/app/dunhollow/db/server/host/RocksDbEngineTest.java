@@ -23,13 +23,13 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
-import java.util.stream.LongStream;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.provider.CsvSource;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksDbEngineTest {
@@ -297,7 +297,9 @@ class RocksDbEngineTest {
 
   private void commitInNewProcess(Path storage, long... positions) {
     try (HostStorage engine = new RocksDbEngine(storage)) {
-for (long position : positions) { engine.getStore(createGroupId(0)).commit(createLogItem(position)); }
+      for (long position : positions) {
+        engine.getStore(createGroupId(0)).commit(createLogItem(position));
+      }
     }
   }
 

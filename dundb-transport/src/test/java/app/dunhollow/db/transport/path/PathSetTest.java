@@ -42,7 +42,11 @@ class PathSetTest {
   }
 
   private NetworkPath addConnection(long packetNumber) {
-    return paths.recordPacket(new TestConnection("connection-" + packetNumber, "peer"), packetNumber, Packet.getDefaultInstance(), 100);
+    return paths.recordPacket(
+        new TestConnection("connection-" + packetNumber, "peer"),
+        packetNumber,
+        Packet.getDefaultInstance(),
+        100);
   }
 
   private List<NetworkPath> selectPaths(boolean inTurn) {

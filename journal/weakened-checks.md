@@ -1,0 +1,41 @@
+# Review of the weakened checks
+
+A model that wrote none of these checks reviewed them. *Run* means that it ran the check. *Code* means that it only read the
+check, and *docs* that it only read a description. The narrowed checks have had no second reviewer.
+
+| Subject | Result | Basis | Reason |
+| --- | --- | --- | --- |
+| `SimulationTest` omitted the failing seeds | Removed | Run | Four run as one expected failure. |
+| The expiry check excluded a fast inviter with hosts | Removed | Run | The lifetime counts from the delivery, as documented, plus the 5 s margin of the correction. |
+| A removal directly after a write skipped the key check | Already removed | Code | The check uses the control records before the write's position. |
+| The combined-features test of `DifferentialTest` required 5 commits instead of 30 | Removed | Run | It runs further statements until more than 30 have committed. 150 seeds pass. |
+| No damage to a reader's tables during a rebuild | Test added | Run | `ReaderRebuildDamageTest` fails if the rebuild discards accepted commits. |
+| No test of a dead TCP connection or a forked control chain | Tests added | Run | `PathSetTest` and `ForkedControlChainTest` fail without their fixes. The first covers the choice of a path, not the detection of a late packet. |
+| Any removal that an inviter lacked excused a revocation | Narrowed | Run | One replica must have stored both entries. A removal on an erased disk had excused every later invitation. |
+| `INVALID_REQUEST` was accepted after any second admin invitation or link | Narrowed | Run | The device needs a stored admission. An admin that was never restricted, or a device that the same inviter links again, may not be refused. |
+| The idle packet limit applied only with hosts | Narrowed | Run | Without hosts it is 3,000 in 10 minutes for three peers. That is the measured count, not a promise. |
+| Transitive invitees of an unconfirmed device may be rejected or removed | Necessary | Code | Its invitations and admissions are void. The ledger requires an admission that a revoker lacked. The case of a removal on only one host was not replayed. |
+| The expiry check excludes a wrong sole host | Necessary | Code | Of two clocks that differ, no rule can select the correct one. |
+| `INCREMENTS_COUNT_ONCE` accepts a greater count | Necessary | Code | An increment carries its session's total. The excess is limited to the predecessors that the device lacks. |
+| `NO_DELETED_VALUES` refuses only overwritten or excluded commits | Necessary | Code | Other commits hold no deleted value. The workload's ledger decides what is overwritten. |
+| `JOIN_COMPLETES` exempts a join with no snapshot and no writer | Necessary | Code | A host cannot build a snapshot, and the commits would reveal deleted values. |
+| An outdated device reads its own invalid snapshots | Necessary | Code | A release can read the format that it writes. |
+| The final checks wait 12 s instead of 6 | Necessary | Code | A dial may be silent for the promised 10 s, and the check advances in steps of 6 s. |
+| `QUIESCENCE` counts sync messages, and requires `replicated` only with a host or an adjacent writer | Necessary | Code | Heartbeats never end, and a reader's copy is no replication. |
+| Components without known addresses are checked separately; quiescence may take 360 s | Necessary | Code | No machine can dial an unknown address. A relayed pair may move to a direct path after 5 min. |
+| Probe groups wait 10 s, and future disk times are repaired | Necessary | Code | Only one wrong host of three is tolerated. The repair runs only beyond that, and is the documented procedure. |
+| Join and snapshot tests block UDP | Necessary | Code | They assert exact round trips and byte offsets, which pacing changes. Separate UDP tests bound the packet bytes. The factor of 1.3 was not derived again. |
+| `FanOutTest` allows 3 s with packet loss | Necessary | Code | A repeated packet needs 1.5 s at that delay, and a second repetition 2.5 s. The lossless case allows 1 s. |
+| Tests that depend on the platform | Necessary | Code | Each condition names a facility that the test uses. CI does not fail on a skipped test. |
+| A permanent invalid-snapshot error was not replayed | Covered | Code | `SnapshotInstallationTest` asserts that a later snapshot ends the error. Seed 2939 is not analysed. |
+| `HealBudget` allows 11.7 s for a computed 10.1 s | **Open** | Code | It adds the backlog's time to 10 s. Some heals exceed even that. |
+| Seeds that failed and later passed | **Open** | Docs | They replay only on their commits, and were not analysed. Eight such rows are in `regression-seeds.csv`. |
+| A closed virtual socket sends no reset | **Open** | Code | It causes false failures of `QUIESCENCE`. |
+| The simulator omits processing time, TCP loss, relays, RocksDB and quotas | **Open** | Docs | Only the fault test and unit tests can cover those. |
+| CI's fault test is one small round on TCP | **Open** | Code | The one-hour and power-loss results predate UDP. |
+| The fault test omits removals during joins, some disk losses and direct connections | **Open** | Docs | Not added. Host storage beyond the memory's size is not measured. |
+| Reported heal times omit joining devices | **Open** | Docs | The manual states the omission. The checker allows joiners 60 s. |
+| The benchmarks' load was reduced | **Open** | Code | The manual states the intervals. The former load was not measured again. |
+| Surviving and uncovered mutants | **Open** | Docs | Mutation testing was not repeated. |
+| JmDNS and the proxy and WebSocket client decoders are not fuzzed | **Open** | Code | `SocketFuzzTest` covers only a listening port. |
+| `LostValuePropertyTest` exempts a restored device's later writes that return in a snapshot | **Open** | Run | Without the exemption, 5 of 40 seeds fail, each with an unlisted increment. Neither the backup nor the snapshot holds a discarded value, so that device cannot list it, and the loss is silent. With it, 150 seeds pass. |
