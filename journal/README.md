@@ -67,6 +67,7 @@ decision: the options that were tried, their numbers, and what failed.
 - [Expiry with one wrong clock](invitation-expiry.md)
 - [Commits that arrive after their author's removal](late-entries.md)
 - [Membership as a function of the record set](membership-resolution.md)
+- [Limits of membership that are no bugs](membership-limits.md)
 - [A new key for a restored device](restored-device-keys.md)
 - [The clock of a retention period](retention-clock.md)
 - [Invitations and recovery keys on a device's disk](stored-secrets.md)

@@ -38,6 +38,9 @@ public final class TestMachine {
   /** On a host: the fleet's time minus its own. */
   public long fleetOffsetMillis;
 
+  /** On a host: it has yet to poll the clocks of the others. */
+  public boolean lacksFleetTime;
+
   /** On a host outside the fleet of the founding record: its own host list. */
   HostList secondFleet;
 
@@ -206,7 +209,7 @@ public final class TestMachine {
 
       @Override
       public Long findClockOffsetMillis() {
-        return fleetOffsetMillis;
+        return lacksFleetTime ? null : fleetOffsetMillis;
       }
 
       @Override

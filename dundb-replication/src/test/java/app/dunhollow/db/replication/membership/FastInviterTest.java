@@ -14,8 +14,9 @@ import app.dunhollow.db.replication.invitation.IssuedInvitation;
 import app.dunhollow.db.replication.session.ExpiryClock;
 import app.dunhollow.db.replication.state.ReplicaState;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The hosts' clocks are right, and the inviter's is fast. */
+/** The hosts' clocks are right, and the inviter's is wrong. */
 class FastInviterTest {
   private final TestGroup group = new TestGroup(3, 50);
 
@@ -81,6 +82,23 @@ class FastInviterTest {
     clock.recordFleetTime(999_100);
 
     assertThat(clock.findFleetMillis()).isEqualTo(1_000_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "Hosts without the fleet's time let no inviter correct its clock, but judge expiry")
+  void hostsThatHaveJustStartedAcceptASlowInvitersInvitation() {
+    group.hosts.forEach(host -> host.lacksFleetTime = true);
+    setClockError(-86_400_000);
+    Invitation invitation = createInvitation(new InvitationOptions(Role.WRITER, 600_000, 0, false));
+    group.scheduler.advanceTime(1_000);
+    group.founder.powerOff();
+    group.hosts.forEach(host -> host.lacksFleetTime = false);
+
+    TestMachine joiner = group.startJoin(invitation);
+    group.waitUntilQuiet();
+
+    assertThat(joiner.getStatus().state()).isEqualTo(JoinState.WRITABLE);
   }
 
   private void setClockError(long errorMillis) {

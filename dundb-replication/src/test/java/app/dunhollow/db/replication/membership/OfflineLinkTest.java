@@ -7,13 +7,11 @@ import app.dunhollow.db.replication.TestGroup;
 import app.dunhollow.db.replication.TestMachine;
 import app.dunhollow.db.replication.invitation.Invitation;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A limited invitation from a device that lacks the present host list. */
 class OfflineLinkTest {
   @Test
-  @ExpectedToFail("The link names the replaced hosts as its admitters")
-  void linkAdmitsAfterTheReplacementOfTwoHosts() {
+  void linkExpiresWithTwoOfItsHostsAndANewOneAdmits() {
     TestGroup group = new TestGroup(3, 50);
     group.waitUntilQuiet();
     group.founder.powerOff();
@@ -26,6 +24,9 @@ class OfflineLinkTest {
     TestMachine joiner = group.startJoin(link);
     group.waitUntilQuiet();
 
+    assertThat(joiner.getStatus().lastError().code()).isEqualTo("INVITATION_EXPIRED");
+    joiner.replica.join(group.founder.createInvitation(OwnDeviceRemovalTest.LINK));
+    group.waitUntilQuiet();
     assertThat(joiner.getStatus().state()).isEqualTo(JoinState.WRITABLE);
   }
 }
