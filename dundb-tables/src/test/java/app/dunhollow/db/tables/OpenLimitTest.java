@@ -47,8 +47,9 @@ class OpenLimitTest extends TwoDeviceFixture {
   }
 
   @Test
-  void concurrentIncrementsOfMemoryClonesCountOnce(
-      @TempDir Path leftDirectory, @TempDir Path rightDirectory) throws IOException {
+  @ExpectedToFail("Copies of one process's memory continue the same session total")
+  void incrementsOfMemoryClonesBothCount(@TempDir Path leftDirectory, @TempDir Path rightDirectory)
+      throws IOException {
     first.execute(
         "CREATE TABLE scores (points INTEGER COUNTER DEFAULT 0)", "INSERT INTO scores VALUES (0)");
     for (Path directory : List.of(leftDirectory, rightDirectory)) {
@@ -57,12 +58,10 @@ class OpenLimitTest extends TwoDeviceFixture {
               directory, new Environment(clock, new Random(2), new VirtualScheduler()))) {
         clock.wallMillis += 1000;
         clone.execute("UPDATE scores SET points = points + 1");
-
         second.receiveFrom(clone);
       }
     }
-    second.receiveFrom(first);
-    assertThat(second.query("SELECT points FROM scores")).isEqualTo("[[1]]");
+    assertSyncedRows("SELECT points FROM scores", "[[2]]");
   }
 
   @Test
