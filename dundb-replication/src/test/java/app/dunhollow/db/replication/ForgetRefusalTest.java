@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication;
 
+import app.dunhollow.db.replication.invitation.Invitation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.replication.invitation.InvitationOptions;
@@ -90,6 +91,35 @@ class ForgetRefusalTest {
     assertThat(author.getStatus().replicated()).isFalse();
     founder.start();
     group.assertWithin(30_000, () -> author.getStatus().replicated());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void authorThatLostItsCommitsIsNoHolderUntilItHasThemAgain(boolean rejoins) {
+    TestMachine holder = group.addMember(founder, Role.ADMIN);
+    Invitation invitation = holder.createInvitation();
+group.waitUntilQuiet();
+TestDisk backup = founder.disk.copy();
+    founder.writeRows("row", 20, 50_000);
+    group.assertWithin(30_000, () -> founder.getStatus().replicated());
+
+    holder.transport.getUplink().setBytesPerSecond(50_000);
+    founder.restartWith(rejoins ? new TestDisk() : backup);
+    if (rejoins) {
+      founder.replica.join(invitation);
+    }
+    group.scheduler.advanceTime(8_000);
+    assertThat(holder.requestForgetRefusal()).contains("last copy");
+
+    group.network.isolateMachine(founder.transport);
+    group.waitUntilQuiet();
+    holder.restartWith(holder.disk.copy());
+    assertThat(holder.requestForgetRefusal()).contains("last copy");
+
+    group.healAfterQuietPeriod();
+    group.waitUntilQuiet();
+    assertThat(founder.disk.getRows()).hasSize(21);
+    assertThat(holder.requestForgetRefusal()).isNull();
   }
 
   @Test

@@ -95,6 +95,11 @@ public final class Confirmations {
     return progress.limitConfirmation(peer, position, reachesMajority);
   }
 
+  /** See {@link Progress#recordLostCommit}. */
+  void recordLostCommit(long position) {
+    progress.recordLostCommit(peer, position);
+  }
+
   /** Keeps {@link #handleRoleChange} from repeating a confirmation past {@code position}. */
   void limitPeerStoredPosition(long position) {
     repeatablePosition = Math.min(repeatablePosition, position);

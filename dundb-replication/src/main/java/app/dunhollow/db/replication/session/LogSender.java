@@ -132,7 +132,8 @@ public final class LogSender {
         assumeTipsBeforeSnapshots();
         position = peerCoverage.extendPrefix(position, log.getEnd());
       }
-      boolean reachesMajority =
+      recordPeersLostCommits();
+boolean reachesMajority =
           sessions.stream()
               .anyMatch(session -> session.getChannel() == channel && session.isHostWithMajority());
       if (confirmations.limitConfirmation(position, reachesMajority)) {
@@ -382,6 +383,14 @@ public final class LogSender {
             .distinct()
             .count()
         > 1;
+  }
+
+  private void recordPeersLostCommits() {
+    ChainId commits = new ChainId(channel.getPeer(), false);
+    long lastPosition = log.getAncestry().getLastPosition(commits);
+    if (position < lastPosition && !log.getAncestry().getTips(commits).stream().allMatch(peerCoverage::containsEntry)) {
+      confirmations.recordLostCommit(lastPosition);
+    }
   }
 
   /** The summary may be older than a confirmation on another session, or come from a clone. */

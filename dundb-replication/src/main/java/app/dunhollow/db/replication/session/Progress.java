@@ -348,6 +348,19 @@ public final class Progress {
     return Math.max(cursor.getStoredPosition(), cursor.getConfirmedPosition());
   }
 
+  /** Records that {@code peer} lacks its own commit at {@code position}. */
+  void recordLostCommit(MachineId peer, long position) {
+    if (!state.isHost() && position != getCursor(peer).getLostCommitPosition()) {
+      cursors.put(peer, getCursor(peer).toBuilder().setLostCommitPosition(position).build());
+      unsavedRecords.put(createCursorKey(peer), getCursor(peer));
+    }
+  }
+
+  /** Returns whether {@code peer} has confirmed the commits of its own that it was seen to lack. */
+  boolean holdsOwnCommits(MachineId peer) {
+    return getHeldPosition(peer) >= getCursor(peer).getLostCommitPosition();
+  }
+
   /** On a device: records that the last item of the log came from {@code peer}. */
   void recordReceivedItem(MachineId peer) {
     Membership membership = state.getMembership();
