@@ -150,6 +150,38 @@ class StatusClaimTest {
   }
 
   @Test
+  void inviterServesAJoinPastTheQuota() {
+    TestGroup group = new TestGroup(3, 50);
+    group.waitUntilQuiet();
+    group.quotaBytes = 10_000;
+    group.founder.writeRows("large", 3, 10_000);
+    Invitation invitation = group.founder.createInvitation();
+    group.waitUntilQuiet();
+
+    TestMachine joiner = group.startJoin(invitation);
+
+    group.assertWithin(TIMEOUT_MILLIS, joiner::isWritable);
+    assertThat(joiner.disk.getRows()).hasSize(4);
+  }
+
+  @Test
+  void joinerWritesWithoutAWriteThatNoReachableMachineHolds() {
+    TestGroup group = new TestGroup(0, 50);
+    List<TestMachine> writers = group.addMembers(2);
+    group.separateFromFounderAndHosts(writers);
+    writeReplicatedRow(group, writers.get(0));
+    writers.forEach(TestMachine::powerOff);
+
+    TestMachine joiner = group.addMember();
+    joiner.writeRow("joiner");
+    assertThat(joiner.disk.getRows()).doesNotContain("row");
+
+    writers.get(1).start();
+    group.healAfterQuietPeriod();
+    assertThat(joiner.disk.getRows()).contains("row", "joiner").isEqualTo(writers.get(1).disk.getRows());
+  }
+
+  @Test
   void caughtUpJoinerHasEveryReplicatedWrite() {
     TestGroup group = new TestGroup(3, 50);
     Invitation invitation = group.founder.createInvitation();

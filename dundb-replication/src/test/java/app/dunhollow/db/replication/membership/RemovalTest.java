@@ -78,6 +78,11 @@ class RemovalTest {
     assertThat(group.founder.disk.getRows()).containsExactly("catalog", "early", "new");
     assertThat(reader.disk.getRows()).isEqualTo(group.founder.disk.getRows());
     assertThat(reader.getStatus().caughtUp()).isTrue();
+
+    assertThat(writer.requestForgetRefusal()).isNotNull();
+    writer.replica.join(group.founder.createInvitation());
+    group.waitUntilQuiet();
+    assertThat(reader.disk.getRows()).contains("late");
   }
 
   @Test
