@@ -1,8 +1,8 @@
 package app.dunhollow.db.replication;
 
-import app.dunhollow.db.replication.invitation.Invitation;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.membership.Role;
@@ -98,8 +98,8 @@ class ForgetRefusalTest {
   void authorThatLostItsCommitsIsNoHolderUntilItHasThemAgain(boolean rejoins) {
     TestMachine holder = group.addMember(founder, Role.ADMIN);
     Invitation invitation = holder.createInvitation();
-group.waitUntilQuiet();
-TestDisk backup = founder.disk.copy();
+    group.waitUntilQuiet();
+    TestDisk backup = founder.disk.copy();
     founder.writeRows("row", 20, 50_000);
     group.assertWithin(30_000, () -> founder.getStatus().replicated());
 

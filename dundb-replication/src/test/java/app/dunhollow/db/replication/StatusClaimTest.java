@@ -178,7 +178,9 @@ class StatusClaimTest {
 
     writers.get(1).start();
     group.healAfterQuietPeriod();
-    assertThat(joiner.disk.getRows()).contains("row", "joiner").isEqualTo(writers.get(1).disk.getRows());
+    assertThat(joiner.disk.getRows())
+        .contains("row", "joiner")
+        .isEqualTo(writers.get(1).disk.getRows());
   }
 
   @Test
@@ -280,6 +282,32 @@ class StatusClaimTest {
     }
     assertThat(author.requestForgetRefusal()).isNull();
     assertThat(admin.disk.getRows()).contains("row");
+  }
+
+  @Test
+  @ExpectedToFail(
+      "A departure needs no majority, so the only holder of a key leaves without seeing it")
+  void replicatedWriteIsReadableAfterItsOnlyKeyHolderLeavesThroughAPartitionedHost() {
+    TestGroup group = new TestGroup(3, 50);
+    TestMachine author = group.addMember();
+    group.addMember().applyEdit(MembershipEditor::createLeave);
+    group.waitUntilQuiet();
+    List<TestMachine> majority = List.of(author, group.hosts.get(0), group.hosts.get(1));
+    group.partition(majority, List.of(group.founder, group.hosts.get(2)));
+    writeReplicatedRow(group, author);
+    author.powerOff();
+
+    TestMachine admin =
+        group.startJoin(
+            group.founder.createInvitation(new InvitationOptions(Role.ADMIN, 600_000, 0, false)));
+    group.partition(majority, List.of(admin));
+    group.waitUntilQuiet();
+    group.founder.applyEdit(MembershipEditor::createLeave);
+    group.healAfterQuietPeriod();
+
+    assertThat(admin.disk.getRows())
+        .as("rows with last error %s", admin.getStatus().lastError())
+        .contains("row");
   }
 
   @Test

@@ -88,7 +88,9 @@ public final class ForgetCheck {
       boolean needed = false;
       boolean held = progress.getHandoverPosition() >= position;
       for (Endpoint peer : peers) {
-        boolean holds = (peer.id().equals(author) && progress.holdsOwnCommits(author)) || progress.getHeldPosition(peer.id()) >= position;
+        boolean holds =
+            (peer.id().equals(author) && progress.holdsOwnCommits(author))
+                || progress.getHeldPosition(peer.id()) >= position;
         needed |= !holds;
         held |= holds && membership.isWriter(peer.id()) && remainingWriters.contains(peer.id());
       }

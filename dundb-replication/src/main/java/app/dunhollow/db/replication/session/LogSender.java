@@ -133,7 +133,7 @@ public final class LogSender {
         position = peerCoverage.extendPrefix(position, log.getEnd());
       }
       recordPeersLostCommits();
-boolean reachesMajority =
+      boolean reachesMajority =
           sessions.stream()
               .anyMatch(session -> session.getChannel() == channel && session.isHostWithMajority());
       if (confirmations.limitConfirmation(position, reachesMajority)) {
@@ -388,7 +388,8 @@ boolean reachesMajority =
   private void recordPeersLostCommits() {
     ChainId commits = new ChainId(channel.getPeer(), false);
     long lastPosition = log.getAncestry().getLastPosition(commits);
-    if (position < lastPosition && !log.getAncestry().getTips(commits).stream().allMatch(peerCoverage::containsEntry)) {
+    if (position < lastPosition
+        && !log.getAncestry().getTips(commits).stream().allMatch(peerCoverage::containsEntry)) {
       confirmations.recordLostCommit(lastPosition);
     }
   }
