@@ -76,6 +76,20 @@ class AddressChangeTest {
     assertConvergenceAfterRestart();
   }
 
+  @Test
+  void membersRegisterAtTheRelayOfANewInvitation() {
+    List<TestMachine> members = List.of(member, group.addMember());
+    members.forEach(each -> each.transport.setDirectlyReachable(false));
+    moveMachine(founder, "relay+tcp://new-relay:1");
+    members.forEach(each -> each.replica.join(founder.createInvitation()));
+    group.waitUntilQuiet();
+
+    founder.powerOff();
+    member.writeRow("row");
+
+    group.assertConvergence(10_000, members);
+  }
+
   private void moveMachine(TestMachine machine, String address) {
     machine.transport.setAddresses(List.of(Address.parse(address)));
     machine.replica.notifyNetworkChanged();

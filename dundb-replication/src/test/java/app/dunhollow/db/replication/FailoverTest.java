@@ -81,6 +81,45 @@ class FailoverTest {
   }
 
   @Test
+  void hostsThatDialedEachOtherSendABacklogOnce() {
+    TestGroup group = new TestGroup(3, 900);
+    TestMachine member = group.addMember();
+    TestMachine sender = group.hosts.get(0);
+    TestMachine receiver = group.hosts.get(1);
+    group.partition(List.of(group.founder, sender), List.of(member, receiver, group.hosts.get(2)));
+    group.founder.writeRows("row", 20, 10_000);
+    group.waitUntilQuiet();
+    long initialBytes = receiver.getReceivedBytes(sender);
+
+    group.network.healLinks(sender.transport, receiver.transport);
+
+    group.assertConvergence(10_000, List.of(group.founder, member));
+    assertThat(receiver.getReceivedBytes(sender) - initialBytes).isBetween(200_000L, 250_000L);
+  }
+
+  @Test
+  void peerThatClosesStreamsAfterAProofRequestIsDialedWithoutBackoff() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine responder = group.addMember();
+    responder.powerOff();
+    TestMachine caller = group.addMember();
+    group.founder.powerOff();
+    caller.writeRow("row");
+
+    for (int index = 0; index < 7; index++) {
+      long receivedBytes = caller.getReceivedBytes(responder);
+      responder.start();
+      group.assertWithin(60_000, () -> caller.getReceivedBytes(responder) > receivedBytes);
+      responder.replica.close();
+      group.scheduler.advanceTime(100);
+      responder.powerOff();
+    }
+    responder.start();
+
+    group.assertConvergence(10_000, List.of(caller, responder));
+  }
+
+  @Test
   void idleDeviceThatFindsNoUpstreamSearchesAllMembers() {
     TestGroup group = new TestGroup(1, 50);
     group.useRelay();

@@ -1,6 +1,7 @@
 package app.dunhollow.db.replication;
 
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -62,7 +63,22 @@ class MemberSearchTest {
   }
 
   @Test
-  @ExpectedToFail("A device whose host reaches all other hosts dials no member")
+  @ExpectedToFail("An idle device below another member dials a sample of two members per 30 s")
+  void soleLinkBetweenTwoIdleTreesIsFoundInTime() {
+    TestGroup hostless = new TestGroup(0, 50);
+    List<TestMachine> members = hostless.addMembers(20);
+    members.sort(Comparator.comparing(member -> member.identity.getId()));
+    members.add(0, hostless.founder);
+    hostless.partition(members.subList(0, 10), members.subList(10, 21));
+    hostless.founder.writeRow("row");
+    hostless.scheduler.advanceTime(75_000);
+
+    hostless.network.healLinks(members.get(9).transport, members.get(20).transport);
+
+    hostless.assertConvergence(10_000, members);
+  }
+
+  @Test
   void deviceBelowAHostDialsAMemberThatCanDialNobody() {
     TestMachine member = group.addMember();
     member.transport.setDirectlyReachable(false);

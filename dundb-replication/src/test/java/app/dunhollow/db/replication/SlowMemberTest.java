@@ -39,8 +39,17 @@ class SlowMemberTest {
   }
 
   @Test
-  @ExpectedToFail("All peers send the backlog at once, and the link collapses")
   void slowDownlinkReceivesABacklogThatManyPeersHold() {
+    assertSlowDownlinkConverges(10_000 + 3 * 12_500);
+  }
+
+  @Test
+  @ExpectedToFail("The handshakes and a second source take most of the link")
+  void slowDownlinkNeedsOnlyTheTransferTime() {
+    assertSlowDownlinkConverges(10_000 + 12_500);
+  }
+
+  private void assertSlowDownlinkConverges(long timeoutMillis) {
     group.useRelay();
     List<TestMachine> peers = group.addMembers(7);
     peers.add(founder);
@@ -57,11 +66,10 @@ class SlowMemberTest {
 
     group.network.healAllLinks();
 
-    group.assertConvergence(10_000 + 12_500, List.of(founder, slowMember));
+    group.assertConvergence(timeoutMillis, List.of(founder, slowMember));
   }
 
   @Test
-  @ExpectedToFail("Any three long transfers count as a full uplink")
   void slowJoinersDoNotBlockAFastOne() {
     founder.writeRows("row", 100, 50_000);
     Invitation invitation = founder.createInvitation();
@@ -93,7 +101,6 @@ class SlowMemberTest {
   }
 
   @Test
-  @ExpectedToFail("The donor deletes the snapshot of the interrupted join")
   void joinInShortRunsEndsAlthoughTheSnapshotIsReplaced() {
     founder.writeRows("row", 60, 50_000);
     Invitation invitation = founder.createInvitation();
@@ -113,6 +120,18 @@ class SlowMemberTest {
     }
 
     assertThat(joiner.isWritable()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("The root of a tree sends its backlog to every child itself")
+  void offlineWritesOfTheFounderCrossASlowUplinkInTime() {
+    List<TestMachine> devices = group.addMembers(17);
+    devices.add(founder);
+    founder.transport.getUplink().setBytesPerSecond(64_000);
+
+    writeOffline(founder, 48, 2_000);
+
+    group.assertConvergence(10_000, devices);
   }
 
   private void writeOffline(TestMachine author, int rowCount, int rowBytes) {

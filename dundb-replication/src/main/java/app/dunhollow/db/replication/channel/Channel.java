@@ -49,6 +49,7 @@ public final class Channel implements StreamListener {
   private boolean peerBlocked;
   private boolean confirmed;
   private long receivedBytes;
+  private long sentBytes;
   private @Nullable Long peerClockOffsetMillis;
   private boolean peerTimePending;
 
@@ -159,6 +160,11 @@ public final class Channel implements StreamListener {
     return closedByPeer;
   }
 
+  /** Includes the messages that are still queued. */
+  public long getSentBytes() {
+    return sentBytes;
+  }
+
   public long getReceivedBytes() {
     return receivedBytes;
   }
@@ -183,6 +189,7 @@ public final class Channel implements StreamListener {
                 ? addWallTime(message.build(), clock)
                 : message.build())
             .toByteString();
+    sentBytes += bytes.size();
     if (heldMessages.isEmpty() && getState().getLog().isDurable()) {
       getStream().sendMessage(bytes);
       return;

@@ -80,7 +80,10 @@ public final class Donor {
     this.catchUp = catchUp;
     this.pacer = pacer;
     transfers =
-        new JoinTransfers(loop, () -> state.getMachine().network().estimateUplinkBytesPerSecond());
+        new JoinTransfers(
+            loop,
+            state.getMachine().environment().clock(),
+            () -> state.getMachine().network().estimateUplinkBytesPerSecond());
     queue = new JoinQueue(state, loop, sessions, transfers);
   }
 

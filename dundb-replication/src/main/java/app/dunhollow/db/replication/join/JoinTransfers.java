@@ -1,6 +1,7 @@
 package app.dunhollow.db.replication.join;
 
 import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.session.Session;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
@@ -16,6 +17,13 @@ final class JoinTransfers {
   /** More than one, so that a joiner on a slow downlink does not leave the uplink idle. */
   private static final int MAX_SENDING_COUNT = 3;
 
+  /**
+   * The limit while the transfers leave the estimated uplink unused. The estimate can be too high.
+   */
+  private static final int MAX_SLOW_COUNT = 16;
+
+  private static final long MEASUREMENT_MILLIS = 5_000;
+
   /** A transfer that takes this much more than two round trips is presumed to wait in a buffer. */
   private static final long SLOW_TRANSFER_MILLIS = 1_500;
 
@@ -24,21 +32,21 @@ final class JoinTransfers {
   /** Packet headers and repair symbols. */
   private static final double OVERHEAD_FACTOR = 1.25;
 
-  private record Transfer(Session session, @Nullable Cancellable snapshotRetention) {}
+  private record Transfer(
+      Session session, @Nullable StoredSnapshot snapshot, Cancellable retention) {}
 
   private final EventLoop loop;
+  private final Clock clock;
   private final LongSupplier uplinkBytesPerSecond;
   private final List<Transfer> transfers = new ArrayList<>();
-
-  /** Keeps the snapshot of the latest interrupted transfer, so that its joiner can resume. */
-  private Cancellable interruptedRetention = () -> {};
 
   /** When the uplink, at its estimated rate, will have carried all transfers. */
   private long backlogEndMillis = Long.MIN_VALUE;
 
   private long latestDurationMillis;
 
-  JoinTransfers(EventLoop loop, LongSupplier uplinkBytesPerSecond) {
+  JoinTransfers(EventLoop loop, Clock clock, LongSupplier uplinkBytesPerSecond) {
+    this.clock = clock;
     this.uplinkBytesPerSecond = uplinkBytesPerSecond;
     this.loop = loop;
   }
@@ -50,7 +58,9 @@ final class JoinTransfers {
         (long) (byteCount * OVERHEAD_FACTOR * 1_000) / uplinkBytesPerSecond.getAsLong();
     backlogEndMillis = startMillis + latestDurationMillis;
 
-    transfers.add(new Transfer(session, snapshot == null ? null : snapshot.getObjects().retain()));
+    transfers.add(
+        new Transfer(
+            session, snapshot, snapshot == null ? () -> {} : snapshot.getObjects().retain()));
   }
 
   /**
@@ -60,8 +70,23 @@ final class JoinTransfers {
    */
   boolean isUplinkBusy() {
     boolean backlogged = backlogEndMillis > loop.getNowMillis() + MAX_BACKLOG_MILLIS;
-    return countTransfers(session -> isSlow(session) || (backlogged && hasUnsentData(session)))
-        >= MAX_SENDING_COUNT;
+    long sendingCount =
+        countTransfers(session -> isSlow(session) || (backlogged && hasUnsentData(session)));
+    return sendingCount >= MAX_SENDING_COUNT
+        && (sendingCount >= MAX_SLOW_COUNT || !hasUnusedCapacity());
+  }
+
+  /** Returns whether the transfers have reached their rates, and use less than half the uplink. */
+  private boolean hasUnusedCapacity() {
+    long totalBytesPerSecond = 0;
+    for (Transfer transfer : transfers) {
+      long elapsedMillis = loop.getNowMillis() - transfer.session().getStartMillis();
+      if (elapsedMillis < MEASUREMENT_MILLIS) {
+        return false;
+      }
+      totalBytesPerSecond += transfer.session().getChannel().getSentBytes() * 1_000 / elapsedMillis;
+    }
+    return 2 * totalBytesPerSecond < uplinkBytesPerSecond.getAsLong();
   }
 
   /**
@@ -83,18 +108,16 @@ final class JoinTransfers {
   void removeEndedTransfers() {
     for (Iterator<Transfer> iterator = transfers.iterator(); iterator.hasNext(); ) {
       Transfer transfer = iterator.next();
-      Cancellable retention = transfer.snapshotRetention();
-      if (!transfer.session().isServingJoin()) {
+      Session session = transfer.session();
+      StoredSnapshot snapshot = transfer.snapshot();
+      boolean ended = !session.isServingJoin() || session.getChannel().isClosed();
+      // A short transfer saves the write. A long one must also survive this machine's restart.
+      if (snapshot != null && (ended || isSlow(session))) {
+        snapshot.setJoinPending(session.getPeer(), session.isServingJoin(), clock.getWallMillis());
+      }
+      if (ended) {
         iterator.remove();
-        if (retention != null) {
-          retention.cancel();
-        }
-      } else if (transfer.session().getChannel().isClosed()) {
-        iterator.remove();
-        if (retention != null) {
-          interruptedRetention.cancel();
-          interruptedRetention = retention;
-        }
+        transfer.retention().cancel();
       }
     }
   }

@@ -395,7 +395,7 @@ public final class Joiner {
             .setProof(proof)
             .setWithoutSnapshot(withoutSnapshot)
             .setSummary(summarizer.describeFrontier(donor));
-    OwnAddresses.listAddresses(state.getMachine(), state.getGate())
+    OwnAddresses.listAddresses(state.getMachine(), state)
         .forEach(address -> request.addAddresses(address.uri()));
 
     return request.build();

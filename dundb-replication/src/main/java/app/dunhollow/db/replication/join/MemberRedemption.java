@@ -39,10 +39,8 @@ public final class MemberRedemption {
     }
     earlyInvitation = invitation.isRecordedIn(state.getMembership()) ? null : invitation;
     state.getGate().setDeferredInvitation(earlyInvitation);
-    if (earlyInvitation != null) {
-      state.getInvitationDonors().saveDonors(invitation, state.getSelf());
-      loop.markTopologyChanged();
-    }
+    state.getInvitationDonors().saveDonors(invitation, state.getSelf());
+    loop.markTopologyChanged();
   }
 
   /**

@@ -108,7 +108,7 @@ final class WriterSearch {
   }
 
   private List<Address> listRelays() {
-    return OwnAddresses.listAddresses(state.getMachine(), state.getGate()).stream()
+    return OwnAddresses.listAddresses(state.getMachine(), state).stream()
         .filter(Address::isRelayed)
         .collect(Collectors.toList());
   }

@@ -63,8 +63,7 @@ public final class KeySwitch {
           links.createRecord(
               state.getMachine().identity(),
               newKey.getIdentity(),
-              () ->
-                  OwnAddresses.listAddresses(state.getMachine().selectKey(newId), state.getGate()));
+              () -> OwnAddresses.listAddresses(state.getMachine().selectKey(newId), state));
       if (link != null) {
         state.appendControl(link);
       }

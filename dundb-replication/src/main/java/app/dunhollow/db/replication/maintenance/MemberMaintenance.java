@@ -32,6 +32,7 @@ public final class MemberMaintenance {
   /** The local addresses at the latest {@link #publishAddresses}. */
   private List<Address> localAddresses = List.of();
 
+  private List<Address> invitationRelays = List.of();
   private long grantMillis = Long.MAX_VALUE;
 
   public MemberMaintenance(
@@ -53,8 +54,9 @@ public final class MemberMaintenance {
     }
     if (!started) {
       started = true;
+      invitationRelays = state.getInvitationDonors().listRelays();
       redemption.eraseRecoveryKey();
-      List<Address> addresses = OwnAddresses.listAddresses(state.getMachine(), state.getGate());
+      List<Address> addresses = OwnAddresses.listAddresses(state.getMachine(), state);
       publishAddresses();
       registerAtRelays(state.getMachine().network(), addresses);
       // A peer that lacks the link to the present key dials an earlier one.
@@ -84,6 +86,11 @@ public final class MemberMaintenance {
 
   /** Appends changed addresses, and the records whose delay has passed. */
   public void appendDueRecords() {
+    if (started && !invitationRelays.equals(state.getInvitationDonors().listRelays())) {
+      started = false;
+      listings.cancelListings();
+      update();
+    }
     // Not compared with the log, or two clones of one disk would overwrite each other without end.
     if (started && !localAddresses.equals(state.getMachine().network().getLocalAddresses())) {
       publishAddresses();
@@ -123,8 +130,7 @@ public final class MemberMaintenance {
     Endpoint published = state.getMembership().getDevice(state.getSelf());
     if (published != null) {
       List<Address> addresses =
-          OwnAddresses.listAddressesToPublish(
-              state.getMachine(), state.getGate(), published.addresses());
+          OwnAddresses.listAddressesToPublish(state.getMachine(), state, published.addresses());
       appendIfPresent(state.getMembership().createAddressRecord(state.getSelf(), addresses));
     }
   }

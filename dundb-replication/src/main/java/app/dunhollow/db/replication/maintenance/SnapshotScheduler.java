@@ -86,7 +86,11 @@ public final class SnapshotScheduler {
       updateDevice();
     }
     snapshotDemand.endPass();
-    state.getSnapshots().deleteUnused(snapshotDemand::needsSnapshot);
+    state
+        .getSnapshots()
+        .deleteUnused(
+            snapshotDemand::needsSnapshot,
+            state.getMachine().environment().clock().getWallMillis());
     digests.update();
   }
 

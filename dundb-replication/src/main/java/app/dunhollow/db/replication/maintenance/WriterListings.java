@@ -54,7 +54,7 @@ final class WriterListings {
   private List<Cancellable> addListings(MachineId inviter) {
     RelayDirectory directory = state.getMachine().network().getRelayDirectory();
     ByteString secret = Invitation.deriveListingSecret(state.getGroupId(), inviter);
-    return OwnAddresses.listAddresses(state.getMachine(), state.getGate()).stream()
+    return OwnAddresses.listAddresses(state.getMachine(), state).stream()
         .filter(Address::isRelayed)
         .map(relay -> directory.addListing(relay, secret))
         .collect(Collectors.toList());

@@ -1,6 +1,7 @@
 package app.dunhollow.db.replication.session;
 
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.EntryId;
@@ -290,6 +291,7 @@ public final class BacklogSources {
     }
     boolean downlinkFull =
         session.getChannel().getStream().isCongested()
+            || hasCongestedPeers()
             || listSources((source, named) -> hasStalled(named) && isArriving(source, named)).size()
                 >= MAX_SLOW_SOURCE_COUNT;
     List<Backlog> sharing =
@@ -300,15 +302,30 @@ public final class BacklogSources {
     return 2 * estimateMissingBytes(backlog, collectSequences(sharing)) < missingBytes;
   }
 
+  /**
+   * Returns whether {@code source} is probably still sending. A full downlink also causes stalls.
+   */
   private boolean isArriving(Session source, Backlog backlog) {
+    Channel channel = source.getChannel();
+    boolean congested = hasCongestedPeers();
     long timeoutMillis =
-        source.getChannel().getStream().isCongested()
-                || backlog.arrivedBytes > backlog.initialArrivedBytes
+        congested || backlog.arrivedBytes > backlog.initialArrivedBytes
             ? ARRIVAL_TIMEOUT_MILLIS
             : STALL_TIMEOUT_MILLIS;
-    return !source.getChannel().isStalled()
-        && !source.getChannel().isPeerBlocked()
+    return (congested || !channel.isStalled())
+        && !channel.isPeerBlocked()
         && !loop.isDue(backlog.arrivalMillis + timeoutMillis);
+  }
+
+  /** Several congested peers indicate a queue on this machine's own link. */
+  private boolean hasCongestedPeers() {
+    return sessions.stream()
+            .filter(session -> session.getChannel().getStream().isCongested())
+            .map(Session::getPeer)
+            .distinct()
+            .limit(2)
+            .count()
+        == 2;
   }
 
   private void recordArrivedBytes(Session session, Backlog backlog) {

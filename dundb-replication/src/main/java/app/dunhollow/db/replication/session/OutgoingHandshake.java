@@ -44,6 +44,7 @@ public final class OutgoingHandshake implements ChannelHandler {
 
   private long describedLogEnd;
   private long refreshMillis;
+  private boolean proofSent;
 
   public OutgoingHandshake(
       ReplicaState state,
@@ -123,7 +124,7 @@ public final class OutgoingHandshake implements ChannelHandler {
   public void handleClose() {
     dials.remove(peer.id());
     // A member that has forgotten the group closes every stream. If it joins again, it dials.
-    if (channel.wasClosedByPeer() && !state.getMembership().isHost(peer.id())) {
+    if (channel.wasClosedByPeer() && !proofSent && !state.getMembership().isHost(peer.id())) {
       backoff.recordUnansweredStream(peer.id());
     }
   }
@@ -143,6 +144,7 @@ public final class OutgoingHandshake implements ChannelHandler {
       channel.close();
       return;
     }
+    proofSent = true;
     MembershipProof last =
         MembershipProof.newBuilder()
             .setFounding(state.getMembership().getFounding().toByteString())

@@ -26,6 +26,7 @@ public final class SendPolicy {
   private final RedundancyWindow redundancy;
 
   private final ForwardingDelay forwardingDelay;
+  private final SiblingDelay siblingDelay;
   private final DepartureDelay departureDelay;
   private long summaryExpiryMillis = Long.MIN_VALUE;
   private boolean sending;
@@ -51,6 +52,7 @@ public final class SendPolicy {
     redundancy = new RedundancyWindow(state, loop, sessions, dials, progress);
 
     forwardingDelay = new ForwardingDelay(state, loop, sessions, dials);
+    siblingDelay = new SiblingDelay(state, loop, sessions);
     departureDelay = new DepartureDelay(state, progress);
   }
 
@@ -96,7 +98,7 @@ public final class SendPolicy {
         && (limit == NO_LIMIT
             ? !forwardingDelay.isWaiting(session)
             : sender.estimateBacklogBytes() <= MAX_UNLIMITED_BYTES)) {
-      if (tryStartUpload(session, logEnd)) {
+      if (!siblingDelay.isWaiting(session) && tryStartUpload(session, logEnd)) {
         sender.sendItems(
             departureDelay.computeSendLimit(session),
             Math.max(awaitedPosition, uploads.getAwaitedPosition(session)));
@@ -163,7 +165,7 @@ public final class SendPolicy {
         && sender.estimateBacklogBytes(endPosition) > MAX_UNLIMITED_BYTES;
   }
 
-  private static boolean isSendingAll(Session session) {
+  static boolean isSendingAll(Session session) {
     return session.isResponsive()
         && session.getSendPolicy().sending
         && session.getSendPolicy().limit == NO_LIMIT;

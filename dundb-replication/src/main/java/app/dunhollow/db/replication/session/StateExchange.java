@@ -99,6 +99,7 @@ public final class StateExchange {
       boolean relevant =
           !session.isPeerHost()
               || replicaState.isHost()
+              || route.getNeedsConnectedPeers() != newRoute.getNeedsConnectedPeers()
               || route.getNeeded() != newRoute.getNeeded()
               || route.getActive() != newRoute.getActive();
       route = newRoute;

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * joins, the latest partial one, so that its transfer can resume, and those in transfer.
  */
 public final class SnapshotStore {
+  /** The replaced snapshots that are kept for interrupted joins. */
+  private static final int MAX_RESUMABLE_COUNT = 2;
+
   private final RecordStore store;
   private final NavigableMap<Long, StoredSnapshot> snapshots = new TreeMap<>();
   private long lastSlot;
@@ -187,15 +191,24 @@ public final class SnapshotStore {
   /**
    * Deletes the snapshots that are no longer needed, except those that match {@code isRequested}.
    */
-  public void deleteUnused(Predicate<Manifest> isRequested) {
+  public void deleteUnused(Predicate<Manifest> isRequested, long wallMillis) {
     if (snapshots.size() < 2) {
       return;
     }
     StoredSnapshot partial = getPartial();
+    Set<StoredSnapshot> resumable =
+        snapshots.values().stream()
+            .filter(snapshot -> snapshot != current && snapshot.hasPendingJoin(wallMillis))
+            .sorted(
+                Comparator.comparingLong(
+                    snapshot -> -snapshot.getState().getPendingJoinWallMillis()))
+            .limit(MAX_RESUMABLE_COUNT)
+            .collect(Collectors.toSet());
     for (StoredSnapshot snapshot : List.copyOf(snapshots.values())) {
       SnapshotState state = snapshot.getState();
       if (snapshot != current
           && snapshot != partial
+          && !resumable.contains(snapshot)
           && !state.getInLog()
           && !state.getPartlyInstalled()
           && !isRequested.test(snapshot.getManifest())

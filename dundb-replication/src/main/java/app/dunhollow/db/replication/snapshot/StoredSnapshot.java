@@ -1,16 +1,21 @@
 package app.dunhollow.db.replication.snapshot;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.objects.StoredObjects;
 import app.dunhollow.db.replication.proto.SnapshotState;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A whole or partly received snapshot on this machine's disk. */
 public final class StoredSnapshot {
+  private static final long JOIN_RETENTION_MILLIS = 48 * 3_600_000L;
+  private static final int MAX_PENDING_JOINER_COUNT = 16;
+
   private final RecordStore store;
   private final long slot;
   private final Manifest manifest;
@@ -116,6 +121,30 @@ public final class StoredSnapshot {
             .setStoredChunkCount(Math.max(state.getStoredChunkCount(), getStoredChunkCount()))
             .build();
     store.putMessage(RecordType.SNAPSHOT.createKey(slot), state);
+  }
+
+  /** Records whether {@code joiner} may resume a transfer of this snapshot. */
+  public void setJoinPending(MachineId joiner, boolean pending, long wallMillis) {
+    List<ByteString> joiners = new ArrayList<>(state.getPendingJoinersList());
+    boolean wasPending = joiners.remove(joiner.bytes());
+    boolean renewalDue =
+        pending
+            && Math.abs(wallMillis - state.getPendingJoinWallMillis()) > JOIN_RETENTION_MILLIS / 2;
+    if (objects.isDeleted() || (pending == wasPending && !renewalDue)) {
+      return;
+    }
+    SnapshotState.Builder newState = state.toBuilder().clearPendingJoiners();
+    if (pending) {
+      newState.addPendingJoiners(joiner.bytes()).setPendingJoinWallMillis(wallMillis);
+    }
+    saveState(
+        newState.addAllPendingJoiners(
+            joiners.subList(0, Math.min(joiners.size(), MAX_PENDING_JOINER_COUNT - 1))));
+  }
+
+  boolean hasPendingJoin(long wallMillis) {
+    return state.getPendingJoinersCount() > 0
+        && Math.abs(wallMillis - state.getPendingJoinWallMillis()) < JOIN_RETENTION_MILLIS;
   }
 
   public boolean isInTransfer() {

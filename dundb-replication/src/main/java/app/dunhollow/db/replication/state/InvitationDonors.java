@@ -11,6 +11,7 @@ import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * Stores the donors of an invitation that a member has redeemed. Until the log holds that
@@ -43,6 +44,15 @@ public final class InvitationDonors {
     }
     stored = record.build();
     store.putMessage(KEY, stored);
+  }
+
+  /** Returns the relays in the latest invitation, whether or not the log holds it. */
+  public List<Address> listRelays() {
+    return stored.getDonorsList().stream()
+        .flatMap(donor -> donor.getAddressesList().stream())
+        .map(Address::new)
+        .filter(Address::isRelayed)
+        .collect(Collectors.toList());
   }
 
   /** Returns no donor once the log holds their invitation. */

@@ -19,12 +19,13 @@ public final class OwnAddresses {
   private OwnAddresses() {}
 
   /** Returns the configured addresses, and the relays that the device's invitations named. */
-  public static List<Address> listAddresses(Machine machine, Gate gate) {
+  public static List<Address> listAddresses(Machine machine, ReplicaState state) {
     Set<Address> addresses = new LinkedHashSet<>(machine.network().getLocalAddresses());
     machine.keys().stream()
         .filter(key -> key.getIdentity().getId().equals(machine.identity().getId()))
         .forEach(key -> addresses.addAll(key.getConfiguredAddresses()));
-    for (Invitation invitation : gate.getInvitations()) {
+    addresses.addAll(state.getInvitationDonors().listRelays());
+    for (Invitation invitation : state.getGate().getInvitations()) {
       invitation
           .getDonors()
           .forEach(
@@ -40,8 +41,8 @@ public final class OwnAddresses {
    * had.
    */
   public static List<Address> listAddressesToPublish(
-      Machine machine, Gate gate, List<Address> published) {
-    List<Address> addresses = listAddresses(machine, gate);
+      Machine machine, ReplicaState state, List<Address> published) {
+    List<Address> addresses = listAddresses(machine, state);
     if (addresses.stream().noneMatch(OwnAddresses::isLoopback)
         || addresses.stream().anyMatch(OwnAddresses::isInterfaceAddress)) {
       return addresses;

@@ -65,6 +65,8 @@ public final class DeviceTopology {
   private final long startMillis;
   private final FleetHandover handover;
   private final AddressHints hints;
+  private final AbsentMemberSearch absentMembers;
+  private final CongestedPeers congestedPeers;
   private final MemberTree tree;
   private final UpstreamHistory history;
 
@@ -106,6 +108,8 @@ public final class DeviceTopology {
     this.dialer = dialer;
     handover = new FleetHandover(state, loop, sessions, progress);
     hints = new AddressHints(state, loop, sessions);
+    absentMembers = new AbsentMemberSearch(state, loop, sessions);
+    congestedPeers = new CongestedPeers(loop, sessions);
     tree = new MemberTree(state, loop);
 
     history = new UpstreamHistory(state, loop);
@@ -134,8 +138,17 @@ public final class DeviceTopology {
     searchStartMillis = settled ? loop.getNowMillis() : searchStartMillis;
     settled = isSettled();
     List<Candidate> recorded = new ArrayList<>(settled ? List.of() : listCandidates());
+    congestedPeers.update(upstream);
+    recorded.removeIf(
+        peer ->
+            congestedPeers.shouldAvoid(peer.id())
+                && !hosts.contains(peer.endpoint())
+                && outranks(getHub().id(), peer.id()));
     if (settled && isQuotaExceeded()) {
       recorded.addAll(memberSelector.selectMembers(upstream));
+    }
+    if (upstream != null && upstream.isPeerHost()) {
+      recorded.addAll(absentMembers.selectMembers(upstream));
     }
     recorded.addAll(uninformedHosts);
     List<Candidate> candidates = hints.extendCandidates(recorded);
@@ -157,7 +170,7 @@ public final class DeviceTopology {
           || isNeededToVouch(session)
           || (isQuotaExceeded() && state.getMembership().getRole(session.getPeer()) != null)
           || uninformedHosts.stream().anyMatch(host -> host.id().equals(session.getPeer()))) {
-        session.getExchange().setRoute(sessions.createRoute(true, true));
+        session.getExchange().setRoute(createActiveRoute(session));
       } else if (session == sessionsByPeer.get(session.getPeerInstance())
           && !isInSameTree(session)
           && !isWithFormerHost(session)) {
@@ -176,6 +189,13 @@ public final class DeviceTopology {
         session.getExchange().setRoute(tree.addAnnouncement(route, session));
       }
     }
+  }
+
+  private Route createActiveRoute(Session session) {
+    Route route = sessions.createRoute(true, true);
+    return session == upstream && session.isPeerHost() && absentMembers.needsConnectedPeers()
+        ? route.toBuilder().setNeedsConnectedPeers(true).build()
+        : route;
   }
 
   /**

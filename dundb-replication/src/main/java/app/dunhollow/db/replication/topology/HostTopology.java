@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 
 /**
  * Connects a host to the group's other hosts while devices use the group or a sync is requested.
@@ -261,7 +262,20 @@ public final class HostTopology {
             || (session.isPeerHost()
                 && !isRedundant(session)
                 && (isNeeded(session.getPeer()) || !session.isCaughtUp()));
-    session.getExchange().setRoute(sessions.createRoute(false, active));
+    Route route = sessions.createRoute(false, active);
+    if (session.isTrusted()
+        && session.getPeerRoute().getNeedsConnectedPeers()
+        && state.getMembership().getDevices().size() <= MemberTree.MAX_DEVICE_COUNT) {
+      route = route.toBuilder().addAllConnectedPeers(listPeerPrefixes()).build();
+    }
+    session.getExchange().setRoute(route);
+  }
+
+  private List<Integer> listPeerPrefixes() {
+    return sessions.findResponsivePeers().stream()
+        .map(MemberTree::getPrefix)
+        .sorted()
+        .collect(Collectors.toList());
   }
 
   /**

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class MemberTree {
 
   /** In a classroom, every join would send the list of peers to every member. */
-  private static final int MAX_DEVICE_COUNT = 64;
+  static final int MAX_DEVICE_COUNT = 64;
 
   private static final long ANNOUNCEMENT_INTERVAL_MILLIS = 300;
 
@@ -104,7 +104,7 @@ final class MemberTree {
     return Integer.toUnsignedLong(dialerPrefix * (targetPrefix | 1));
   }
 
-  private static int getPrefix(MachineId member) {
+  static int getPrefix(MachineId member) {
     int prefix = 0;
     for (int index = 0; index < Integer.BYTES; index++) {
       prefix = (prefix << Byte.SIZE) | Byte.toUnsignedInt(member.bytes().byteAt(index));

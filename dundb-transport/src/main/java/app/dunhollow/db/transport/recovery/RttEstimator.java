@@ -7,12 +7,14 @@ public final class RttEstimator {
 
   private static final long LONG_QUEUE_MICROS = 1_000_000;
   private static final long MAX_UNCONGESTED_MICROS = 2_400_000;
+  private static final long HYSTERESIS_MICROS = 450_000;
 
   private long smoothedMicros;
   private long latestMicros;
   private long minMicros;
   private long variationMicros;
   private boolean sampled;
+  private boolean congested;
 
   /** {@code initialMicros} is an upper bound, which the first sample replaces. */
   public RttEstimator(long initialMicros) {
@@ -41,8 +43,7 @@ public final class RttEstimator {
 
   /** Returns whether the path has a long queue, which the minimum of a new session can include. */
   public boolean isCongested() {
-    return Math.min(smoothedMicros, latestMicros)
-        > Math.min(minMicros + LONG_QUEUE_MICROS, MAX_UNCONGESTED_MICROS);
+    return congested;
   }
 
   long getQueueDelayMicros() {
@@ -61,6 +62,9 @@ public final class RttEstimator {
       smoothedMicros = latestMicros;
       variationMicros = 0;
     }
+    congested =
+        Math.min(smoothedMicros, latestMicros) + (congested ? HYSTERESIS_MICROS : 0)
+            > Math.min(minMicros + LONG_QUEUE_MICROS, MAX_UNCONGESTED_MICROS);
   }
 
   /** Makes the next sample replace the estimate. */

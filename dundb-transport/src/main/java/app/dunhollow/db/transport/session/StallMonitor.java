@@ -94,9 +94,11 @@ final class StallMonitor {
   }
 
   void update(PathSet paths, long lastHeardMicros, long nowMicros) {
-    // A loss or slow start silences a working connection for a round trip.
+    // A loss, a full queue or slow start silences a working path for a round trip.
     long toleranceMicros =
-        paths.isReliable() && (policy.hasLossyConnections() || lastHeardMicros < slowStartEndMicros)
+        rtt.isCongested()
+                || (paths.isReliable()
+                    && (policy.hasLossyConnections() || lastHeardMicros < slowStartEndMicros))
             ? rtt.getTimeoutMicros() + 2 * PING_INTERVAL_MICROS
             : TOLERANCE_MICROS;
     stallMicros =
