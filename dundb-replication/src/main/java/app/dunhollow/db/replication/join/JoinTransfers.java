@@ -33,7 +33,7 @@ final class JoinTransfers {
   private static final double OVERHEAD_FACTOR = 1.25;
 
   private record Transfer(
-      Session session, @Nullable StoredSnapshot snapshot, Cancellable retention) {}
+      Session session, long byteCount, @Nullable StoredSnapshot snapshot, Cancellable retention) {}
 
   private final EventLoop loop;
   private final Clock clock;
@@ -60,7 +60,7 @@ final class JoinTransfers {
 
     transfers.add(
         new Transfer(
-            session, snapshot, snapshot == null ? () -> {} : snapshot.getObjects().retain()));
+            session, byteCount, snapshot, snapshot == null ? () -> {} : snapshot.getObjects().retain()));
   }
 
   /**
@@ -76,7 +76,7 @@ final class JoinTransfers {
         && (sendingCount >= MAX_SLOW_COUNT || !hasUnusedCapacity());
   }
 
-  /** Returns whether the transfers have reached their rates, and use less than half the uplink. */
+  /** Returns whether the transfers use less than half the uplink, and none is new or about to end. */
   private boolean hasUnusedCapacity() {
     long totalBytesPerSecond = 0;
     for (Transfer transfer : transfers) {
@@ -84,7 +84,11 @@ final class JoinTransfers {
       if (elapsedMillis < MEASUREMENT_MILLIS) {
         return false;
       }
-      totalBytesPerSecond += transfer.session().getChannel().getSentBytes() * 1_000 / elapsedMillis;
+      long sentBytes = transfer.session().getChannel().getSentBytes();
+if (sentBytes + sentBytes * MEASUREMENT_MILLIS / elapsedMillis >= transfer.byteCount()) {
+  return false;
+}
+totalBytesPerSecond += sentBytes * 1_000 / elapsedMillis;
     }
     return 2 * totalBytesPerSecond < uplinkBytesPerSecond.getAsLong();
   }

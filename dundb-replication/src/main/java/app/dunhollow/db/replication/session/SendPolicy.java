@@ -159,15 +159,12 @@ public final class SendPolicy {
                 other ->
                     other.getPeerInstance().equals(session.getPeerInstance())
                         && other != session
-                        && (isSendingAll(other)
+                        && ((other.isResponsive() && other.getSendPolicy().isSendingWithoutLimit())
                             || (other.getSender().getPosition() > sender.getPosition()
                                 && other.getSendPolicy().targetPosition >= endPosition)))
         && sender.estimateBacklogBytes(endPosition) > MAX_UNLIMITED_BYTES;
   }
 
-  static boolean isSendingAll(Session session) {
-    return session.isResponsive()
-        && session.getSendPolicy().sending
-        && session.getSendPolicy().limit == NO_LIMIT;
+  boolean isSendingWithoutLimit() { return sending && limit == NO_LIMIT;
   }
 }

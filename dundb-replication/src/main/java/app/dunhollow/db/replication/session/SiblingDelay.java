@@ -64,9 +64,7 @@ final class SiblingDelay {
   }
 
   private static boolean isDelivering(Session session) {
-    return !session.getChannel().isClosed()
-        && session.isResponsive()
-        && (SendPolicy.isSendingAll(session)
+    return !session.getChannel().isClosed() && (session.isResponsive() || session.isAwaitingConfirmation()) && (session.getSendPolicy().isSendingWithoutLimit()
             || (session.getSender().hasSentAll() && session.getSender().hasAnnouncedEnd()));
   }
 }

@@ -272,8 +272,7 @@ public final class HostTopology {
   }
 
   private List<Integer> listPeerPrefixes() {
-    return sessions.findResponsivePeers().stream()
-        .map(MemberTree::getPrefix)
+    return sessions.stream().filter(session -> session.isResponsive() || (session.isServingJoin() && !session.getChannel().isSuspected())).map(session -> MemberTree.getPrefix(session.getPeer())).distinct()
         .sorted()
         .collect(Collectors.toList());
   }
