@@ -60,7 +60,10 @@ final class JoinTransfers {
 
     transfers.add(
         new Transfer(
-            session, byteCount, snapshot, snapshot == null ? () -> {} : snapshot.getObjects().retain()));
+            session,
+            byteCount,
+            snapshot,
+            snapshot == null ? () -> {} : snapshot.getObjects().retain()));
   }
 
   /**
@@ -76,7 +79,9 @@ final class JoinTransfers {
         && (sendingCount >= MAX_SLOW_COUNT || !hasUnusedCapacity());
   }
 
-  /** Returns whether the transfers use less than half the uplink, and none is new or about to end. */
+  /**
+   * Returns whether the transfers use less than half the uplink, and none is new or about to end.
+   */
   private boolean hasUnusedCapacity() {
     long totalBytesPerSecond = 0;
     for (Transfer transfer : transfers) {
@@ -85,10 +90,10 @@ final class JoinTransfers {
         return false;
       }
       long sentBytes = transfer.session().getChannel().getSentBytes();
-if (sentBytes + sentBytes * MEASUREMENT_MILLIS / elapsedMillis >= transfer.byteCount()) {
-  return false;
-}
-totalBytesPerSecond += sentBytes * 1_000 / elapsedMillis;
+      if (sentBytes + sentBytes * MEASUREMENT_MILLIS / elapsedMillis >= transfer.byteCount()) {
+        return false;
+      }
+      totalBytesPerSecond += sentBytes * 1_000 / elapsedMillis;
     }
     return 2 * totalBytesPerSecond < uplinkBytesPerSecond.getAsLong();
   }

@@ -24,9 +24,9 @@ public final class RedundancyWindow {
   private static final long BUDGET_BYTES = 64 * 1024;
 
   /** The same with hosts, where no receiver can ask a passive session for more. */
-private static final long HOSTED_BUDGET_BYTES = 512 * 1024;
+  private static final long HOSTED_BUDGET_BYTES = 512 * 1024;
 
-/** The same for the entries that a device wrote offline, in a group without hosts. */
+  /** The same for the entries that a device wrote offline, in a group without hosts. */
   private static final long OWN_ENTRIES_BUDGET_BYTES = 4 * 1024 * 1024;
 
   private static final long MAX_SESSION_BYTES = 128 * 1024;
@@ -78,7 +78,10 @@ private static final long HOSTED_BUDGET_BYTES = 512 * 1024;
           isConnectedThroughHosts(session)
               ? Math.max(reservedPosition, progress.getUnreplicatedEnd())
               : state.getLog().getEnd();
-      if (!tryReserve(sender, endPosition, state.getMembership().getHosts().isEmpty() ? BUDGET_BYTES : HOSTED_BUDGET_BYTES)
+      if (!tryReserve(
+              sender,
+              endPosition,
+              state.getMembership().getHosts().isEmpty() ? BUDGET_BYTES : HOSTED_BUDGET_BYTES)
           && loop.getNowMillis() < sessions.getReconnectMillis() + DURATION_MILLIS
           && isMostlyOwn(sender.getPosition(), ownEnd)) {
         tryReserve(sender, ownEnd, OWN_ENTRIES_BUDGET_BYTES);

@@ -165,6 +165,7 @@ public final class SendPolicy {
         && sender.estimateBacklogBytes(endPosition) > MAX_UNLIMITED_BYTES;
   }
 
-  boolean isSendingWithoutLimit() { return sending && limit == NO_LIMIT;
+  boolean isSendingWithoutLimit() {
+    return sending && limit == NO_LIMIT;
   }
 }

@@ -64,7 +64,9 @@ final class SiblingDelay {
   }
 
   private static boolean isDelivering(Session session) {
-    return !session.getChannel().isClosed() && (session.isResponsive() || session.isAwaitingConfirmation()) && (session.getSendPolicy().isSendingWithoutLimit()
+    return !session.getChannel().isClosed()
+        && (session.isResponsive() || session.isAwaitingConfirmation())
+        && (session.getSendPolicy().isSendingWithoutLimit()
             || (session.getSender().hasSentAll() && session.getSender().hasAnnouncedEnd()));
   }
 }

@@ -272,7 +272,13 @@ public final class HostTopology {
   }
 
   private List<Integer> listPeerPrefixes() {
-    return sessions.stream().filter(session -> session.isResponsive() || (session.isServingJoin() && !session.getChannel().isSuspected())).map(session -> MemberTree.getPrefix(session.getPeer())).distinct()
+    return sessions.stream()
+        .filter(
+            session ->
+                session.isResponsive()
+                    || (session.isServingJoin() && !session.getChannel().isSuspected()))
+        .map(session -> MemberTree.getPrefix(session.getPeer()))
+        .distinct()
         .sorted()
         .collect(Collectors.toList());
   }

@@ -244,8 +244,10 @@ class RecoveryTest {
     Invitation recoveryKey = createKey(group.founder, null);
     Invitation invitation = group.founder.createInvitation();
     group.waitUntilQuiet();
+    TestMachine member = group.startJoin(invitation);
     group.network.isolateMachine(group.founder.transport);
-    TestMachine member = joinAndWait(invitation);
+    group.waitUntilQuiet();
+    assertThat(member.isWritable()).isTrue();
     group.founder.applyEdit(
         editor -> editor.createInvitationRevocation(Bytes.encodeText(invitation.getId())));
     group.founder.writeRow("row");
