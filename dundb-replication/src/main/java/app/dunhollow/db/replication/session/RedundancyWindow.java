@@ -76,7 +76,7 @@ public final class RedundancyWindow {
       long ownEnd = progress.getLastOwnPosition();
       long endPosition =
           isConnectedThroughHosts(session)
-              ? Math.max(reservedPosition, progress.getUnreplicatedEnd())
+              ? Math.max(reservedPosition, Math.min(ownEnd, progress.getUnreplicatedEnd()))
               : state.getLog().getEnd();
       if (!tryReserve(
               sender,
