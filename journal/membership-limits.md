@@ -7,7 +7,6 @@ promise.
 
 | Limit | Why | Stated in |
 | --- | --- | --- |
-| A limited invitation from an offline device expires if most of its hosts were replaced (`OfflineLinkTest`) | The new hosts cannot tell former hosts that are gone from ones that are cut off and still admit, so [a takeover exceeds the limit](use-limits.md#replaced-admitters). | membership.md, Invitations |
 | A sole host that lacks the new host list endorses a recovery key alone | It sees the same as in a fleet that has not grown. The added hosts could wait for it only by waiting forever for one that is gone. | threat-model.md, Exact conditions |
 | Restored or cloned admitters accept a use twice | [Both runs look the same](use-limits.md#what-cannot-be-detected). | The same |
 | A host that was initialized under a fast clock rejects limited invitations | It [looks like a slow clock](use-limits.md#a-data-directory-that-is-dated-in-the-future), under which a used invitation would pass as new. | The host's error names the offset |

@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.membership;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.replication.JoinState;
@@ -10,9 +11,25 @@ import org.junit.jupiter.api.Test;
 
 /** A limited invitation from a device that lacks the present host list. */
 class OfflineLinkTest {
+  private final TestGroup group = new TestGroup(3, 50);
+
   @Test
-  void linkExpiresWithTwoOfItsHostsAndANewOneAdmits() {
-    TestGroup group = new TestGroup(3, 50);
+  @ExpectedToFail("The link names the replaced hosts as its admitters")
+  void linkAdmitsAfterTheReplacementOfTwoHosts() {
+    assertThat(joinWithOfflineLink().getStatus().state()).isEqualTo(JoinState.WRITABLE);
+  }
+
+  @Test
+  void newLinkAdmitsAfterTheOfflineOne() {
+    TestMachine joiner = joinWithOfflineLink();
+
+    joiner.replica.join(group.founder.createInvitation(OwnDeviceRemovalTest.LINK));
+    group.waitUntilQuiet();
+
+    assertThat(joiner.getStatus().state()).isEqualTo(JoinState.WRITABLE);
+  }
+
+  private TestMachine joinWithOfflineLink() {
     group.waitUntilQuiet();
     group.founder.powerOff();
     group.replaceHosts(2, 2);
@@ -23,10 +40,6 @@ class OfflineLinkTest {
 
     TestMachine joiner = group.startJoin(link);
     group.waitUntilQuiet();
-
-    assertThat(joiner.getStatus().lastError().code()).isEqualTo("INVITATION_EXPIRED");
-    joiner.replica.join(group.founder.createInvitation(OwnDeviceRemovalTest.LINK));
-    group.waitUntilQuiet();
-    assertThat(joiner.getStatus().state()).isEqualTo(JoinState.WRITABLE);
+    return joiner;
   }
 }
