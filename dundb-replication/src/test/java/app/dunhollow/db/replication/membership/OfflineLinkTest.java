@@ -1,6 +1,5 @@
 package app.dunhollow.db.replication.membership;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.replication.JoinState;
@@ -8,6 +7,7 @@ import app.dunhollow.db.replication.TestGroup;
 import app.dunhollow.db.replication.TestMachine;
 import app.dunhollow.db.replication.invitation.Invitation;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A limited invitation from a device that lacks the present host list. */
 class OfflineLinkTest {

@@ -197,7 +197,7 @@ final class FinalCheck {
                 group.revocations.mayExceedMembership(device.getId(), invitation);
             default ->
                 group.revocations.mayBeRevoked(invitation, group.findRemovableDevices())
-                    || group.findVoidableJoiners().contains(device.getId());
+                    || group.findUnconfirmableDevices().contains(invitation.inviter());
           };
       Invariant.JOIN_COMPLETES.check(justified, () -> device + " was rejected with " + code);
       world.trace.countState(

@@ -37,6 +37,13 @@ final class MembershipChecker {
         .toList();
   }
 
+  private static List<ByteString> listControlHashes(DeviceReplica device, long endPosition) {
+    return device.readRecords(RecordType.CONTROL, LogItem.parser()).stream()
+        .filter(item -> item.getPosition().getPosition() <= endPosition)
+        .map(LogItem::getHash)
+        .toList();
+  }
+
   /**
    * Gives each removed device the control records before the write of {@code author} at {@code
    * position}.
@@ -56,8 +63,12 @@ final class MembershipChecker {
         !keyId.equals(firstKeyId), RareState.WRITE_UNDER_ROTATED_KEY);
     Membership membership = readMembershipBefore(author, position);
     checkClosedInvitations(author, membership, keyId);
+    Set<MachineId> removedByWorkload =
+        author.group.revocationWritten
+            ? author.group.findRemovedDevices(listControlHashes(author, position))
+            : Set.of();
     for (DeviceReplica removed : author.group.getDevices()) {
-      if (membership.isRemoved(removed.getId())
+      if ((removedByWorkload.contains(removed.getId()) || membership.isRemoved(removed.getId()))
           && checkedKeys.add(new KeyAndDevice(keyId, removed.getId()))) {
         KeyRing keys =
             new KeyRing(

@@ -91,11 +91,7 @@ final class MembershipWorkload {
     }
     group.revocations.recordTarget(target.getId());
     try {
-      appendRevocation(
-          admin,
-          "removes " + target,
-          createEditor(admin).createMemberRemoval(memberId),
-          RareState.DEVICE_REMOVED);
+      appendRemoval(admin, "removes ", target, createEditor(admin).createMemberRemoval(memberId));
       return true;
     } catch (PermissionDeniedException e) {
       return false;
@@ -195,21 +191,17 @@ final class MembershipWorkload {
       }
       ByteString record = editor.createRoleChange(memberId, role);
 
-      appendRevocation(admin, "makes " + target + " " + role, record, RareState.ROLE_CHANGED);
+      ByteString hash =
+          appendRevocation(admin, "makes " + target + " " + role, record, RareState.ROLE_CHANGED);
+      if (role == Role.ADMIN) {
+        group.revocations.recordPromotion(hash, listControlHashes(admin));
+      }
     } else if (target.machine.isHealthy() && target.isMember() && drawLinkAction(30).isPresent()) {
       appendRevocation(target, "leaves", createEditor(target).createLeave(), RareState.MEMBER_LEFT);
     } else if (drawLinkAction(50).isPresent()) {
-      appendRevocation(
-          admin,
-          "removes only " + target,
-          editor.createDeviceRemoval(target.getId()),
-          RareState.DEVICE_REMOVED);
+      appendRemoval(admin, "removes only ", target, editor.createDeviceRemoval(target.getId()));
     } else {
-      appendRevocation(
-          admin,
-          "removes " + target,
-          editor.createMemberRemoval(memberId),
-          RareState.DEVICE_REMOVED);
+      appendRemoval(admin, "removes ", target, editor.createMemberRemoval(memberId));
     }
   }
 
@@ -257,18 +249,28 @@ final class MembershipWorkload {
             RareState.INVITATION_CREATED);
     group.invitations.add(invitation);
     group.revocations.recordInvitation(
-        issued.invitationId(),
-        entryHash,
-        StorageHistory.readControlHashes(new RecordStore(inviter.getStore())));
+        issued.invitationId(), entryHash, listControlHashes(inviter));
     return invitation;
   }
 
-  private void appendRevocation(
+  private static List<ByteString> listControlHashes(DeviceReplica device) {
+    return StorageHistory.readControlHashes(new RecordStore(device.getStore()));
+  }
+
+  private void appendRemoval(
+      DeviceReplica author, String verb, DeviceReplica target, ByteString record) {
+    ByteString hash = appendRevocation(author, verb + target, record, RareState.DEVICE_REMOVED);
+    group.revocations.recordRemoval(
+        hash, author.getId(), target.getId(), listControlHashes(author));
+  }
+
+  private ByteString appendRevocation(
       DeviceReplica author, String description, ByteString record, RareState state) {
     group.revocations.recordSeenDevices(author.findAdmittedDevices());
     group.revocationWritten = true;
-    appendRecord(author, description, record, state);
+    ByteString hash = appendRecord(author, description, record, state);
     group.recordRestrictions(author.getMembership());
+    return hash;
   }
 
   private ByteString appendRecord(
@@ -276,9 +278,6 @@ final class MembershipWorkload {
     world.trace.logEvent(author + " " + description);
     world.trace.countState(state);
     LocalCommit appended = author.getReplica().appendControl(record);
-    if (state == RareState.DEVICE_REMOVED) {
-      group.revocations.recordRemovalEntry(appended.hash());
-    }
     author.getReplica().flush();
     return appended.hash();
   }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * The devices and invitations that the workload has revoked, and the grants that depend on them. It
@@ -24,6 +25,12 @@ final class RevocationLedger {
   private record MissedRemoval(
       String invitationId, ByteString invitationHash, ByteString removalHash) {}
 
+  private record Removal(ByteString entryHash, MachineId author, MachineId target) {}
+
+  /** The removals with which no promotion to admin is concurrent. */
+  private final List<Removal> undisputedRemovals = new ArrayList<>();
+
+  private final Set<ByteString> promotionHashes = new HashSet<>();
   private final Set<MachineId> targets = new HashSet<>();
   private final Set<MachineId> demotedDevices = new HashSet<>();
   private final Set<String> revokedInvitationIds = new HashSet<>();
@@ -60,8 +67,34 @@ final class RevocationLedger {
     demotedDevices.add(device);
   }
 
-  void recordRemovalEntry(ByteString entryHash) {
+  void recordRemoval(
+      ByteString entryHash, MachineId author, MachineId target, List<ByteString> heldEntryHashes) {
     removalHashes.add(entryHash);
+    if (heldEntryHashes.containsAll(promotionHashes)) {
+      undisputedRemovals.add(new Removal(entryHash, author, target));
+    }
+  }
+
+  void recordPromotion(ByteString entryHash, List<ByteString> heldEntryHashes) {
+    promotionHashes.add(entryHash);
+    undisputedRemovals.removeIf(removal -> !heldEntryHashes.contains(removal.entryHash()));
+  }
+
+  /** Omits a device that has redeemed several invitations, because it may have joined again. */
+  Set<MachineId> findRemovedDevices(
+      List<ByteString> heldEntryHashes, Set<MachineId> disputedAuthors) {
+    return undisputedRemovals.stream()
+        .filter(
+            removal ->
+                heldEntryHashes.contains(removal.entryHash())
+                    && !disputedAuthors.contains(removal.author()))
+        .map(Removal::target)
+        .filter(target -> countRedemptions(target) <= 1)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  private long countRedemptions(MachineId device) {
+    return redemptions.stream().filter(redemption -> redemption.device().equals(device)).count();
   }
 
   /** Records the removals that the invitation's author lacks among {@code heldEntryHashes}. */
@@ -179,11 +212,10 @@ final class RevocationLedger {
   }
 
   /**
-   * Returns the devices that were invited or admitted, directly or transitively, by a device that
-   * redeemed an invitation which matches {@code revoked}, concurrently with a revocation. That
-   * device can be unconfirmed, which voids its invitations and admissions.
+   * Returns the devices that redeemed an invitation which matches {@code revoked} concurrently with
+   * a revocation, and those that they invited or admitted, directly or transitively.
    */
-  Set<MachineId> findVoidableJoiners(Predicate<TrackedInvitation> revoked) {
+  Set<MachineId> findUnconfirmableDevices(Predicate<TrackedInvitation> revoked) {
     Set<MachineId> issuers = new HashSet<>();
     redemptions.stream()
         .filter(redemption -> revoked.test(redemption.invitation()) && mayBeConcurrent(redemption))
@@ -198,7 +230,7 @@ final class RevocationLedger {
         }
       }
     } while (issuers.addAll(joiners));
-    return joiners;
+    return issuers;
   }
 
   /** A removal or demotion also revokes the invitations that its target has created or redeemed. */
@@ -251,9 +283,6 @@ final class RevocationLedger {
         seenDevicesByInvitation.get(redemption.invitation().issued().invitationId());
     return seenDevices != null
         && (!seenDevices.contains(redemption.device())
-            || redemptions.stream()
-                    .filter(other -> other.device().equals(redemption.device()))
-                    .count()
-                > 1);
+            || countRedemptions(redemption.device()) > 1);
   }
 }

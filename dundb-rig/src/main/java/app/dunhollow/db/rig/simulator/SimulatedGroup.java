@@ -144,13 +144,21 @@ final class SimulatedGroup {
   }
 
   boolean mayBeRemoved(MachineId device) {
-    return findRemovableDevices().contains(device) || findVoidableJoiners().contains(device);
+    return findRemovableDevices().contains(device);
   }
 
-  /** Returns the devices whose invitation or admission can be void for an unconfirmed author. */
-  Set<MachineId> findVoidableJoiners() {
+  /** Returns the devices whose removal is in effect on a holder of {@code entryHashes}. */
+  Set<MachineId> findRemovedDevices(List<ByteString> entryHashes) {
+    Set<MachineId> disputedAuthors = findUnconfirmableDevices();
+    disputedAuthors.addAll(findRemovableDevices());
+    Set<MachineId> removed = revocations.findRemovedDevices(entryHashes, disputedAuthors);
+    removed.removeAll(repeatedJoiners);
+    return removed;
+  }
+
+  Set<MachineId> findUnconfirmableDevices() {
     Set<MachineId> removable = findRemovableDevices();
-    return revocations.findVoidableJoiners(
+    return revocations.findUnconfirmableDevices(
         invitation -> revocations.mayBeRevoked(invitation, removable));
   }
 
@@ -227,13 +235,12 @@ final class SimulatedGroup {
     getDevices().forEach(device -> devices.add(device.getId()));
     Set<MachineId> removable = findRemovableDevices();
     Set<MachineId> revocable = findRevocableDevices();
-    Set<MachineId> voidable = findVoidableJoiners();
+
     for (MachineId device : devices) {
       boolean removed = membership.isRemoved(device);
       boolean unconfirmed = membership.isUnconfirmed(device);
       Invariant.JUSTIFIED_RESTRICTION.check(
-          (!removed || removable.contains(device) || voidable.contains(device))
-              && (!unconfirmed || revocable.contains(device)),
+          (!removed || removable.contains(device)) && (!unconfirmed || revocable.contains(device)),
           () -> device + nameSuffix + " has removed=" + removed + ", unconfirmed=" + unconfirmed);
       boolean reader = membership.getRole(device) == Role.READER;
       Invariant.JUSTIFIED_RESTRICTION.check(
