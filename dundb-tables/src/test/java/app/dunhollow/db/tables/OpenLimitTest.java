@@ -61,7 +61,8 @@ class OpenLimitTest extends TwoDeviceFixture {
         second.receiveFrom(clone);
       }
     }
-    assertSyncedRows("SELECT points FROM scores", "[[2]]");
+    second.receiveFrom(first);
+    assertThat(second.query("SELECT points FROM scores")).isEqualTo("[[2]]");
   }
 
   @Test
