@@ -38,4 +38,4 @@ check, and *docs* that it only read a description. The narrowed checks have had 
 | The benchmarks' load was reduced | **Open** | Code | The manual states the intervals. The former load was not measured again. |
 | Surviving and uncovered mutants | **Open** | Docs | Mutation testing was not repeated. |
 | JmDNS and the proxy and WebSocket client decoders are not fuzzed | **Open** | Code | `SocketFuzzTest` covers only a listening port. |
-| `LostValuePropertyTest` exempts a restored device's later writes that return in a snapshot | **Open** | Run | Without the exemption, 5 of 40 seeds fail, each with an unlisted increment. Neither the backup nor the snapshot holds a discarded value, so that device cannot list it, and the loss is silent. With it, 150 seeds pass. |
+| `LostValuePropertyTest` exempts a restored device's later writes that return in a snapshot | **Open** | Run | Without the exemption, 5 of 40 seeds fail, each with an unlisted increment. Neither the backup nor the snapshot holds a discarded value, so that device cannot list it, and the loss is silent. With it, 150 seeds pass. See [the bug](bug-restored-device-unlisted-increment.md). |

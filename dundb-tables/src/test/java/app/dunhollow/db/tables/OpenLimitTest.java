@@ -85,6 +85,30 @@ class OpenLimitTest extends TwoDeviceFixture {
   }
 
   @Test
+  @ExpectedToFail("Neither the backup nor the snapshot holds a discarded increment")
+  void restoredDeviceListsALaterIncrementThatASnapshotDiscarded(@TempDir Path directory)
+      throws IOException {
+    first.execute(
+        "CREATE TABLE scores (points INTEGER COUNTER DEFAULT 0)", "INSERT INTO scores VALUES (0)");
+    second.receiveFrom(first);
+    first.commits.clear();
+    try (TestDevice backup =
+        first.createClone(
+            directory, new Environment(clock, new Random(2), new VirtualScheduler()))) {
+      first.execute("UPDATE scores SET points = points + 5");
+      clock.wallMillis += 1000;
+      second.execute("DELETE FROM scores");
+      second.receiveFrom(first);
+
+      TestSnapshot.build(second, 100_000).installInto(backup);
+
+      assertThat(backup.database.listConflicts())
+          .extracting(TableConflict::lostValues)
+          .containsExactly(Map.of("points", 5L));
+    }
+  }
+
+  @Test
   void generatedColumnThatOverflowsFailsOnlyItsReadsUntilItIsRepaired() {
     first.execute("CREATE TABLE readings (amount)");
     second.receiveFrom(first);

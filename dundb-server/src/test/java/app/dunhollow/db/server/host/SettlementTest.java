@@ -123,17 +123,26 @@ class SettlementTest {
             .singleElement()
             .isNotNull();
       }
-      assertOwnerAloneServes(founders, random.nextInt(3));
+      int firstOwnerIndex = random.nextInt(3);
+      for (int offset = 0; offset < 3; offset++) {
+        assertOwnerAloneServes(founders, (firstOwnerIndex + offset) % 3);
+      }
     }
   }
 
   private void assertOwnerAloneServes(List<VirtualDevice> founders, int ownerIndex) {
+    listHosts().forEach(VirtualHost::kill);
     listHosts().forEach(VirtualHost::start);
     assertThat(fleet.pollStatus()).isTrue();
     List<VirtualHost> others = new ArrayList<>(listHosts());
-    others.remove(ownerIndex);
+    VirtualHost owner = others.remove(ownerIndex);
     others.forEach(VirtualHost::kill);
     for (VirtualDevice founder : founders) {
+      // A joiner learns the address of a later owner only from a host that its invitation names.
+      if (!founder.invitation.getDonors().contains(owner.entry.endpoint())) {
+        assertThat(fleet.hosts.indexOf(owner)).isGreaterThanOrEqualTo(3);
+        continue;
+      }
       VirtualDevice joiner = founder.startJoiner().awaitWritable();
       assertThat(joiner.texts.containsAll(founder.texts)).isTrue();
       joiner.stop();
