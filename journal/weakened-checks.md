@@ -5,7 +5,7 @@ check, and *docs* that it only read a description. The narrowed checks have had 
 
 | Subject | Result | Basis | Reason |
 | --- | --- | --- | --- |
-| `SimulationTest` omitted the failing seeds | Removed | Run | Four run as one expected failure. |
+| `SimulationTest` omitted the failing seeds | Removed | Run | Three run as one expected failure. |
 | The expiry check excluded a fast inviter with hosts | Removed | Run | The lifetime counts from the delivery, as documented, plus the 5 s margin of the correction. |
 | A removal directly after a write skipped the key check | Already removed | Code | The check uses the control records before the write's position. |
 | The combined-features test of `DifferentialTest` required 5 commits instead of 30 | Removed | Run | It runs further statements until more than 30 have committed. 150 seeds pass. |

@@ -21,8 +21,10 @@ class ReaderRebuildDamageTest extends VirtualGroupFixture {
     removed.execute("INSERT INTO items (id, amount) VALUES ('refused', '1')");
     assertThat(reader.queryColumn(SELECT_ITEMS)).contains("refused=1");
     network.isolateMachine(removed.transport);
-    network.healLinks(writer.transport, reader.transport);
+    // This commit must not descend from the refused one, which the founder could then accept.
     writer.execute("INSERT INTO items (id, amount) VALUES ('accepted', '2')");
+    network.healLinks(writer.transport, reader.transport);
+    scheduler.advanceTime(30_000);
     network.isolateMachine(writer.transport);
     network.healLinks(founder.transport, reader.transport);
     assertThat(scheduler.runUntil(() -> isRebuilding(reader), 30_000)).isTrue();
