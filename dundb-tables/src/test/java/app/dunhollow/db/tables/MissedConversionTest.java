@@ -94,14 +94,18 @@ class MissedConversionTest extends TwoDeviceFixture {
   }
 
   @Test
-  void syncedIncrementsAboveTheLimitOfSumsAreNotListed() {
+  void fewConvertedIncrementsAreListedAboveTheLimitOfSums() {
     createCosts("euros INTEGER COUNTER DEFAULT 0");
     second.execute(withNumbers(10_100) + "INSERT INTO costs SELECT n, 0 FROM numbers");
     second.execute("UPDATE costs SET euros = euros + 5");
     first.receiveFrom(second);
     executeScript(first, CONVERT_COUNTER);
+    // These keys are the last ones in text order.
+    second.execute(
+        "DELETE FROM costs WHERE id = '9998'",
+        "UPDATE costs SET euros = euros + 1 WHERE id = '9999'");
     second.receiveFrom(first);
-    assertThat(listConflicts(second)).isEmpty();
+    assertThat(listConflicts(second)).contains("OVERWRITTEN [9999]").hasSizeLessThan(5);
   }
 
   @Test

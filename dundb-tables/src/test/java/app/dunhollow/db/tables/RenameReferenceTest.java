@@ -205,11 +205,22 @@ class RenameReferenceTest extends TwoDeviceFixture {
     second = second.reopen();
     first.execute("CREATE TABLE third (n UNIQUE)", "INSERT INTO third SELECT n + 1 FROM former");
     first.execute("DROP TABLE former");
-    first.execute(index);
+    assertThat(first.query("SELECT n FROM third INDEXED BY by_n")).isEqualTo("[[101]]");
     second.receiveFrom(first);
     assertThat(second.query("SELECT * FROM result")).isEqualTo("[[101]]");
     second.execute("INSERT INTO notes VALUES (101)");
     assertThat(second.query("SELECT count(*) FROM notes")).isEqualTo("[[2]]");
+  }
+
+  @Test
+  void localTriggerOutlastsARebuildOverSeveralTransactions() {
+    first.execute(
+        "CREATE LOCAL TABLE audit (n)",
+        "CREATE LOCAL TRIGGER on_insert AFTER INSERT ON third BEGIN INSERT INTO audit VALUES (new.n); END");
+    first.execute("CREATE TABLE copy (n)", "INSERT INTO copy SELECT n FROM third");
+    first.execute("DROP TABLE third", "ALTER TABLE copy RENAME TO third");
+    first.execute("INSERT INTO third VALUES (5)");
+    assertThat(first.query("SELECT * FROM audit")).isEqualTo("[[5]]");
   }
 
   @Test

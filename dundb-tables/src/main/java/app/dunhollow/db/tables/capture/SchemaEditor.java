@@ -283,9 +283,8 @@ final class SchemaEditor {
         table,
         createTableChange(table, table.getDefinition().toMinimalTable(), SchemaChange.Action.DROP));
     for (Definition dependent : store.getCatalog().listDependents(table)) {
-      if (store.getCatalog().isLocal(dependent.name())) {
-        store.setLocalSchema(store.getCatalog().getLocalSchema().withoutObject(dependent.name()));
-      } else {
+      // As on the other devices, local objects return with the next table of that name.
+      if (!store.getCatalog().isLocal(dependent.name())) {
         changes.add(factory.createChange(dependent, SchemaChange.Action.DROP));
       }
     }

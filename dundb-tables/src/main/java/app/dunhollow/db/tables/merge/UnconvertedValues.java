@@ -55,14 +55,14 @@ final class UnconvertedValues {
     if (table == null) {
       return;
     }
-    Map<String, Map<Long, Long>> heldCounts = new HashMap<>();
+    Map<String, Map<Long, Long>> heldDigests = new HashMap<>();
     for (ColumnConversion conversion : conversions) {
       if (!conversion.hasAllSums()) {
-        Map<Long, Long> counts = new HashMap<>();
+        Map<Long, Long> digests = new HashMap<>();
         store
             .getRows(tableId)
-            .scanStates((key, state) -> conversion.addIncrementCounts(state, counts));
-        heldCounts.put(conversion.storedId(), counts);
+            .scanStates((key, state) -> conversion.addDigests(key, state, digests));
+        heldDigests.put(conversion.storedId(), digests);
       }
     }
     store
@@ -70,7 +70,7 @@ final class UnconvertedValues {
         .scanStates(
             (key, state) ->
                 checkRow(
-                    table, key, table.getAliases().mergeValues(state), conversions, heldCounts));
+                    table, key, table.getAliases().mergeValues(state), conversions, heldDigests));
   }
 
   private void checkRow(
@@ -78,7 +78,7 @@ final class UnconvertedValues {
       ByteString key,
       RowState state,
       List<ColumnConversion> conversions,
-      Map<String, Map<Long, Long>> heldCounts) {
+      Map<String, Map<Long, Long>> heldDigests) {
     Map<String, @Nullable Object> values = new LinkedHashMap<>();
     List<Increments.SessionTotal> ownTotals =
         isOwnAuthor.selectOwnTotals(Increments.listTotals(state.cells().get(Increments.COLUMN_ID)));
@@ -89,7 +89,7 @@ final class UnconvertedValues {
         Long unread =
             ownTotals.contains(total)
                 ? conversion.findUnreadAmount(
-                    key, total, heldCounts.getOrDefault(storedId, Map.of()))
+                    key, total, heldDigests.getOrDefault(storedId, Map.of()))
                 : null;
         if (unread != null) {
           amount += unread;

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timestamps by author, the latest of the column's values that the migration has read
  * @param sums by {@link #computeTotalId}, the sums of the first session totals that it has read
- * @param incrementCounts by the author's part of a session id, how many increments it has read
+ * @param digests by {@link #listDigestIds}, the digests of the further totals
  */
 public record ColumnConversion(
     ByteString tableId,
@@ -31,7 +32,7 @@ public record ColumnConversion(
     String columnName,
     Map<String, BigInteger> timestamps,
     Map<Long, Sum> sums,
-    Map<Long, Long> incrementCounts) {
+    Map<Long, Long> digests) {
   /** The {@code amount} of a session's first {@code count} increments. */
   public record Sum(long count, long amount) {}
 
@@ -46,6 +47,8 @@ public record ColumnConversion(
   /** The sums stay in every catalog. */
   private static final int MAX_SUM_COUNT = 10_000;
 
+  private static final int BUCKET_COUNT = 8_192;
+
   /** Returns null unless {@code change} is a conversion. */
   public static @Nullable ColumnConversion parse(SchemaChange change) {
     List<String> ids = change.storedIds();
@@ -56,14 +59,14 @@ public record ColumnConversion(
     }
     Map<String, BigInteger> timestamps = new HashMap<>();
     Map<Long, Sum> sums = new HashMap<>();
-    Map<Long, Long> incrementCounts = new HashMap<>();
+    Map<Long, Long> digests = new HashMap<>();
     for (String entry : ids.subList(2, ids.size())) {
       Matcher counter = COUNTER_ENTRY.matcher(entry);
       if (counter.matches()) {
         long id = Long.parseUnsignedLong(counter.group(1), 16);
         long count = Long.parseUnsignedLong(counter.group(2), 16);
         if (counter.group(3) == null) {
-          incrementCounts.put(id, count);
+          digests.put(id, count);
         } else {
           sums.put(id, new Sum(count, Long.parseUnsignedLong(counter.group(3), 16)));
         }
@@ -75,7 +78,7 @@ public record ColumnConversion(
     }
     String columnName = ((Definition.Table) change.definition()).columns().get(0).name();
     return new ColumnConversion(
-        change.tableId(), ids.get(1), columnName, timestamps, sums, incrementCounts);
+        change.tableId(), ids.get(1), columnName, timestamps, sums, digests);
   }
 
   public SchemaChange toChange(Version version, int revision) {
@@ -83,7 +86,7 @@ public record ColumnConversion(
     new TreeMap<>(timestamps).forEach((author, timestamp) -> ids.add(author + ":" + timestamp));
     new TreeMap<>(sums)
         .forEach((id, sum) -> ids.add(String.format("%x=%x,%x", id, sum.count(), sum.amount())));
-    new TreeMap<>(incrementCounts)
+    new TreeMap<>(digests)
         .forEach((author, count) -> ids.add(String.format("%x=%x", author, count)));
     return new SchemaChange(
         version,
@@ -118,7 +121,7 @@ public record ColumnConversion(
         sums.put(computeTotalId(key, total), new Sum(total.count(), total.sum()));
       }
     }
-    addIncrementCounts(state, incrementCounts);
+    addDigests(key, state, digests);
   }
 
   public boolean hasAllSums() {
@@ -126,33 +129,45 @@ public record ColumnConversion(
   }
 
   /**
-   * Adds the increments of {@code state} to {@code counts}, which is like {@link #incrementCounts}.
+   * Adds the totals of {@code state} that {@link #sums} lacks to {@code target}, as in {@link
+   * #digests}.
    */
-  public void addIncrementCounts(RowState state, Map<Long, Long> counts) {
-    listTotals(state)
-        .forEach(total -> counts.merge(getAuthorBits(total), total.count(), Long::sum));
+  public void addDigests(ByteString key, RowState state, Map<Long, Long> target) {
+    for (Increments.SessionTotal total : listTotals(state)) {
+      long totalId = computeTotalId(key, total);
+      if (!sums.containsKey(totalId)) {
+        listDigestIds(key, total)
+            .forEach(id -> target.merge(id, totalId * total.count(), Long::sum));
+      }
+    }
   }
 
   /**
    * Returns the part of {@code total} that the migration has not read, or null if it has read all.
    *
-   * @param heldCounts unless {@link #hasAllSums}, this device's {@link #addIncrementCounts} of all
-   *     rows
+   * @param heldDigests unless {@link #hasAllSums}, this device's {@link #addDigests} of all rows
    */
   public @Nullable Long findUnreadAmount(
-      ByteString key, Increments.SessionTotal total, Map<Long, Long> heldCounts) {
+      ByteString key, Increments.SessionTotal total, Map<Long, Long> heldDigests) {
     Sum read = sums.get(computeTotalId(key, total));
     if (read != null) {
       return read.count() < total.count() ? total.sum() - read.amount() : null;
     }
-    Long heldCount = heldCounts.get(getAuthorBits(total));
-    boolean hasReadAuthor =
-        heldCount != null && heldCount.equals(incrementCounts.get(getAuthorBits(total)));
-    return hasReadAuthor ? null : total.sum();
+    boolean hasEqualDigest =
+        listDigestIds(key, total).stream()
+            .anyMatch(
+                id ->
+                    digests.containsKey(id)
+                        && Objects.equals(digests.get(id), heldDigests.get(id)));
+    return hasEqualDigest ? null : total.sum();
   }
 
-  private static long getAuthorBits(Increments.SessionTotal total) {
-    return total.sessionId() >>> Integer.SIZE;
+  /** A total is in the digest of its author, and in that of its row's bucket. */
+  private static List<Long> listDigestIds(ByteString key, Increments.SessionTotal total) {
+    int keyHash = Hashes.computeHash("dundb/converted-row/1", key).asReadOnlyByteBuffer().getInt();
+    return List.of(
+        total.sessionId() >>> Integer.SIZE,
+        (1L << Integer.SIZE) + Math.floorMod(keyHash, BUCKET_COUNT));
   }
 
   private static long computeTotalId(ByteString key, Increments.SessionTotal total) {
