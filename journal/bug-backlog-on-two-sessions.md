@@ -8,3 +8,5 @@
   skips it as an assumption that the peer verifies. A receiver also selects only one session of a peer as a source.
 - **Test:** `FailoverTest.hostsThatDialedEachOtherSendABacklogOnce`.
 - **Cost:** The second session is caught up a confirmation later.
+- **Failed attempt:** The first version also waited for a peer that had refused the commits, which then reported a stall
+  (seed 18228 in `SimulationTest`).

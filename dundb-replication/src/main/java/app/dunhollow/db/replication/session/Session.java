@@ -83,6 +83,7 @@ public final class Session implements ChannelHandler {
   private boolean removedByOwnLog;
 
   private boolean peerIsHost;
+  private boolean peerRefusedCommits;
   private long peerSnapshotWeight;
   private final Set<ByteString> offeredRequiredIds = new HashSet<>(0);
   private @Nullable SnapshotBuildRequest buildRequest;
@@ -379,6 +380,11 @@ public final class Session implements ChannelHandler {
     }
   }
 
+  /** Returns whether the peer has refused a commit, and so confirms no further position. */
+  boolean hasPeerRefusedCommits() {
+    return peerRefusedCommits;
+  }
+
   public RefusedItems getRefusedItems() {
     return refusedItems;
   }
@@ -456,7 +462,10 @@ public final class Session implements ChannelHandler {
       }
       case OBJECT_REPLY -> fetchScheduler.handleReply(channel, message.getObjectReply());
       case BUILD_REQUEST -> buildRequest = peerIsHost ? message.getBuildRequest() : null;
-      case COMMITS_REFUSED -> refusedItems.handleReport(message.getCommitsRefused());
+      case COMMITS_REFUSED -> {
+        peerRefusedCommits = true;
+        refusedItems.handleReport(message.getCommitsRefused());
+      }
 
       default -> groupHandler.accept(this, message);
     }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * sending. Once the peer has confirmed it there, this session skips it as a verified assumption.
  */
 final class SiblingDelay {
-  /** A peer that refuses a commit never confirms it. */
+  /** Bounds the wait for a peer that sends no confirmation. */
   private static final long TIMEOUT_MILLIS = 30_000;
 
   private final ReplicaState state;
@@ -65,6 +65,7 @@ final class SiblingDelay {
 
   private static boolean isDelivering(Session session) {
     return !session.getChannel().isClosed()
+        && !session.hasPeerRefusedCommits()
         && (session.isResponsive() || session.isAwaitingConfirmation())
         && (session.getSendPolicy().isSendingWithoutLimit()
             || (session.getSender().hasSentAll() && session.getSender().hasAnnouncedEnd()));
