@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication;
 
+import app.dunhollow.db.replication.fleet.FleetCredential;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -27,6 +28,37 @@ class MemberSearchTest {
     member.replica.join(founder.createInvitation());
 
     group.assertConvergence(10_000, List.of(founder, member));
+  }
+
+  @Test
+  @ExpectedToFail("The founder knows no peer, and a hosted member with a relay dials no member")
+  void founderRestoredToBeforeItsHostsAndMembersConverges() {
+    assertRestoredFounderConverges(false);
+  }
+
+  @Test
+  void restoredFounderConvergesAfterItAddsTheFleetAgain() {
+    assertRestoredFounderConverges(true);
+  }
+
+  private static void assertRestoredFounderConverges(boolean addsFleetAgain) {
+    TestGroup machines = new TestGroup(0, 50);
+    machines.waitUntilQuiet();
+    TestDisk backup = machines.founder.disk.copy();
+    FleetCredential fleet = machines.startSecondFleet();
+    machines.founder.applyEdit(editor -> editor.createFleetChange(fleet));
+    machines.useRelay();
+    TestMachine member = machines.addMember();
+    machines.founder.writeRow("before the restore");
+    machines.waitUntilQuiet();
+
+    machines.founder.restartWith(backup);
+    machines.founder.writeRow("after the restore");
+    if (addsFleetAgain) {
+      machines.founder.applyEdit(editor -> editor.createFleetChange(fleet));
+    }
+
+    machines.assertConvergence(10_000, List.of(machines.founder, member));
   }
 
   @Test

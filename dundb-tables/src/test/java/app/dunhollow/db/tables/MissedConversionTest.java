@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import app.dunhollow.db.tables.snapshot.TestSnapshot;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An offline write to a column that a migration reads and drops is listed as a conflict. */
 class MissedConversionTest extends TwoDeviceFixture {
@@ -94,18 +95,38 @@ class MissedConversionTest extends TwoDeviceFixture {
   }
 
   @Test
+  void syncedIncrementsAboveTheLimitOfSumsAreNotListed() {
+    convertSyncedCounters(10_100);
+    second.receiveFrom(first);
+    assertThat(listConflicts(second)).isEmpty();
+  }
+
+  @Test
   void fewConvertedIncrementsAreListedAboveTheLimitOfSums() {
-    createCosts("euros INTEGER COUNTER DEFAULT 0");
-    second.execute(withNumbers(10_100) + "INSERT INTO costs SELECT n, 0 FROM numbers");
-    second.execute("UPDATE costs SET euros = euros + 5");
-    first.receiveFrom(second);
-    executeScript(first, CONVERT_COUNTER);
+    convertSyncedCounters(10_100);
     // These keys are the last ones in text order.
     second.execute(
         "DELETE FROM costs WHERE id = '9998'",
         "UPDATE costs SET euros = euros + 1 WHERE id = '9999'");
     second.receiveFrom(first);
     assertThat(listConflicts(second)).contains("OVERWRITTEN [9999]").hasSizeLessThan(5);
+  }
+
+  @Test
+  @ExpectedToFail("Beyond 10,000 totals, one digest stands for several rows")
+  void noConvertedIncrementIsListedAboveTheLimitOfSums() {
+    convertSyncedCounters(12_000);
+    second.execute("UPDATE costs SET euros = euros + 1 WHERE id LIKE '%0'");
+    second.receiveFrom(first);
+    assertThat(listConflicts(second).size()).isEqualTo(1_200);
+  }
+
+  private void convertSyncedCounters(int rowCount) {
+    createCosts("euros INTEGER COUNTER DEFAULT 0");
+    second.execute(withNumbers(rowCount) + "INSERT INTO costs SELECT n, 0 FROM numbers");
+    second.execute("UPDATE costs SET euros = euros + 5");
+    first.receiveFrom(second);
+    executeScript(first, CONVERT_COUNTER);
   }
 
   @Test
