@@ -20,6 +20,7 @@ class DecimalAsNumberTest extends TwoDeviceFixture {
         "SELECT CAST(#1E+3 AS INTEGER), 2500 % #1E+3, printf('%d %d', #1E+3, #1E-7)",
         "SELECT id, max(50 - price, #0) AS price FROM items ORDER BY price DESC",
         "SELECT id, coalesce(50 - price, #40) AS price FROM items ORDER BY price DESC",
+        "SELECT id, CASE id WHEN 1 THEN 'B' WHEN 2 THEN 'a' WHEN 3 THEN #5 ELSE price END AS x FROM items ORDER BY x COLLATE NOCASE",
         "SELECT DISTINCT coalesce(price, #5) FROM items",
         "SELECT sum(latitude) / 4 FROM items GROUP BY id HAVING sum(latitude) IN (#2)",
         "SELECT x FROM (SELECT *, coalesce(value, #5) AS x FROM json_each('[1, null, 20]') ORDER BY 9)",

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A decimal parameter keeps all of its digits, and compares by them with a TEXT column. */
 class DecimalParameterTest extends TwoDeviceFixture {
@@ -85,6 +86,84 @@ class DecimalParameterTest extends TwoDeviceFixture {
         .isEqualTo("[[6.00]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "coalesce(digits, 0)",
+        "CASE WHEN id > 0 THEN trim(digits) ELSE -1 END",
+        "first_value(digits) OVER (PARTITION BY id)",
+        "lag(digits, 1, 0) OVER (ORDER BY id)"
+      })
+  void setOperationFindsTheTextThatAnExpressionReturns(String expression) {
+    String sql = "SELECT " + expression + " FROM t INTERSECT SELECT ?";
+
+    assertThat(query(sql, "5.00")).isEqualTo("[[5.00]]");
+    assertThat(query(sql + " ORDER BY 1", "5.00")).isEqualTo("[[5.00]]");
+  }
+
+  @Test
+  void setOperationFindsBothTextAndItsNumericDefault() {
+    String sql = "VALUES (?), (?) EXCEPT SELECT coalesce(digits, -1) FROM t";
+
+    assertThat(query(sql, "-1", "5.00")).isEqualTo("[]");
+  }
+
+  @Test
+  @ExpectedToFail("The decimal becomes a number, because the type of the other value is unknown")
+  void setOperationFindsTheTextOfAJsonString() {
+    assertThat(query("SELECT json_array(digits) ->> 0 FROM t INTERSECT SELECT ?", "5.00"))
+        .isEqualTo("[[5.00]]");
+  }
+
+  @Test
+  @ExpectedToFail("The decimal stays text for the TEXT column, and so equals no REAL")
+  void setOperationFindsARealOf16DigitsInAWriteToATextColumn() {
+    first.execute("UPDATE t SET amount = 0.3333333333333333");
+
+    executeWrite("UPDATE t SET digits = (SELECT ? EXCEPT SELECT amount)", "0.3333333333333333");
+
+    assertThat(query("SELECT count(digits) FROM t")).isEqualTo("[[0]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "REPLACE INTO t (id, digits) SELECT 2, 0 UNION SELECT 1, ?",
+        "REPLACE INTO t SELECT DISTINCT id, coalesce(amount, ?), NULL FROM t",
+        "INSERT INTO t (digits, id) SELECT 0, 2 UNION SELECT ?, 1 ON CONFLICT DO UPDATE SET amount = 1, digits = excluded.digits",
+        "WITH v(digits) AS (VALUES (?)) REPLACE INTO t (id, digits) SELECT 1, v.digits FROM v LEFT JOIN t USING (digits) WHERE id ISNULL",
+        "UPDATE t SET digits = (SELECT DISTINCT coalesce(amount, ?) FROM t)",
+        "UPDATE t SET digits = max(-id, ?)",
+        "UPDATE t SET digits = (SELECT CAST(p AS TEXT) FROM (SELECT DISTINCT coalesce(amount, ?) AS p FROM t))",
+        "UPDATE t SET digits = (SELECT p || '' FROM (SELECT DISTINCT coalesce(amount, ?) AS p FROM t))"
+      })
+  void storesEveryDigitOfADecimalThatIsExactAsAReal(String sql) {
+    for (String decimal : List.of("12345678901234.56", "0.30000000000000004")) {
+      executeWrite(sql, decimal);
+      assertThat(query("SELECT digits FROM t WHERE id = 1")).isEqualTo("[[" + decimal + "]]");
+    }
+  }
+
+  @Test
+  void writeToANumericColumnComparesADecimalOf16DigitsAsANumber() {
+    first.execute("UPDATE t SET amount = 0.3333333333333333");
+
+    executeWrite("INSERT INTO t SELECT 7, 'a', ? EXCEPT SELECT 7, 'a', amount FROM t", "0.3333333333333333");
+
+    assertThat(query("SELECT count(*) FROM t")).isEqualTo("[[6]]");
+  }
+
+  @Test
+  void clampStoresANumberInAnUntypedColumn() {
+    first.execute("ALTER TABLE t ADD COLUMN untyped");
+
+    executeWrite("UPDATE t SET untyped = max(?, 0) WHERE id = 6", "2.50");
+    executeWrite("INSERT INTO t VALUES (7, max(?1, 0), 0, max(?1, 0))", "2.50");
+
+    assertThat(query("SELECT digits, typeof(untyped) FROM t WHERE id > 5 ORDER BY id"))
+        .isEqualTo("[[null, real], [2.50, real]]");
+  }
+
   @Test
   void truncatedStatementFailsAsInvalidSql() {
     String sql =
@@ -145,10 +224,7 @@ class DecimalParameterTest extends TwoDeviceFixture {
       })
   void storesEveryDigitAndTheScale(String sql) {
     for (String decimal : List.of("1234567.123456789012345670", "19.90")) {
-      List<BigDecimal> parameters = List.of(new BigDecimal(decimal));
-      first.runTransaction(
-          transaction ->
-              transaction.execute(first.database.parseStatement(sql, parameters), parameters));
+      executeWrite(sql, decimal);
       assertThat(query("SELECT digits FROM t WHERE id = 1")).isEqualTo("[[" + decimal + "]]");
     }
   }
@@ -253,6 +329,12 @@ class DecimalParameterTest extends TwoDeviceFixture {
                 match.group().equals("V")
                     ? createValue(random, depth - 1)
                     : createCondition(random, depth - 1));
+  }
+
+  private void executeWrite(String sql, String... decimals) {
+    List<BigDecimal> parameters = Arrays.stream(decimals).map(BigDecimal::new).toList();
+    first.runTransaction(
+        transaction -> transaction.execute(first.database.parseStatement(sql, parameters), parameters));
   }
 
   private String query(String sql, String... decimals) {

@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage to the file of a device that has unsent writes, in virtual time. */
 class TableRepairTest extends VirtualGroupFixture {
@@ -98,6 +99,28 @@ class TableRepairTest extends VirtualGroupFixture {
     scheduler.advanceTime(120_000);
 
     assertAllDevicesHave("rent=amount-10", "unsent=1");
+  }
+
+  @Test
+  @ExpectedToFail("Without the commit, the salvage cannot tell that its transaction lacks a row")
+  void transactionWithALostCommitAndALostRowIsNotDeliveredInPart() throws Exception {
+    founder.stop();
+    long position = new EntryLog(new RecordStore(writer.database)).getEnd() + 1;
+    writer.execute(
+        "INSERT INTO files SELECT value, randomblob(3000) FROM json_each('[\"a\", \"b\", \"c\"]')");
+    RecordStore store = new RecordStore(writer.database);
+    store.deleteRecord(RecordType.LOG.createKey(position));
+    store.commit();
+    writer.stop();
+    zeroPage(
+        writer.file,
+        writer.queryFile("SELECT max(pageno) FROM dbstat WHERE name = 'files' AND pagetype = 'leaf'"));
+
+    writer.start();
+    founder.start();
+    scheduler.advanceTime(120_000);
+
+    assertThat(founder.queryColumn("SELECT count(*) FROM files")).containsAnyOf(0L, 3L);
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -24,8 +25,14 @@ final class DecimalCasts {
     JOIN_COLUMN,
     /** A number, unless it would be rounded, in which case no number equals it. */
     MIXED_WITH_NUMBERS,
+    /** An argument of min or max with constant numbers: a number if it is also ASSIGNED. */
+    CLAMPED,
+    /** Written to a column without TEXT affinity. */
+    ASSIGNED,
     /** Text without an exponent, at which SQLite's conversion to an integer would stop. */
     TEXT_ARGUMENT,
+    /** Text, because a TEXT column or a CAST would keep only 15 digits of a REAL. */
+    CONVERTED_TO_TEXT,
     /** Text, because it is stored, returned or compared exactly. */
     EXACT_VALUE
   }
@@ -57,15 +64,17 @@ final class DecimalCasts {
 
   DecimalFlow addPlaceholder(int index, BigDecimal value) {
     values.put(index, value);
-    return new DecimalFlow(
-        Set.of(index),
-        requiresNumber(index)
-            ? DecimalFlow.OtherValues.CONSTANT_NUMBERS
-            : DecimalFlow.OtherValues.NONE);
+    DecimalFlow number = requiresNumber(index) ? DecimalFlow.fromConstant(value.doubleValue()) : DecimalFlow.NULL;
+    return new DecimalFlow(Set.of(index), number.otherValues(), number.magnitudes(), false);
   }
 
   void addUse(DecimalFlow flow, Use use) {
     flow.placeholders().forEach(uses.computeIfAbsent(use, unused -> new BitSet())::set);
+  }
+
+  /** Takes values that are written to one of the columns {@code targets}. */
+  void addAssignment(DecimalFlow flow, List<DecimalFlow> targets) {
+    addUse(flow, targets.contains(DecimalFlow.TEXT) ? Use.CONVERTED_TO_TEXT : Use.ASSIGNED);
   }
 
   /** Takes values that DISTINCT or a set operation compares without affinity. */
@@ -75,8 +84,19 @@ final class DecimalCasts {
     boolean differsOnlyInScale = new TreeSet<>(decimals).size() < decimals.size();
     addUse(flow, Use.EXACT_VALUE);
     if (flow.hasNumbers() || (flow.hasOnlyDecimals() && differsOnlyInScale)) {
-      addUse(flow, Use.MIXED_WITH_NUMBERS);
+      addNumericUse(flow, Use.MIXED_WITH_NUMBERS);
     }
+  }
+
+  /** Like {@link #addUse}, but skips a decimal that only the text in {@code flow} can equal. */
+  void addNumericUse(DecimalFlow flow, Use use) {
+    boolean hasTextAndKnownNumbers =
+        flow.hasVariableText()
+            && flow.otherValues() == DecimalFlow.OtherValues.CONSTANT_NUMBERS
+            && !flow.magnitudes().contains(Double.NaN);
+    flow.placeholders().stream()
+        .filter(index -> !hasTextAndKnownNumbers || flow.magnitudes().contains(getValue(index).abs().doubleValue()))
+        .forEach(uses.computeIfAbsent(use, unused -> new BitSet())::set);
   }
 
   boolean hasTextDecimal(DecimalFlow flow) {
@@ -105,9 +125,14 @@ final class DecimalCasts {
   }
 
   private boolean requiresNumber(int index) {
+    boolean isAssignedClamp = hasUse(index, Use.CLAMPED) && hasUse(index, Use.ASSIGNED) && !isConvertedToText(index);
     return hasUse(index, Use.SORTED_WITH_NUMBERS)
-        || ((hasUse(index, Use.JOIN_COLUMN) || hasUse(index, Use.MIXED_WITH_NUMBERS))
-            && isExactAsNumber(getValue(index)));
+        || ((hasUse(index, Use.JOIN_COLUMN) || hasUse(index, Use.MIXED_WITH_NUMBERS) || isAssignedClamp)
+            && isExactAsNumber(index));
+  }
+
+  private boolean isConvertedToText(int index) {
+    return hasUse(index, Use.CONVERTED_TO_TEXT) || hasUse(index, Use.TEXT_ARGUMENT);
   }
 
   private boolean hasUse(int index, Use use) {
@@ -119,13 +144,14 @@ final class DecimalCasts {
     return requireNonNull(values.get(index));
   }
 
-  private static boolean isExactAsNumber(BigDecimal value) {
+  private boolean isExactAsNumber(int index) {
+    BigDecimal value = getValue(index);
     if (value.scale() == 0) {
       return value.unscaledValue().bitLength() < Long.SIZE;
     }
     double real = value.doubleValue();
     return Double.isFinite(real)
         && (value.stripTrailingZeros().precision() <= REAL_PRECISION
-            || value.compareTo(BigDecimal.valueOf(real)) == 0);
+            || (!isConvertedToText(index) && value.compareTo(BigDecimal.valueOf(real)) == 0));
   }
 }

@@ -52,6 +52,10 @@ final class DecimalClauses {
   /** The result expressions of the last finished SELECT, by column index. */
   private final Map<Integer, Term> resultTerms = new HashMap<>();
 
+  /** The columns that the INSERT or the current assignment names. */
+  private List<String> targetNames = List.of();
+
+  private boolean isInsert;
   private String clause;
   private boolean isDistinct;
   private boolean hasSetOperation;
@@ -81,6 +85,7 @@ final class DecimalClauses {
       }
     }
     finishSelect();
+    finishInsert();
     scopes.saveSources(outerScope);
     parser.scope = enclosingScope;
     parser.terms.usesIndexes = usedIndexes;
@@ -124,6 +129,7 @@ final class DecimalClauses {
       }
       case "ON", "RETURNING" -> {
         finishSelect();
+        finishInsert();
         parser.scope = outerScope;
       }
       case "FROM" -> {}
@@ -133,7 +139,8 @@ final class DecimalClauses {
     if ((clause.equals("UPDATE") && !parser.peek(0).matches("SET")) || clause.equals("INTO")) {
       parser.index += parser.peek(0).matches("OR") ? 2 : 0;
       readSource();
-      readNames();
+      targetNames = readNames();
+      isInsert = clause.equals("INTO");
     } else if (clause.equals("ON")) {
       parser.index++;
     }
@@ -163,8 +170,9 @@ final class DecimalClauses {
       }
       parser.index++;
     } else if (clause.equals("SET") && previous.matchesAny("SET", ",")) {
-      if (readNames().isEmpty()) {
-        parser.index++;
+      targetNames = readNames();
+      if (targetNames.isEmpty()) {
+        targetNames = List.of(parser.getName(parser.index++));
       }
       parser.accept("=");
     } else {
@@ -184,6 +192,9 @@ final class DecimalClauses {
       rows.add(row);
     } else if (clause.equals("SET") || clause.equals("RETURNING")) {
       casts.addUse(term.flow(), Use.EXACT_VALUE);
+      if (clause.equals("SET")) {
+        casts.addAssignment(term.flow(), listTargetFlows());
+      }
     } else if (previous.matches("BY")
         || (previous.matches(",") && List.of("ORDER", "GROUP", "PARTITION").contains(clause))) {
       clause = clause.isEmpty() ? "PARTITION" : clause;
@@ -240,6 +251,29 @@ final class DecimalClauses {
     scopes.saveSources(parser.scope);
   }
 
+  /** Marks the decimals that the complete rows of an INSERT store. */
+  private void finishInsert() {
+    if (isInsert && !rows.isEmpty()) {
+      List<DecimalFlow> targets = listTargetFlows();
+      int columnCount = rows.get(0).size();
+      // Without column names, each generated column can shift the target by one.
+      int generatedCount = targets.size() - columnCount;
+      for (int index = 0; generatedCount >= 0 && index < columnCount; index++) {
+        casts.addAssignment(mergeColumn(index), targets.subList(index, index + generatedCount + 1));
+      }
+    }
+    isInsert = false;
+  }
+
+  private List<DecimalFlow> listTargetFlows() {
+    List<DecimalFlow> flows = new ArrayList<>();
+    targetNames.forEach(name -> flows.add(scopes.resolveColumn(outerScope, "", name)));
+    if (targetNames.isEmpty() && !outerScope.sources.isEmpty()) {
+      outerScope.sources.get(0).columns().forEach(column -> flows.add(column.flow()));
+    }
+    return flows;
+  }
+
   private void expandStar(String qualifier, List<Column> row) {
     int index = 0;
     for (Source source : parser.scope.sources) {
@@ -276,10 +310,11 @@ final class DecimalClauses {
         parser.replaceTerm(key, parser.terms.toSql(key) + DecimalComparisons.EXACT_COLLATION_SQL);
       }
     } else if (expression == null) {
-      casts.addUse(flow, Use.SORTED_WITH_NUMBERS);
+      casts.addNumericUse(flow, Use.SORTED_WITH_NUMBERS);
     } else if (casts.hasTextDecimal(flow)) {
       // Within an expression, a column would take precedence over an alias.
-      parser.replaceTerm(key, DecimalComparisons.toLiteralTypeSql(parser.terms.toSql(expression)));
+      String collationSql = editor.getToken(key.end() - 2).matches("COLLATE") ? editor.toMovableSql(key.end() - 2, key.end()) : "";
+      parser.replaceTerm(key, DecimalComparisons.toLiteralTypeSql(parser.terms.toSql(expression)) + " " + collationSql);
     }
   }
 

@@ -285,8 +285,9 @@ public final class DecimalPlaceholders {
       return term;
     }
     convertToNumber(term);
-    return createTerm(
-        start, term.flow().equals(DecimalFlow.CONSTANT) ? term.flow() : DecimalFlow.ANY);
+    DecimalFlow flow = term.flow();
+    boolean isConstant = flow.hasOnlyValuesOf(DecimalFlow.OtherValues.CONSTANT_NUMBERS) && !flow.hasVariableText();
+    return createTerm(start, isConstant ? flow : DecimalFlow.ANY);
   }
 
   Term readParentheses(Scope parent, boolean isSource) {
@@ -319,7 +320,7 @@ public final class DecimalPlaceholders {
     }
     if (!token.isIdentifier()) {
       return createTerm(
-          start, token.type() == Token.Type.STRING ? DecimalFlow.TEXT : DecimalFlow.CONSTANT);
+          start, DecimalFlow.fromLiteral(token));
     }
     if (peek(0).matches("(")) {
       return readCall(start);
@@ -343,9 +344,7 @@ public final class DecimalPlaceholders {
       value = new BigDecimal(integer);
     }
     if (!(value instanceof BigDecimal decimal)) {
-      return value == null
-          ? DecimalFlow.NULL
-          : value instanceof String ? DecimalFlow.TEXT : DecimalFlow.CONSTANT;
+      return DecimalFlow.fromConstant(value);
     }
     DecimalFlow flow = casts.addPlaceholder(start, decimal);
     String newSql = casts.toSql(start, "?" + number);
@@ -390,6 +389,7 @@ public final class DecimalPlaceholders {
           }
           case "min", "max" -> convertExtremum(start, arguments, flow);
           case "cast" -> convertCastOperand(arguments.get(0), listEnd);
+          case "first_value", "last_value", "nth_value", "lag", "lead" -> convertWindowArguments(name, arguments);
           default -> convertArguments(name, arguments);
         });
   }
@@ -400,6 +400,8 @@ public final class DecimalPlaceholders {
       if (flow.otherValues() == DecimalFlow.OtherValues.ANY) {
         // Otherwise a clamp would store text among the numbers of an untyped column.
         casts.addUse(flow, Use.MIXED_WITH_NUMBERS);
+      } else if (flow.hasNumbers()) {
+        casts.addUse(flow, Use.CLAMPED);
       }
       editor.replaceRange(start, start + 1, FUNCTION_PREFIX + getName(start));
     } else if (flow.hasOnlyDecimals()) {
@@ -421,9 +423,19 @@ public final class DecimalPlaceholders {
       return DecimalFlow.ANY;
     }
     casts.addUse(operand.flow(), Use.EXACT_VALUE);
-    return Stream.of("char", "clob", "text").anyMatch(type::contains)
-        ? DecimalFlow.TEXT
-        : DecimalFlow.ANY;
+    if (Stream.of("char", "clob", "text").noneMatch(type::contains)) {
+      return DecimalFlow.ANY;
+    }
+    casts.addUse(operand.flow(), Use.CONVERTED_TO_TEXT);
+    return DecimalFlow.TEXT;
+  }
+
+  /** Takes a window function that returns its first argument, or its third as the default. */
+  private DecimalFlow convertWindowArguments(String name, List<Term> arguments) {
+    convertArguments(name, arguments);
+    DecimalFlow defaultFlow = arguments.size() > 2 ? arguments.get(2).flow() : DecimalFlow.NULL;
+    DecimalFlow flow = DecimalFlow.mergeFlows(Stream.of(arguments.get(0).flow(), defaultFlow));
+    return flow.hasDecimals() ? DecimalFlow.ANY : flow;
   }
 
   private DecimalFlow convertArguments(String name, List<Term> arguments) {

@@ -75,7 +75,7 @@ final class DecimalTerms {
     List<String> conditions = new ArrayList<>();
     long length = 0;
     for (Term term : listArguments(right)) {
-      if (!left.decimal() && term.flow().equals(DecimalFlow.TEXT)) {
+      if (!left.decimal() && term.flow().hasOnlyValuesOf(DecimalFlow.OtherValues.TEXT)) {
         // These compare by the collation of the left operand.
         texts.add(toSql(term));
       } else if (isConstant(term)) {
