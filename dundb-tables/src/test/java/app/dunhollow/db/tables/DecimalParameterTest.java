@@ -148,7 +148,8 @@ class DecimalParameterTest extends TwoDeviceFixture {
   void writeToANumericColumnComparesADecimalOf16DigitsAsANumber() {
     first.execute("UPDATE t SET amount = 0.3333333333333333");
 
-    executeWrite("INSERT INTO t SELECT 7, 'a', ? EXCEPT SELECT 7, 'a', amount FROM t", "0.3333333333333333");
+    executeWrite(
+        "INSERT INTO t SELECT 7, 'a', ? EXCEPT SELECT 7, 'a', amount FROM t", "0.3333333333333333");
 
     assertThat(query("SELECT count(*) FROM t")).isEqualTo("[[6]]");
   }
@@ -162,6 +163,14 @@ class DecimalParameterTest extends TwoDeviceFixture {
 
     assertThat(query("SELECT digits, typeof(untyped) FROM t WHERE id > 5 ORDER BY id"))
         .isEqualTo("[[null, real], [2.50, real]]");
+  }
+
+  @Test
+  @ExpectedToFail("A compound query sorts only by its results, so the decimal becomes a REAL")
+  void sortedCompoundQueryReturnsEveryDigit() {
+    String sql = "SELECT id FROM t WHERE id = 1 UNION ALL SELECT ? ORDER BY 1";
+
+    assertThat(query(sql, "0.12345678901234567891")).isEqualTo("[[0.12345678901234567891], [1]]");
   }
 
   @Test
@@ -334,7 +343,8 @@ class DecimalParameterTest extends TwoDeviceFixture {
   private void executeWrite(String sql, String... decimals) {
     List<BigDecimal> parameters = Arrays.stream(decimals).map(BigDecimal::new).toList();
     first.runTransaction(
-        transaction -> transaction.execute(first.database.parseStatement(sql, parameters), parameters));
+        transaction ->
+            transaction.execute(first.database.parseStatement(sql, parameters), parameters));
   }
 
   private String query(String sql, String... decimals) {

@@ -114,7 +114,8 @@ class TableRepairTest extends VirtualGroupFixture {
     writer.stop();
     zeroPage(
         writer.file,
-        writer.queryFile("SELECT max(pageno) FROM dbstat WHERE name = 'files' AND pagetype = 'leaf'"));
+        writer.queryFile(
+            "SELECT max(pageno) FROM dbstat WHERE name = 'files' AND pagetype = 'leaf'"));
 
     writer.start();
     founder.start();

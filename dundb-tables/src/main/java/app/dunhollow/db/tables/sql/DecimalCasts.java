@@ -64,7 +64,8 @@ final class DecimalCasts {
 
   DecimalFlow addPlaceholder(int index, BigDecimal value) {
     values.put(index, value);
-    DecimalFlow number = requiresNumber(index) ? DecimalFlow.fromConstant(value.doubleValue()) : DecimalFlow.NULL;
+    DecimalFlow number =
+        requiresNumber(index) ? DecimalFlow.fromConstant(value.doubleValue()) : DecimalFlow.NULL;
     return new DecimalFlow(Set.of(index), number.otherValues(), number.magnitudes(), false);
   }
 
@@ -95,7 +96,10 @@ final class DecimalCasts {
             && flow.otherValues() == DecimalFlow.OtherValues.CONSTANT_NUMBERS
             && !flow.magnitudes().contains(Double.NaN);
     flow.placeholders().stream()
-        .filter(index -> !hasTextAndKnownNumbers || flow.magnitudes().contains(getValue(index).abs().doubleValue()))
+        .filter(
+            index ->
+                !hasTextAndKnownNumbers
+                    || flow.magnitudes().contains(getValue(index).abs().doubleValue()))
         .forEach(uses.computeIfAbsent(use, unused -> new BitSet())::set);
   }
 
@@ -125,9 +129,12 @@ final class DecimalCasts {
   }
 
   private boolean requiresNumber(int index) {
-    boolean isAssignedClamp = hasUse(index, Use.CLAMPED) && hasUse(index, Use.ASSIGNED) && !isConvertedToText(index);
+    boolean isAssignedClamp =
+        hasUse(index, Use.CLAMPED) && hasUse(index, Use.ASSIGNED) && !isConvertedToText(index);
     return hasUse(index, Use.SORTED_WITH_NUMBERS)
-        || ((hasUse(index, Use.JOIN_COLUMN) || hasUse(index, Use.MIXED_WITH_NUMBERS) || isAssignedClamp)
+        || ((hasUse(index, Use.JOIN_COLUMN)
+                || hasUse(index, Use.MIXED_WITH_NUMBERS)
+                || isAssignedClamp)
             && isExactAsNumber(index));
   }
 

@@ -313,8 +313,13 @@ final class DecimalClauses {
       casts.addNumericUse(flow, Use.SORTED_WITH_NUMBERS);
     } else if (casts.hasTextDecimal(flow)) {
       // Within an expression, a column would take precedence over an alias.
-      String collationSql = editor.getToken(key.end() - 2).matches("COLLATE") ? editor.toMovableSql(key.end() - 2, key.end()) : "";
-      parser.replaceTerm(key, DecimalComparisons.toLiteralTypeSql(parser.terms.toSql(expression)) + " " + collationSql);
+      String collationSql =
+          editor.getToken(key.end() - 2).matches("COLLATE")
+              ? editor.toMovableSql(key.end() - 2, key.end())
+              : "";
+      parser.replaceTerm(
+          key,
+          DecimalComparisons.toLiteralTypeSql(parser.terms.toSql(expression)) + " " + collationSql);
     }
   }
 

@@ -12,7 +12,11 @@ import org.jspecify.annotations.Nullable;
  * @param magnitudes the absolute values of its constant numbers, with NaN for an unknown one
  * @param hasVariableText whether it can return the value of a TEXT column or of a text function
  */
-record DecimalFlow(Set<Integer> placeholders, OtherValues otherValues, Set<Double> magnitudes, boolean hasVariableText) {
+record DecimalFlow(
+    Set<Integer> placeholders,
+    OtherValues otherValues,
+    Set<Double> magnitudes,
+    boolean hasVariableText) {
   /** The values other than decimal parameters and NULL. Each constant includes the earlier ones. */
   enum OtherValues {
     NONE,

@@ -1,6 +1,5 @@
 package app.dunhollow.db.tables.sql;
 
-
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.sql.DecimalCasts.Use;
 import app.dunhollow.db.tables.sql.DecimalComparisons.Form;
@@ -286,7 +285,8 @@ public final class DecimalPlaceholders {
     }
     convertToNumber(term);
     DecimalFlow flow = term.flow();
-    boolean isConstant = flow.hasOnlyValuesOf(DecimalFlow.OtherValues.CONSTANT_NUMBERS) && !flow.hasVariableText();
+    boolean isConstant =
+        flow.hasOnlyValuesOf(DecimalFlow.OtherValues.CONSTANT_NUMBERS) && !flow.hasVariableText();
     return createTerm(start, isConstant ? flow : DecimalFlow.ANY);
   }
 
@@ -319,8 +319,7 @@ public final class DecimalPlaceholders {
       return createTerm(start, DecimalFlow.NULL);
     }
     if (!token.isIdentifier()) {
-      return createTerm(
-          start, DecimalFlow.fromLiteral(token));
+      return createTerm(start, DecimalFlow.fromLiteral(token));
     }
     if (peek(0).matches("(")) {
       return readCall(start);
@@ -389,7 +388,8 @@ public final class DecimalPlaceholders {
           }
           case "min", "max" -> convertExtremum(start, arguments, flow);
           case "cast" -> convertCastOperand(arguments.get(0), listEnd);
-          case "first_value", "last_value", "nth_value", "lag", "lead" -> convertWindowArguments(name, arguments);
+          case "first_value", "last_value", "nth_value", "lag", "lead" ->
+              convertWindowArguments(name, arguments);
           default -> convertArguments(name, arguments);
         });
   }
