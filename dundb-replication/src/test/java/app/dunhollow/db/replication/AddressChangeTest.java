@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.invitation.Invitation;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -74,6 +75,25 @@ class AddressChangeTest {
     member.replica.join(founder.createInvitation());
 
     assertConvergenceAfterRestart();
+  }
+
+  @Test
+  void repeatedOriginalJoinKeepsTheAddressesOfANewInvitation() {
+    Invitation originalInvitation = founder.createInvitation();
+    TestMachine joiner = group.startJoin(originalInvitation);
+    group.waitUntilQuiet();
+    member.powerOff();
+    joiner.powerOff();
+    moveMachine(founder, "moved-founder:1");
+    joiner.transport.setAddresses(List.of(Address.parse("moved-joiner:1")));
+    joiner.start();
+
+    joiner.replica.join(founder.createInvitation());
+    joiner.replica.join(originalInvitation);
+    restartMachine(joiner);
+    joiner.writeRow("row");
+
+    group.assertConvergence(10_000, List.of(founder, joiner));
   }
 
   @Test

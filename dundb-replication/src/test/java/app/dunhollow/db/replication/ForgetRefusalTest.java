@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Without hosts, a device may forget a group exactly if the other members lose nothing. */
 class ForgetRefusalTest {
@@ -178,6 +179,69 @@ class ForgetRefusalTest {
     member.restartWith(member.disk.copy());
 
     assertThat(member.requestForgetRefusal()).isNull();
+  }
+
+  @Test
+  void removedHolderIgnoresAConfirmationFromBeforeItsPeerForgotTheGroup() {
+    TestMachine author = group.addMember();
+    TestMachine holder = group.addMember();
+    founder.powerOff();
+    author.writeRow("author");
+    holder.writeRow("holder");
+    group.waitUntilQuiet();
+    assertThat(author.requestForgetRefusal()).isNull();
+    holder.powerOff();
+    author.restartWith(new TestDisk());
+
+    founder.start();
+    founder.removeDevice(holder);
+    author.replica.join(founder.createInvitation());
+    group.waitUntilQuiet();
+    founder.powerOff();
+    holder.start();
+    group.waitUntilQuiet();
+
+    assertThat(holder.getStatus().state()).isEqualTo(JoinState.REMOVED);
+    assertThat(author.disk.getRows()).doesNotContain("author", "holder");
+    assertThat(holder.requestForgetRefusal()).contains("last copy");
+  }
+
+  @Test
+  @ExpectedToFail("DeliveryCheck cannot prove that a snapshot contains a removed device's tips")
+  void removedDeviceMayForgetOnceAWriterHoldsItsLogInASnapshot() {
+    TestMachine member = group.addMember();
+    TestMachine writer = group.addMember();
+    writer.restartWith(new TestDisk());
+    founder.writeRow("first");
+    group.waitUntilQuiet();
+    member.powerOff();
+    founder.removeDevice(member);
+    founder.writeRows("later", 100, 4_000);
+    writer.replica.join(founder.createInvitation());
+    group.waitUntilQuiet();
+    founder.powerOff();
+    member.start();
+    group.waitUntilQuiet();
+
+    assertThat(writer.disk.installedSnapshotCount).isOne();
+    assertThat(writer.disk.getRows()).containsAll(member.disk.getRows());
+    assertThat(member.getStatus().state()).isEqualTo(JoinState.REMOVED);
+    assertThat(member.requestForgetRefusal()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail("Progress.hasUnsentRevocation lists the peers after applying the unsent removal")
+  void offlineRemovalOfTheOnlyOtherMemberCountsAsUnsent() {
+    TestMachine member = group.addMember();
+    group.network.isolateMachine(founder.transport);
+    founder.removeDevice(member);
+    founder.applyEdit(MembershipEditor::createDeletion);
+
+    CompletableFuture<Void> revocationsSent = founder.replica.whenRevocationsSent();
+    group.waitUntilQuiet();
+
+    assertThat(member.isWritable()).isTrue();
+    assertThat(revocationsSent).isNotDone();
   }
 
   private void leaveAfterAddingAdmin(boolean adminHasAddress) {

@@ -37,6 +37,31 @@ class StorageReceiptTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {0, 4_000})
+  void writerThatJoinedFromALaterSnapshotConfirmsThroughAReader(int rowBytes) {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine author = group.addMember();
+    group.addMember(group.founder, Role.READER);
+    group.founder.writeRow("first");
+    group.waitUntilQuiet();
+    group.network.isolateMachine(author.transport);
+    author.writeRow("offline");
+    group.founder.writeRows("later", 100, rowBytes);
+    group.waitUntilQuiet();
+    author.powerOff();
+    TestMachine holder = group.addMember();
+    assertThat(holder.disk.installedSnapshotCount).isOne();
+    group.founder.powerOff();
+
+    group.network.healAllLinks();
+    group.partition(List.of(author), List.of(holder));
+    author.start();
+
+    group.assertWithin(TIMEOUT_MILLIS, () -> holder.disk.getRows().contains("offline"));
+    group.assertWithin(10_000, () -> author.getStatus().replicated());
+  }
+
+  @ParameterizedTest
   @CsvSource({"0, 1, 1", "0, 2, 1", "1, 1, 1", "0, 1, 600"})
   void readersDeliverARemovedAuthorsCommitsThatAWriterHolds(
       int hostCount, int readerCount, int commitCount) {

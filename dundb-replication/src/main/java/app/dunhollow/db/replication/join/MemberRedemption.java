@@ -39,7 +39,11 @@ public final class MemberRedemption {
     }
     earlyInvitation = invitation.isRecordedIn(state.getMembership()) ? null : invitation;
     state.getGate().setDeferredInvitation(earlyInvitation);
-    state.getInvitationDonors().saveDonors(invitation, state.getSelf());
+    if (earlyInvitation != null
+        || MemberInvitations.isUnusedBy(
+            state.getMembership(), state.getSelf(), invitation.getId())) {
+      state.getInvitationDonors().saveDonors(invitation, state.getSelf());
+    }
     loop.markTopologyChanged();
   }
 

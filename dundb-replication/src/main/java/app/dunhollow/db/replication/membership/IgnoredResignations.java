@@ -35,7 +35,8 @@ final class IgnoredResignations {
               adminResignations, Comparator.comparing(each -> each.source().getOrder()));
       if (graph.deviceGrants.values().stream()
           .noneMatch(grant -> resolution.isAdmin(grant) && !isLaterRecoveryJoin(grant, latest))) {
-        Revocation omitted = findEarlierDemotion(latest, adminResignations);
+        Revocation omitted =
+            findEarlierDemotion(latest, findRoleToKeep(latest, resolution), adminResignations);
         revocations.remove(omitted);
         candidates.add(omitted);
         return true;
@@ -63,13 +64,31 @@ final class IgnoredResignations {
   }
 
   /**
-   * Returns a self-demotion that ends the role under which {@code latest} acts, else {@code
+   * Returns the role under which {@code resignation} acts or, if that is no admin's, the role under
+   * which its author was concurrently promoted.
+   */
+  private RoleGrant findRoleToKeep(Revocation resignation, Resolution resolution) {
+    RoleGrant ownRole = resignation.author().role();
+    for (Revocation change : revocations) {
+      if (ownRole.role != Role.ADMIN && change.roles().contains(ownRole)) {
+        RoleGrant newRole = graph.roleGrants.get(change.source().id);
+        if (newRole != null && newRole.role == Role.ADMIN && resolution.isActive(newRole)) {
+          return change.author().role();
+        }
+      }
+    }
+    return ownRole;
+  }
+
+  /**
+   * Returns a self-demotion that ends {@code role} if {@code latest} is a departure, else {@code
    * latest}.
    */
-  private static Revocation findEarlierDemotion(Revocation latest, List<Revocation> resignations) {
+  private static Revocation findEarlierDemotion(
+      Revocation latest, RoleGrant role, List<Revocation> resignations) {
     return resignations.stream()
         .filter(earlier -> !latest.source().hasLegacyAction() && latest.roles().isEmpty())
-        .filter(earlier -> earlier.roles().contains(latest.author().role()))
+        .filter(earlier -> earlier.roles().contains(role))
         .findFirst()
         .orElse(latest);
   }

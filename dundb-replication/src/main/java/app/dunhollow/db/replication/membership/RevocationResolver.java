@@ -357,6 +357,7 @@ final class RevocationResolver {
         continue;
       }
       List<RecordNode> records = findUnseenRecords(grant, revocation);
+      records.removeIf(record -> isAppliedBySeniorAdmin(record, revocation));
       boolean confirmed = confirmationIds.contains(grant.id);
       if (confirmed) {
         records.removeIf(record -> !confirmationIds.contains(record.id));
@@ -375,6 +376,16 @@ final class RevocationResolver {
         }
       }
     }
+  }
+
+  /** Counts only a member's first role, because {@code revocation} may precede any later one. */
+  private boolean isAppliedBySeniorAdmin(RecordNode record, Revocation revocation) {
+    Authority author = record.authority;
+    return author != null
+        && !revocation.source().hasLegacyAction()
+        && resolution.appliedRevocations.contains(record)
+        && author.role() == author.device().member.roles.get(0)
+        && resolution.seniority.isSeniorAdmin(author, revocation.author());
   }
 
   private boolean hasUnconfirmedAuthor(Node admission) {

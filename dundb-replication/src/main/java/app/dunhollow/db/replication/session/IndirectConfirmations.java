@@ -47,15 +47,14 @@ public final class IndirectConfirmations {
   public void update() {
     pendingRequests.removeIf(pending -> !state.getLog().hasPrefix(pending.logEnd()));
     pendingRequests.forEach(this::applyReceipts);
-    long unreplicatedEnd = progress.getUnreplicatedEnd();
-    if (unreplicatedEnd == 0 || !reachesOnlyReaders()) {
+    if (progress.getUnreplicatedEnd() == 0 || !reachesOnlyReaders()) {
       pendingRequests.clear();
       return;
     }
 
+    // Received entries also renew the request: a writer cannot confirm old tips inside a snapshot.
     if (pendingRequests.isEmpty()
-        || (pendingRequests.getLast().logEnd().getPosition()
-                < Math.min(unreplicatedEnd, state.getLog().getEnd())
+        || (pendingRequests.getLast().logEnd().getPosition() < state.getLog().getEnd()
             && loop.isDue(nextRequestMillis))) {
       addRequest();
     }

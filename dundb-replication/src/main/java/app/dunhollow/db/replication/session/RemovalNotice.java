@@ -80,7 +80,6 @@ public final class RemovalNotice {
       progress.recordConfirmation(
           peer, state.getAncestry().getLastPosition(commits), 0, /* caughtUp= */ true);
     }
-    progress.recordHandover(peer, progress.getHeldPosition(peer));
     progress.recordRemoval(omitUnsentRecords(request, state, evidence));
     return true;
   }

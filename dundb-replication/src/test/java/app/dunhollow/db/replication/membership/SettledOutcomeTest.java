@@ -2,12 +2,14 @@ package app.dunhollow.db.replication.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.invitation.IssuedInvitation;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A later operation does not change the outcome of earlier records. */
 class SettledOutcomeTest {
@@ -196,6 +198,57 @@ class SettledOutcomeTest {
 
     assertThat(phone.getRoleOf(founder)).isNull();
     assertThat(phone.membership.getMembers()).extracting(MemberView::role).contains(Role.ADMIN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void writersDepartureOutlastsAConcurrentHandoverOfTheAdminRole(int invitationCount) {
+    founder.changeRole(senior, Role.WRITER);
+    founder.changeRole(junior, Role.WRITER);
+    syncEverything();
+    for (int index = 0; index < invitationCount; index++) {
+      phone.createLinkInvitation();
+    }
+    phone.applyEdit(MembershipEditor::createLeave);
+    founder.changeRole(phone, Role.ADMIN);
+    founder.changeRole(founder, Role.WRITER);
+
+    syncEverything();
+
+    assertThat(senior.getRoleOf(phone)).isNull();
+    assertThat(senior.getRoleOf(founder)).isEqualTo(Role.ADMIN);
+  }
+
+  @Test
+  void roleChangeByTheFoundersNewDeviceOutlastsAJuniorAdminsRemoval() {
+    assertRoleChangeOutlastsRemoval(founder, senior);
+  }
+
+  @Test
+  @ExpectedToFail("A junior admin's revocation excludes a role change that has ended the old role")
+  void roleChangeByAPromotedAdminsNewDeviceOutlastsAJuniorAdminsRemoval() {
+    founder.changeRole(phone, Role.ADMIN);
+    syncEverything();
+
+    assertRoleChangeOutlastsRemoval(phone, group.addMember(phone, Role.ADMIN));
+  }
+
+  /** The removal revokes a link of {@code inviter}, whose member concurrently becomes a writer. */
+  private void assertRoleChangeOutlastsRemoval(ControlReplica inviter, ControlReplica remover) {
+    ControlReplica member = group.addMember(inviter, Role.WRITER);
+    ControlReplica guest = group.addMember(inviter, Role.READER);
+    Invitation link = inviter.createLinkInvitation();
+    remover.syncFrom(inviter);
+    remover.removeDevice(guest);
+    ControlReplica laptop = group.admitDevice(link, inviter);
+    laptop.changeRole(member, Role.ADMIN);
+    inviter.syncFrom(laptop);
+    inviter.changeRole(inviter, Role.WRITER);
+
+    remover.syncFrom(inviter);
+
+    assertThat(remover.getRoleOf(guest)).isNull();
+    assertThat(remover.getRoleOf(member)).isEqualTo(Role.ADMIN);
   }
 
   /** Leaves {@link #junior} as the only admin, because its {@code resignation} is the latest. */
