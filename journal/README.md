@@ -8,6 +8,7 @@ decision: the options that were tried, their numbers, and what failed.
 - [Where a classroom's CPU goes](classroom-cpu.md)
 - [A classroom's uplink](classroom-uplink.md)
 - [The first join in a new JVM](cold-start.md)
+- [What the correctness fixes cost a join](join-cost-of-fixes.md)
 - [Fetching objects](object-transfer.md)
 - [The one-flight join, and hedging without a delay estimate](one-flight-join.md)
 - [A join on a phone's budget](phone-budget.md)
@@ -38,6 +39,7 @@ decision: the options that were tried, their numbers, and what failed.
 
 ## Sync and topology
 
+- [What no status or gate can provide](status-limits.md)
 - [From the first packet after a cut to visible rows](catch-up.md)
 - [Who sends the backlog of a partition](backlog-sources.md)
 - [Entry ids, ancestry and frontiers](entry-ids-and-frontiers.md)
@@ -84,6 +86,7 @@ decision: the options that were tried, their numbers, and what failed.
 
 ## Testing and measurement
 
+- [Review of the weakened checks](weakened-checks.md)
 - [Baseline](baseline.md)
 - [The time of `.ci/run`](build-time.md)
 - [Figures of 0.1.0 on the byte-level link](byte-level-figures.md)
@@ -110,6 +113,7 @@ decision: the options that were tried, their numbers, and what failed.
 
 ## SQL and tables
 
+- [Limits of migrations and drops](migration-limits.md)
 - [Assigned integer keys](assigned-keys.md)
 - [Bound dates and decimals, and generated keys](bound-values.md)
 - [Change capture](change-capture.md)

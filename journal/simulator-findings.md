@@ -323,3 +323,21 @@ work: triggers, commits, and opening and closing files.
 
 Two JVMs with different identity hash modes (`-XX:hashCode=0` and `2`) gave the same trace hash over 30
 seeds.
+
+## Failures of 8f49daf2 that were not replayed
+
+**70 of the 100,000 seeds from 2,000,001 on fail** on commit 8f49daf2. The causes of five are fixed; these remain:
+
+| Invariant | Seeds | Cause |
+| --- | --- | --- |
+| `TIMELY_CONVERGENCE` | 2056381, 2058015, 2060004 | Not diagnosed. The heals had not ended 60 s after their limit. |
+| | 55 others | Not diagnosed. Half of them ended within 12 s. Earlier ones mostly had a large backlog that [several slow hops store and forward](heal-slack.md#what-remains). |
+| `QUIESCENCE` | 2042864, 2091668 | The virtual network lets a closed connection drain its buffer. |
+| | 2021616, 2046545 | Two former hosts, or two relayed devices, keep dialing each other. |
+| `JOIN_COMPLETES` | 2012397, 2042452, 2084104 | No machine that the joiner may use has the snapshot, the commits or the key that it needs. |
+
+Most of the diagnoses above rest on traces alone. On commit fa166832, which has
+those fixes, 2 of the 6,000 seeds from 3,000,001 on fail, each with a heal of 12 s. One earlier seed never converges:
+
+- 608575, on commit 22c5d19f: two devices removed each other, and the loser's last write is
+  [under a key that it withheld](../docs/threat-model.md#exact-conditions).
