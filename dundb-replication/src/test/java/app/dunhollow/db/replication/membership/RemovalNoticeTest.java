@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RemovalNoticeTest {
   @ParameterizedTest
@@ -60,5 +61,57 @@ class RemovalNoticeTest {
     assertThat(group.founder.replica.getMembership().isUnconfirmed(inviter.identity.getId()))
         .isTrue();
     assertThat(joiner.getStatus().state()).isEqualTo(JoinState.REMOVED);
+  }
+
+  @Test
+  @ExpectedToFail("A peer answers a reinstatement probe for a device that a later admission covers")
+  void confirmationOfAnInterruptedRejoinOpensTheGateOnlyWithTheInvitersRows() {
+    TestMachine device = confirmInterruptedRejoin(new TestGroup(1, 50));
+
+    assertThat(device.disk.getRows()).contains("row");
+  }
+
+  @Test
+  void deviceConvergesAfterTheConfirmationOfAnInterruptedRejoin() {
+    TestGroup group = new TestGroup(1, 50);
+    TestMachine device = confirmInterruptedRejoin(group);
+
+    device.writeRow("own");
+
+    group.assertConvergence(10_000, List.of(group.founder, device));
+    assertThat(group.founder.disk.getRows()).contains("row", "own");
+  }
+
+  /** Returns a former member as soon as it is writable again. Its inviter held "row". */
+  private static TestMachine confirmInterruptedRejoin(TestGroup group) {
+    TestMachine host = group.hosts.get(0);
+    TestMachine member = group.addMember();
+    TestMachine device =
+        group.startJoin(
+            member.createInvitation(new InvitationOptions(Role.WRITER, 600_000, 0, true)));
+    group.assertWithin(10_000, device::isWritable);
+    group.waitUntilQuiet();
+    group.network.isolateMachine(device.transport);
+    member.applyEdit(MembershipEditor::createLeave);
+    group.healAfterQuietPeriod();
+    assertThat(device.getStatus().state()).isEqualTo(JoinState.REMOVED);
+
+    group.founder.writeRow("row");
+    Invitation invitation = group.founder.createInvitation();
+    group.waitUntilQuiet();
+    group.network.isolateMachine(group.founder.transport);
+    group.founder.applyEdit(
+        editor -> editor.createInvitationRevocation(Bytes.encodeText(invitation.getId())));
+    device.replica.join(invitation);
+    group.assertWithin(
+        10_000, () -> host.replica.getMembership().getRole(device.identity.getId()) != null);
+    device.powerOff();
+    group.healAfterQuietPeriod();
+    device.start();
+    group.assertWithin(10_000, () -> device.getStatus().state() == JoinState.REJECTED);
+
+    group.founder.applyEdit(editor -> editor.createConfirmation(device.identity.getId()));
+    group.assertWithin(300_000, device::isWritable);
+    return device;
   }
 }
