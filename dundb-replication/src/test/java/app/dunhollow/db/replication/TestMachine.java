@@ -104,6 +104,10 @@ public final class TestMachine {
     replica.close();
   }
 
+  void setForeground(boolean foreground) {
+    network.setForeground(foreground);
+  }
+
   public void restartWith(TestDisk newDisk) {
     powerOff();
     disk = newDisk;

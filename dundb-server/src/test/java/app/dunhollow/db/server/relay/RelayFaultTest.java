@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sessions through a relay, with restarts, cuts, new addresses, clones and stalled readers. */
 class RelayFaultTest extends VirtualRelay {
@@ -161,6 +162,19 @@ class RelayFaultTest extends VirtualRelay {
 
     assertThat(network.getLink(dialer.sockets, transport).getPacketCount() - initialPacketCount)
         .isGreaterThanOrEqualTo(5L * peers.size());
+  }
+
+  @Test
+  @ExpectedToFail("With several relays, an idle registration sends a keepalive only every 20 s")
+  void idleMachineIsReachableInTimeAfterAllOfItsRelaysRestart() {
+    target.registerAtRelay(ADDRESS);
+    target.registerAtRelay(Address.parse("relay+tcp://relay:2"));
+    scheduler.advanceTime(2_000);
+
+    transport.powerOff();
+    startRelay();
+
+    waitUntil(dialer.dial(target)::isConnected, 10_000);
   }
 
   @Test
