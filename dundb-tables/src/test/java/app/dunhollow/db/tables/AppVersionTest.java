@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first device migrates, while the second has declared an older schema. */
 class AppVersionTest extends TwoDeviceFixture {
@@ -107,6 +108,18 @@ class AppVersionTest extends TwoDeviceFixture {
     ensureSchema(second);
     second.execute("UPDATE tasks SET color = color * 2");
     assertSyncedRows("SELECT color FROM tasks", "[[6]]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      "Without a migration tool or a schema statement, the UPDATE equals an old version's")
+  void updateAfterASkippedVersionUsesTheGroupColumn() {
+    declareOnBoth(TASKS);
+    migrateFirst(REPLACE_COLOR);
+    second = second.reopen();
+    second.execute("UPDATE tasks SET color = color * 2");
+    first.receiveFrom(second);
+    assertThat(first.query("SELECT color FROM tasks")).isEqualTo("[[6]]");
   }
 
   @Test

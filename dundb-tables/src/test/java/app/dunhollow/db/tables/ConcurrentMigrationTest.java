@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first device migrates, while the second writes or migrates offline. */
 class ConcurrentMigrationTest extends TwoDeviceFixture {
@@ -90,6 +91,19 @@ class ConcurrentMigrationTest extends TwoDeviceFixture {
   }
 
   @Test
+  @ExpectedToFail("An UPDATE is an ordinary write, which no later arrival is compared with")
+  void writeThatMissesAnUpdateOfAllRowsIsConvertedOrListed() {
+    first.execute(
+        "ALTER TABLE costs RENAME amount TO cents", "UPDATE costs SET cents = cents * 100");
+    second.execute("INSERT INTO costs VALUES (1, 7)");
+    second.receiveFrom(first);
+    assertThat(second)
+        .satisfiesAnyOf(
+            device -> assertThat(device.query("SELECT cents FROM costs")).isEqualTo("[[700]]"),
+            device -> assertThat(listConflicts(device)).isNotEmpty());
+  }
+
+  @Test
   void rebuildOverSeveralTransactionsReportsEachConcurrentWrite() {
     first.execute("INSERT INTO costs VALUES (1, 5)");
     second.receiveFrom(first);
@@ -98,6 +112,15 @@ class ConcurrentMigrationTest extends TwoDeviceFixture {
     second.execute("UPDATE costs SET amount = 6", "INSERT INTO costs VALUES (2, 7)");
     assertSyncedRows("SELECT * FROM costs", "[[2, 7]]");
     assertThat(listConflicts(second)).containsExactly("DELETED [1]", "TABLE_DROPPED []");
+  }
+
+  @Test
+  @ExpectedToFail("The later rebuild sets all names, also those that it did not change")
+  void rebuildUndoesNoConcurrentRename() {
+    first.execute("ALTER TABLE costs RENAME amount TO price");
+    clock.wallMillis += 1000;
+    executeScript(second, REBUILD_COSTS);
+    assertSyncedRows("SELECT price FROM costs", "[]");
   }
 
   @Test

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A rebuild that omits the assigned key keeps the source's keys, unless the app has read others.
@@ -231,6 +232,13 @@ class OmittedKeyRebuildTest extends TwoDeviceFixture {
         COPY_NAMES
             + "UPDATE copy SET parent_id = (SELECT p.id FROM parents p WHERE p.name = copy.name);");
     assertSyncedRows("SELECT * FROM items ORDER BY id", "[[1, a, 5], [2, b, null]]");
+  }
+
+  @Test
+  @ExpectedToFail("The query returns new keys before the DROP shows that the copy is a rebuild")
+  void rebuildCanQueryTheKeysOfItsCopy() {
+    rebuildItems(COPY_NAMES + "SELECT id FROM copy;");
+    assertSyncedRows("SELECT id, name FROM items ORDER BY id", "[[1, a], [2, b]]");
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -23,6 +24,27 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class OpenLimitTest extends TwoDeviceFixture {
   @Test
   void rowThatLosesToAnEqualAssignedKeyIsListed(@TempDir Path directory) {
+    mergeEqualAssignedKeys(
+        directory,
+        device -> {
+          assertThat(device.query("SELECT body FROM notes")).isEqualTo("[[right]]");
+          assertThat(device.database.listConflicts())
+              .extracting(TableConflict::lostValues)
+              .containsExactly(Map.of("body", "left"));
+        });
+  }
+
+  @Test
+  @ExpectedToFail("Two devices with equal random offsets assign equal keys")
+  void rowsWithAssignedKeysBothSurvive(@TempDir Path directory) {
+    mergeEqualAssignedKeys(
+        directory,
+        device ->
+            assertThat(device.query("SELECT body FROM notes ORDER BY 1"))
+                .isEqualTo("[[left], [right]]"));
+  }
+
+  private void mergeEqualAssignedKeys(Path directory, Consumer<TestDevice> checkEarlierAuthor) {
     AtomicBoolean hasDeviceIds = new AtomicBoolean();
     Random equalOffsets =
         new Random(1) {
@@ -39,10 +61,7 @@ class OpenLimitTest extends TwoDeviceFixture {
       clock.wallMillis++;
       right.execute("CREATE TABLE notes (body)", "INSERT INTO notes VALUES ('right')");
       left.receiveFrom(right);
-      assertThat(left.query("SELECT body FROM notes")).isEqualTo("[[right]]");
-      assertThat(left.database.listConflicts())
-          .extracting(TableConflict::lostValues)
-          .containsExactly(Map.of("body", "left"));
+      checkEarlierAuthor.accept(left);
     }
   }
 
