@@ -8,6 +8,7 @@ import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.join.Joiner;
 import app.dunhollow.db.replication.join.LocalSharing;
 import app.dunhollow.db.replication.join.ReinstatementProbe;
+import app.dunhollow.db.replication.join.RejectedRejoin;
 import app.dunhollow.db.replication.maintenance.InvitationCloser;
 import app.dunhollow.db.replication.maintenance.KeySwitch;
 import app.dunhollow.db.replication.maintenance.MemberMaintenance;
@@ -100,6 +101,11 @@ final class DeviceEngine extends SyncEngine {
     }
     expiryClock.correctNewInvitations();
     applyLogChanges();
+    Invitation resumedInvitation =
+        state.hasSwitchedKey() ? null : RejectedRejoin.reviewRejection(state, sessions);
+    if (resumedInvitation != null) {
+      beginJoin(resumedInvitation);
+    }
     maintenance.appendDueRecords();
     limitedAdmissions.proposeClaims();
     if (joiner != null
@@ -166,9 +172,6 @@ final class DeviceEngine extends SyncEngine {
   @Override
   void handleMembershipChange() {
     if (state.getGate().isSynced()) {
-      if (state.getMembership().getRole(state.getSelf()) != null) {
-        state.getGate().clearRejoinRejection();
-      }
       redemption.discardObsoleteInvitation();
       progress.reviewConfirmations();
       maintenance.update();

@@ -34,7 +34,10 @@ record WritePermissions(ReplicaState state, MachineId self, JoinState joinState)
       throw new PermissionDeniedException(
           "Write rejected, an admin has deleted the group: groupId=" + state.getGroupId());
     }
-    Role role = phase == GateRecord.Phase.SYNCED ? state.getMembership().getRole(self) : null;
+    Role role =
+        phase == GateRecord.Phase.SYNCED && !state.getGate().isRejected()
+            ? state.getMembership().getRole(self)
+            : null;
     if (role == null) {
       throw new PermissionDeniedException(
           "Write rejected, this device is not a member: groupId="

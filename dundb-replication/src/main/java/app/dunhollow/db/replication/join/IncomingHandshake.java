@@ -98,7 +98,7 @@ public final class IncomingHandshake implements ChannelHandler {
         if (message.hasDeliveryQuery()) {
           DeliveryCheck.answerQuery(state, channel, message.getDeliveryQuery());
         }
-        ReinstatementProbe.answerProbe(state, channel, message.getReinstatement());
+        ReinstatementProbe.answerProbe(state, channel, message);
       } else {
         channel.close();
       }

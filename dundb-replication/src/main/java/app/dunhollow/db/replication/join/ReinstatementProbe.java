@@ -11,9 +11,11 @@ import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.ChannelHandler;
 import app.dunhollow.db.replication.channel.ChannelTable;
 import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.MembershipEditor;
+import app.dunhollow.db.replication.membership.Readmissions;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.EntryReference;
 import app.dunhollow.db.replication.proto.GateRecord;
@@ -22,6 +24,7 @@ import app.dunhollow.db.replication.session.DeliveryCheck;
 import app.dunhollow.db.replication.session.Progress;
 import app.dunhollow.db.replication.state.Gate;
 import app.dunhollow.db.replication.state.ReplicaState;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -34,7 +37,8 @@ import org.slf4j.LoggerFactory;
  * author is no longer an admin, can answer.
  *
  * <p>A device whose admission is valid again resumes. One that was removed by name stays removed:
- * it leaves, so that the other machines agree, and receives nothing meanwhile.
+ * it leaves, so that the other machines agree, and receives nothing meanwhile. One that is a member
+ * only through an incomplete join resumes that join.
  */
 public final class ReinstatementProbe {
   private static final Logger LOG = LoggerFactory.getLogger(ReinstatementProbe.class);
@@ -60,12 +64,22 @@ public final class ReinstatementProbe {
     deadlineMillis = loop.getNowMillis() + intervalMillis;
   }
 
-  /** Echoes {@code removal} if this machine knows it to be void. */
-  static void answerProbe(ReplicaState state, Channel channel, EntryReference removal) {
+  /**
+   * Echoes the removal in {@code probe} if this machine knows the peer to be a member in spite of
+   * it.
+   */
+  static void answerProbe(ReplicaState state, Channel channel, SyncMessage probe) {
+    EntryReference removal = probe.getReinstatement();
     if (state.canSync()
         && state.isTrusted(channel.getPeer())
         && canJudgeRemoval(state, EntryId.fromMessage(removal))) {
-      channel.sendMessage(SyncMessage.newBuilder().setReinstatement(removal));
+      ByteString invitationId =
+          Readmissions.findInvitationId(
+              state.getMembership(), channel.getPeer(), probe.getSyncedGrantsList());
+      channel.sendMessage(
+          SyncMessage.newBuilder()
+              .setReinstatement(removal)
+              .setReadmittingInvitationId(invitationId == null ? ByteString.EMPTY : invitationId));
     } else {
       channel.close();
     }
@@ -101,16 +115,33 @@ public final class ReinstatementProbe {
       delivery.handleReply(peer, message.getDeliveryReply());
     }
 
+    if (message.hasReinstatement() && state.getGate().getPhase() == GateRecord.Phase.REMOVED) {
+      endRemoval(message.getReadmittingInvitationId());
+      probes.forEach(Channel::close);
+    }
+  }
+
+  private void endRemoval(ByteString readmittingInvitationId) {
     Gate gate = state.getGate();
-    if (message.hasReinstatement() && gate.getPhase() == GateRecord.Phase.REMOVED) {
+    Invitation readmittingInvitation = gate.findInvitation(readmittingInvitationId);
+    if (readmittingInvitation == null) {
       gate.markReinstated();
-      if (gate.isRemovedByOther()) {
+      gate.clearRejoinRejection();
+      // A device that was restored to before its readmission lacks that invitation.
+      if (gate.isRemovedByOther() && readmittingInvitationId.isEmpty()) {
         appendDeparture();
         if (state.getMembership().getRole(state.getSelf()) == null) {
           gate.markSendOnly();
         }
       }
-      probes.forEach(Channel::close);
+    } else if (state
+        .listSyncedGrantIds()
+        .containsAll(Readmissions.listGrantIds(state.getMembership(), state.getSelf()))) {
+      state.beginJoin(readmittingInvitation);
+    } else {
+      // The log may hold an unsent record that voids the new admission, and a joiner sends none.
+      // So the device syncs first, and RejectedRejoin then resumes the join.
+      gate.markReinstated();
     }
   }
 
@@ -157,7 +188,9 @@ public final class ReinstatementProbe {
     List<Endpoint> peers = new ArrayList<>(membership.getHosts());
     peers.addAll(members.subList(0, Math.min(members.size(), MEMBER_SAMPLE_COUNT)));
     SyncMessage.Builder builder =
-        SyncMessage.newBuilder().setReinstatement(state.getGate().getRemoval());
+        SyncMessage.newBuilder()
+            .setReinstatement(state.getGate().getRemoval())
+            .addAllSyncedGrants(state.listSyncedGrantIds());
     delivery.addQuery(builder);
     SyncMessage probe = builder.build();
     for (Endpoint peer : peers) {

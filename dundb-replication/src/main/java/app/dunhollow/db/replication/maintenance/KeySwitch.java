@@ -57,6 +57,7 @@ public final class KeySwitch {
     if (gate.getPhase() == GateRecord.Phase.REMOVED && links.isKnown(newId)) {
       // The peers will tell whether the removal affects the new key too.
       gate.markReinstated();
+      gate.clearRejoinRejection();
       switchKey();
     } else if (gate.isSynced()) {
       ByteString link =

@@ -83,6 +83,19 @@ public final class Gate {
     return cipher.decryptInvitations(record.getEncryptedInvitationsList());
   }
 
+  /** Returns the redeemed invitation with {@code invitationId}, or null. */
+  public @Nullable Invitation findInvitation(@Nullable ByteString invitationId) {
+    return getInvitations().stream()
+        .filter(invitation -> invitation.getId().equals(invitationId))
+        .reduce((older, newer) -> newer)
+        .orElse(null);
+  }
+
+  /** Returns the grants that preceded a join which is in progress or was rejected, or null. */
+  @Nullable List<ByteString> findGrantIdsBeforeJoin() {
+    return isJoining() || isRejected() ? record.getSyncedGrantsList() : null;
+  }
+
   /** Returns whether a join with {@code invitation} is in progress. */
   public boolean isJoiningWith(Invitation invitation) {
     List<Invitation> invitations = getInvitations();
@@ -102,9 +115,9 @@ public final class Gate {
     saveRecord(prepareTransition(GateTransition.COMPLETE_JOIN).clearSendOnly());
   }
 
+  /** Lets the device sync. It refuses writes while {@link #isRejected} holds. */
   public void markReinstated() {
-    saveRecord(
-        prepareTransition(GateTransition.REINSTATE_DEVICE).clearRejoinRejected().clearSendOnly());
+    saveRecord(prepareTransition(GateTransition.REINSTATE_DEVICE).clearSendOnly());
   }
 
   public void markSendOnly() {
@@ -278,7 +291,7 @@ public final class Gate {
   }
 
   /** A rejection returns to the present phase if {@code keepsKey}, and the device has joined. */
-  void markJoining(Invitation invitation, boolean keepsKey) {
+  void markJoining(Invitation invitation, boolean keepsKey, List<ByteString> syncedGrantIds) {
     GateRecord.Phase previousPhase = isJoining() ? record.getPhaseBeforeJoin() : getPhase();
     List<Invitation> invitations = getInvitations();
     invitations.remove(invitation);
@@ -288,6 +301,8 @@ public final class Gate {
             .setPhaseBeforeJoin(keepsKey ? previousPhase : GateRecord.Phase.NONE)
             .clearRejoinRejected()
             .clearDeferredInvitation()
+            .clearSyncedGrants()
+            .addAllSyncedGrants(syncedGrantIds)
             .setPhase(GateTransition.BEGIN_JOIN.getNextPhase(getPhase())));
   }
 

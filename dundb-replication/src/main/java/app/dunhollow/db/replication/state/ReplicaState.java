@@ -23,6 +23,7 @@ import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.MembershipEditor;
+import app.dunhollow.db.replication.membership.Readmissions;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.membership.wire.DropRecord;
 import app.dunhollow.db.replication.objects.CommitParts;
@@ -346,8 +347,17 @@ public final class ReplicaState {
     return removal.chain().author().equals(getSelf()) && !getAncestry().containsEntry(removal);
   }
 
+  /** Returns the ids of this device's grants, except those of an incomplete join. */
+  public List<ByteString> listSyncedGrantIds() {
+    if (membership == null) {
+      return List.of();
+    }
+    List<ByteString> grantIds = gate.findGrantIdsBeforeJoin();
+    return grantIds != null ? grantIds : Readmissions.listGrantIds(membership, getSelf());
+  }
+
   public void beginJoin(Invitation invitation) {
-    gate.markJoining(invitation, !hasSwitchedKey());
+    gate.markJoining(invitation, !hasSwitchedKey(), listSyncedGrantIds());
     keyRing = null;
     membershipVersion++;
   }

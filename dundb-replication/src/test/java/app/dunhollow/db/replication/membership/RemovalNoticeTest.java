@@ -12,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RemovalNoticeTest {
   @ParameterizedTest
@@ -64,7 +63,6 @@ class RemovalNoticeTest {
   }
 
   @Test
-  @ExpectedToFail("A peer answers a reinstatement probe for a device that a later admission covers")
   void confirmationOfAnInterruptedRejoinOpensTheGateOnlyWithTheInvitersRows() {
     TestMachine device = confirmInterruptedRejoin(new TestGroup(1, 50));
 

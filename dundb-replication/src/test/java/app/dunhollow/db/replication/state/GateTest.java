@@ -73,7 +73,7 @@ class GateTest {
         new EntryId(new ChainId(machine.identity().getId(), true), 1, group.groupId.bytes());
     switch (transition) {
       case FOUND_GROUP -> gate.markFounded();
-      case BEGIN_JOIN -> gate.markJoining(invitation, true);
+      case BEGIN_JOIN -> gate.markJoining(invitation, true, List.of());
       case COMPLETE_JOIN -> gate.markJoined();
       case REJECT_JOIN, RESUME_SYNC, RESUME_REMOVAL ->
           gate.markRejected(ReplicaError.GROUP_DELETED);

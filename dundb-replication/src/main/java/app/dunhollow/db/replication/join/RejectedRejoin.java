@@ -1,0 +1,42 @@
+package app.dunhollow.db.replication.join;
+
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.membership.Readmissions;
+import app.dunhollow.db.replication.session.Session;
+import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.state.Gate;
+import app.dunhollow.db.replication.state.ReplicaState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ends the rejection of a former member that still syncs, once its log shows it as a member. If it
+ * owes that to the admission of an incomplete join, only {@link Joiner} may open its gate.
+ */
+public final class RejectedRejoin {
+  private RejectedRejoin() {}
+
+  /** Clears an obsolete rejection, or returns the invitation whose join must resume now. */
+  public static @Nullable Invitation reviewRejection(ReplicaState state, SessionTable sessions) {
+    Gate gate = state.getGate();
+    if (!gate.isSynced()
+        || !gate.isRejected()
+        || state.getMembership().getRole(state.getSelf()) == null) {
+      return null;
+    }
+    Invitation invitation =
+        gate.findInvitation(
+            Readmissions.findInvitationId(
+                state.getMembership(), state.getSelf(), state.listSyncedGrantIds()));
+    if (invitation == null) {
+      gate.clearRejoinRejection();
+      return null;
+    }
+    // The log may lack the record that caused the rejection, so a peer must confirm the role.
+    for (Session session : sessions) {
+      if (session.isSource() && session.isCaughtUp() && !state.getMembership().isDeleted()) {
+        return invitation;
+      }
+    }
+    return null;
+  }
+}
