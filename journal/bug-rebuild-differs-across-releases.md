@@ -10,6 +10,6 @@
 - **Test:** `RebuildAcrossReleasesTest`.
 - **Cost:** Such a column's values are stored up to three times. A value from before the rebuild that one run has replaced can be
   listed as a conflict.
-- **Still open:** With a permuted key, or a split whose other copy comes first, the runs write to different tables, and one
+- **Still open:** With a permuted key, a [nested source](bug-rebuild-through-subquery.md), or a split whose other copy comes first, the runs write to different tables, and one
   gets a suffix (`#permutedKeyKeepsOneTable`). Their rows have other keys and histories, which no alias can join.
 - **Rejected:** Deriving the earlier change would hide offline writes in every such rebuild, not only across this upgrade.

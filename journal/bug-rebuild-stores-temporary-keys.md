@@ -16,4 +16,5 @@
 
 Two offline devices run the same CREATE TABLE, copy and `SELECT id`. If both then commit, the keys must differ, or
 [one device's rows replace the other's](bug-concurrent-copies-share-keys.md). If both then drop the source, the keys must be equal, or the
-migration duplicates every row. The SELECT returns before either is known, so no answer suits both. A refusal loses nothing.
+migration duplicates every row. The SELECT returns before either is known, so no answer suits both. A refusal loses nothing,
+but the previous release ran such a rebuild, so `OmittedKeyRebuildTest#rebuildCanQueryTheKeysOfItsCopy` marks it as an open bug.

@@ -19,3 +19,4 @@ restarts in a new version, whose migration is that same statement. The file and 
 write the former column, and the second the group's. No rule can serve both, so the declarations apply until the app removes them.
 For the same reason, a transaction is refused if it has returned rows under the declared names before it shows itself to be a
 migration, or if it only copies an ambiguous table and shows neither.
+The lone UPDATE stays an open bug, marked by `AppVersionTest#updateAfterASkippedVersionUsesTheGroupColumn`.

@@ -1,6 +1,7 @@
 # Limits of migrations and drops
 
-A model that compared the documents with the code listed these as bugs. Each is deliberate. The tests are in
+A model that compared the documents with the code listed these as bugs. The first and the third are still open, with the marked tests
+`#writeThatMissesAnUpdateOfAllRowsIsConvertedOrListed` and `#rebuildUndoesNoConcurrentRename`. The manual has stated the others since their release. The tests are in
 `ConcurrentMigrationTest` unless another class is named.
 
 | Behaviour | Reason | Test |

@@ -34,6 +34,13 @@ class MigrationSpellingPropertyTest extends TwoDeviceFixture {
   private static final List<String> COPY_TERMS =
       List.of("%s", "\"%s\"", "(%s)", "%s alias", "CAST(%s AS TEXT)", "coalesce(%s, '') AS alias");
 
+  /** Each replaces the FROM clause of a copy, whose table is {@code $1}. */
+  private static final List<String> FROM_CLAUSES =
+      List.of(
+          "FROM $1",
+          "FROM (SELECT * FROM $1)",
+          "FROM (WITH inner_rows AS (SELECT s.* FROM $1 s) SELECT * FROM inner_rows) AS d");
+
   /** Each takes the table, the new column definitions, the copied columns and their terms. */
   private static final List<String> REBUILDS =
       List.of(
@@ -61,6 +68,7 @@ class MigrationSpellingPropertyTest extends TwoDeviceFixture {
   void migrationsGiveSqliteResultsAndKeepOfflineValues(long seed, @TempDir Path directory)
       throws SQLException {
     Random random = new Random(seed);
+    Random clauseRandom = new Random(~seed);
     AppSchema schema = new AppSchema("t", new LinkedHashMap<>());
     List.of("a", "b", "c").forEach(name -> schema.columns().put(name, name));
     try (TestDevice offline =
@@ -87,7 +95,10 @@ class MigrationSpellingPropertyTest extends TwoDeviceFixture {
         written.keySet().retainAll(present.columns().keySet());
         Migration migration = generateMigration(random, present, "n" + step);
         TestDevice author = pickAuthor(random);
-        runMigration(author, migration);
+        String authorScript =
+            migration.script().replaceAll("FROM (\\w+)", pickElement(clauseRandom, FROM_CLAUSES));
+        runMigration(
+            author, new Migration(authorScript, migration.result(), migration.convertedIds()));
         oracle.executeUpdate(migration.script());
         present = migration.result();
         syncAll(offline);

@@ -80,12 +80,12 @@ class RebuildAcrossReleasesTest extends TwoDeviceFixture {
     first.execute("CREATE TABLE costs (id INTEGER, list TEXT, PRIMARY KEY (list, id))");
     second.receiveFrom(first);
     String script =
-        "CREATE TABLE copy (id INTEGER, list TEXT, PRIMARY KEY (id, list)); INSERT INTO copy SELECT * FROM %s"
+        "CREATE TABLE copy (id INTEGER, list TEXT, PRIMARY KEY (id, list)); INSERT INTO copy SELECT %s, list FROM costs"
             + REPLACE_COSTS
             + "; INSERT INTO costs VALUES (%d, 'a')";
-    // The subquery gives the changes that the previous release derived from the table's name.
-    executeScript(first, script.formatted("(SELECT * FROM costs)", 1));
-    executeScript(second, script.formatted("costs", 2));
+    // The addition gives the changes that the previous release derived from the plain term.
+    executeScript(first, script.formatted("0 + id", 1));
+    executeScript(second, script.formatted("id", 2));
     assertSyncedRows(SELECT_COSTS, "[[1, a], [2, a]]");
   }
 

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which copy continues a table's history, and which of its columns continue the source's. */
 class RebuildRecognitionTest extends TwoDeviceFixture {
@@ -183,7 +182,6 @@ class RebuildRecognitionTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail("Only a query whose FROM starts with a table counts as a copy")
   void copyThroughASubqueryContinuesTheSource() {
     createContacts();
     executeScript(
@@ -197,7 +195,7 @@ class RebuildRecognitionTest extends TwoDeviceFixture {
   @Test
   void rebuildThatWouldHideConcurrentValuesIsRefused() {
     String script =
-        "CREATE TABLE copy (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO copy SELECT * FROM (SELECT id, name FROM contacts);"
+        "CREATE TABLE copy (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO copy SELECT id + 0, name FROM contacts;"
             + COPY_ADDRESSES
             + REPLACE_CONTACTS;
     createContacts();

@@ -2,6 +2,8 @@ package app.dunhollow.db.tables.capture;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.guard.GuardCache;
 import app.dunhollow.db.tables.merge.RowUpdate;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
@@ -49,12 +51,21 @@ final class PendingCopies {
       return null;
     }
     // SQLite may compile the statement's query only within the guard's limits.
-    store.getConnection().getGuardCache().checkStatement(statement, catalog);
-    return TableCopy.parse(
-        statement,
-        catalog,
-        store.getConnection()::canCompile,
-        source -> choices.keepsKeys || hasTakenName(source, catalog.getTable(statement.table())));
+    GuardCache guard = store.getConnection().getGuardCache();
+    int maxValueBytes = guard.checkStatement(statement, catalog).maxValueBytes();
+    TableCopy copy =
+        TableCopy.parse(
+            statement,
+            catalog,
+            store.getConnection()::canCompile,
+            source ->
+                choices.keepsKeys || hasTakenName(source, catalog.getTable(statement.table())));
+    // The guard does not limit the computed patterns of a view that the copy has inlined.
+    boolean liftsLimit =
+        copy != null
+            && maxValueBytes < Limits.MAX_ROW_BYTES
+            && guard.checkStatement(copy.statement(), catalog).maxValueBytes() > maxValueBytes;
+    return liftsLimit ? null : copy;
   }
 
   /** Returns whether {@code statement} inserts a query's rows into a table of this transaction. */

@@ -7,107 +7,107 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The SELECT of a possible {@link TableCopy}.
+ * The SELECT of a possible {@link TableCopy}, with its results traced to one table. All offsets
+ * refer to the text that the {@link CopyQueryParser} has read.
  *
- * @param source the first table after FROM
- * @param alias its lower-case alias, or null
- * @param termsSql the text between SELECT and FROM
- * @param tailSql the text after the source and its alias
- * @param terms the results, in which the source's columns replace an asterisk
- * @param isPlain whether the query has no quantifier, join, grouping, order or compound
+ * @param source the table that {@code item} names, or that its query reads
+ * @param terms the results, in which the columns of {@code item} replace an asterisk
+ * @param names the lower-case name of each term, or an empty text if that is unknown
+ * @param isPlain whether no level has a quantifier, join, grouping, order or compound
  */
 record CopyQuery(
     CatalogTable source,
-    @Nullable String alias,
-    String termsSql,
-    String tailSql,
+    FromItem item,
+    Layout layout,
     List<CopyTerm> terms,
+    List<String> names,
     boolean isPlain) {
+  private static final String KEY_RESULT = Names.quote("source key");
 
-  /** The keywords that can follow a table without an alias. */
-  private static final String[] CLAUSES =
-      "WHERE GROUP HAVING WINDOW ORDER LIMIT UNION INTERSECT EXCEPT JOIN NATURAL LEFT RIGHT FULL INNER CROSS INDEXED NOT RETURNING"
-          .split(" ");
-
-  /** Returns null unless {@code sql} selects from a table. */
-  static @Nullable CopyQuery parse(String sql, Catalog catalog) {
-    TokenStream tokens = new TokenStream(sql);
-    if (!tokens.accept("SELECT")) {
-      return null;
+  /**
+   * A table, subquery, common table or view after FROM.
+   *
+   * @param start the offset of its name or subquery, which extends to {@code end}
+   * @param qualifier its lower-case alias, or else its name, or else an empty text
+   * @param nested null for a table
+   */
+  record FromItem(int start, int end, String qualifier, boolean hasAlias, @Nullable Nested nested) {
+    void replaceWithQuery(TextEdits edits, String sql) {
+      edits.replaceRange(
+          start, end, "(" + sql + ")" + (hasAlias ? "" : " AS " + Names.quote(qualifier)));
     }
-    boolean hasQuantifier = tokens.accept("DISTINCT") || tokens.accept("ALL");
-    List<String> texts = new ArrayList<>();
-    do {
-      int startIndex = tokens.getIndex();
-      tokens.skipUntil(",", "FROM");
-      texts.add(tokens.getTextFrom(startIndex));
-    } while (tokens.accept(","));
-    String termsSql = tokens.getTextFrom(1);
-    CatalogTable source =
-        tokens.accept("FROM") && !tokens.startsWith("(")
-            ? catalog.findTable(tokens.readObjectName())
-            : null;
-    if (source == null) {
-      return null;
-    }
-    Set<String> qualifiers = new HashSet<>(Set.of(Names.normalize(source.getName())));
-    String alias = null;
-    if (tokens.accept("AS")
-        || (tokens.peek().isIdentifier() && !tokens.peek().matchesAny(CLAUSES))) {
-      alias = Names.normalize(tokens.readName());
-      qualifiers.add(alias);
-    }
-    String tailSql = sql.substring(tokens.peek().start());
-    if (tokens.accept("WHERE")) {
-      tokens.skipUntil("GROUP", "ORDER", "UNION", "INTERSECT", "EXCEPT");
-    }
-    return new CopyQuery(
-        source,
-        alias,
-        termsSql,
-        tailSql,
-        expandTerms(texts, source, qualifiers),
-        !hasQuantifier && tokens.isAtEnd());
   }
 
-  /** Returns a query that compiles only if this one aggregates all rows into one. */
-  String toAggregateProbeSql() {
-    TokenStream tail = new TokenStream(tailSql);
-    tail.skipUntil("GROUP", "HAVING", "WINDOW", "ORDER", "LIMIT", "UNION", "INTERSECT", "EXCEPT");
-    return toSql(
-        termsSql,
-        Names.quote(source.getName()),
-        tail.getTextFrom(0)
-            + (tail.startsWith("HAVING") ? " " : " HAVING 1 ")
-            + tail.readRemainingText());
+  /**
+   * The query of a {@link FromItem}.
+   *
+   * @param names the names of the item's columns
+   * @param namesEnd the offset of the parenthesis after a common table's column list, or -1
+   * @param viewSql the text of {@code query} if it is a view's, and so not in the enclosing text
+   */
+  record Nested(CopyQuery query, List<String> names, int namesEnd, @Nullable String viewSql) {}
+
+  /**
+   * The positions of a SELECT's parts.
+   *
+   * @param resultsStart the end of the keyword SELECT
+   * @param resultsEnd the offset of FROM
+   * @param asterisks the tokens of each result that is an asterisk
+   * @param tail the tokens after the FROM clause; read only a copy
+   * @param havingOffset where a HAVING clause can be added, or -1 if there is one
+   */
+  record Layout(
+      int resultsStart,
+      int resultsEnd,
+      List<List<Token>> asterisks,
+      boolean hasJoin,
+      TokenStream tail,
+      int havingOffset) {}
+
+  /** Returns for each level an edit that compiles only if it aggregates all rows into one. */
+  List<Consumer<TextEdits>> listAggregateProbes() {
+    List<Consumer<TextEdits>> probes = new ArrayList<>();
+    probes.add(
+        edits -> {
+          if (layout.havingOffset() >= 0) {
+            edits.insertText(layout.havingOffset(), "HAVING 1");
+          }
+        });
+    Nested nested = item.nested();
+    if (nested != null) {
+      for (Consumer<TextEdits> probe : nested.query().listAggregateProbes()) {
+        probes.add(edits -> editNestedQuery(edits, nested, probe));
+      }
+    }
+    return probes;
   }
 
   /** Adds the source's key as the first result, or NULL if {@code target} already has that key. */
-  String toKeyedSql(CatalogTable target) {
-    return toSql(
+  void addKeyResult(TextEdits edits, CatalogTable target) {
+    edits.insertText(
+        layout.resultsStart(),
         String.format(
-            "CASE WHEN %1$s.%2$s NOT IN (SELECT %3$s.%4$s FROM %3$s) THEN %1$s.%2$s END, %5$s",
-            getQualifierSql(),
-            source.getRowNumberColumn(),
-            Names.quote(target.getName()),
-            target.getRowNumberColumn(),
-            termsSql),
-        Names.quote(source.getName()),
-        tailSql);
+            "CASE WHEN %1$s NOT IN (SELECT %2$s.%3$s FROM %2$s) THEN %1$s END,",
+            exposeKey(edits), Names.quote(target.getName()), target.getRowNumberColumn()));
   }
 
   /** Reads the source by its key, and not in the order in which this device received the rows. */
-  String toOrderedSql() {
+  void addKeyOrder(TextEdits edits) {
+    Nested nested = item.nested();
+    if (nested != null) {
+      editNestedQuery(edits, nested, nested.query()::addKeyOrder);
+      return;
+    }
     // OFFSET stops SQLite from removing the order of the subquery.
-    return toSql(
-        termsSql,
+    item.replaceWithQuery(
+        edits,
         String.format(
-            "(SELECT * FROM %s ORDER BY %s LIMIT -1 OFFSET 0)",
-            Names.quote(source.getName()), Names.quoteAll(source.getDefinition().keyIds())),
-        tailSql);
+            "SELECT * FROM main.%s ORDER BY %s LIMIT -1 OFFSET 0",
+            Names.quote(source.getName()), Names.quoteAll(source.getDefinition().keyIds())));
   }
 
   /** Returns whether the only condition compares the keys of the source and {@code target}. */
@@ -115,8 +115,8 @@ record CopyQuery(
     Set<String> keyIds = new HashSet<>(Names.ROWID_NAMES);
     keyIds.addAll(source.getDefinition().keyIds());
     keyIds.addAll(target.getDefinition().keyIds());
-    TokenStream tail = new TokenStream(tailSql);
-    boolean matches = tail.accept("WHERE");
+    TokenStream tail = layout.tail().copyStream();
+    boolean matches = !layout.hasJoin() && item.nested() == null && tail.accept("WHERE");
     while (matches && !tail.isAtEnd()) {
       Token token = tail.next();
       matches =
@@ -127,31 +127,38 @@ record CopyQuery(
     return matches;
   }
 
-  private String getQualifierSql() {
-    return Names.quote(alias == null ? source.getName() : alias);
-  }
-
-  private String toSql(String resultsSql, String sourceSql, String clausesSql) {
-    return String.format(
-        "SELECT %s FROM %s AS %s %s", resultsSql, sourceSql, getQualifierSql(), clausesSql);
-  }
-
-  private static List<CopyTerm> expandTerms(
-      List<String> texts, CatalogTable source, Set<String> qualifiers) {
-    List<CopyTerm> terms = new ArrayList<>();
-    for (String text : texts) {
-      TokenStream tokens = new TokenStream(text);
-      if (text.equals("*")
-          || (!tokens.isAtEnd()
-              && qualifiers.contains(Names.normalize(tokens.next().value()))
-              && tokens.accept(".", "*"))) {
-        for (Column column : source.getDefinition().columns()) {
-          terms.add(new CopyTerm(Names.quote(column.id()), source, qualifiers));
-        }
-      } else {
-        terms.add(new CopyTerm(text, source, qualifiers));
-      }
+  /**
+   * Makes the nested queries return the source's key, and returns this query's expression for it.
+   */
+  private String exposeKey(TextEdits edits) {
+    Nested nested = item.nested();
+    if (nested == null) {
+      return Names.quote(item.qualifier()) + "." + source.getRowNumberColumn();
     }
-    return terms;
+    for (List<Token> asterisk : layout.asterisks()) {
+      edits.replaceRange(
+          asterisk.get(0).start(),
+          asterisk.get(asterisk.size() - 1).end(),
+          Names.quoteAll(nested.names()));
+    }
+    if (nested.namesEnd() >= 0) {
+      edits.insertText(nested.namesEnd(), ", " + KEY_RESULT);
+    }
+    editNestedQuery(edits, nested, nested.query()::appendKeyResult);
+    return KEY_RESULT;
+  }
+
+  private void appendKeyResult(TextEdits edits) {
+    edits.insertText(layout.resultsEnd(), ", " + exposeKey(edits) + " AS " + KEY_RESULT);
+  }
+
+  private void editNestedQuery(TextEdits edits, Nested nested, Consumer<TextEdits> edit) {
+    if (nested.viewSql() == null) {
+      edit.accept(edits);
+    } else {
+      TextEdits viewEdits = new TextEdits();
+      edit.accept(viewEdits);
+      item.replaceWithQuery(edits, viewEdits.applyTo(nested.viewSql()));
+    }
   }
 }

@@ -3,10 +3,10 @@ package app.dunhollow.db.tables.schema;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.Token;
 import app.dunhollow.db.tables.sql.TokenStream;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -17,23 +17,82 @@ final class CopyTerm {
   private static final String[] OPERATORS =
       "AND OR NOT IS IN FROM LIKE GLOB MATCH REGEXP ESCAPE COLLATE OVER".split(" ");
 
+  /**
+   * A result of a SELECT.
+   *
+   * @param sql the text of {@code tokens}, which exclude the alias
+   * @param name the lower-case name by which an enclosing query reads it
+   */
+  record Result(String sql, List<Token> tokens, String name) {
+    static Result readFrom(TokenStream stream) {
+      int startIndex = stream.getIndex();
+      stream.skipUntil(",", "FROM", ")", "UNION", "INTERSECT", "EXCEPT");
+      List<Token> aliased = stream.getTokensFrom(startIndex);
+      List<Token> tokens = removeAlias(aliased);
+      if (tokens.isEmpty()) {
+        return new Result("", tokens, "");
+      }
+      int length = tokens.get(tokens.size() - 1).end() - tokens.get(0).start();
+      String sql = stream.getTextFrom(startIndex).substring(0, length);
+      String name =
+          tokens.size() < aliased.size()
+              ? aliased.get(aliased.size() - 1).value()
+              : getImplicitName(tokens, sql);
+      return new Result(sql, tokens, Names.normalize(name));
+    }
+
+    boolean isAsterisk() {
+      return !tokens.isEmpty() && tokens.get(tokens.size() - 1).matches("*");
+    }
+
+    /** Returns the name of a column in any parentheses and collations, or else {@code sql}. */
+    private static String getImplicitName(List<Token> tokens, String sql) {
+      String name = "";
+      for (int index = 0; index < tokens.size(); index++) {
+        Token token = tokens.get(index);
+        if (token.matches("COLLATE")) {
+          index++;
+        } else if (token.isIdentifier() && (name.isEmpty() || tokens.get(index - 1).matches("."))) {
+          name = token.value();
+        } else if (name.isEmpty() ? !token.matches("(") : !token.matchesAny(".", ")")) {
+          return sql;
+        }
+      }
+      return name;
+    }
+  }
+
   private final String sql;
   private final List<Token> tokens;
   private final CatalogTable source;
+  private final CopyQuery.@Nullable Nested nested;
   private final Set<String> qualifiers;
+  private @Nullable Set<String> inputIds;
 
-  /** {@code qualifiers} are the lower-case name and aliases of {@code source}. */
-  CopyTerm(String text, CatalogTable source, Set<String> qualifiers) {
+  /**
+   * Creates a term that reads {@code source} directly, or else through the results of {@code
+   * nested}.
+   *
+   * @param qualifiers the lower-case name and alias of that table or query
+   */
+  CopyTerm(
+      Result result,
+      CatalogTable source,
+      CopyQuery.@Nullable Nested nested,
+      Set<String> qualifiers) {
     this.source = source;
+    this.nested = nested;
     this.qualifiers = qualifiers;
-    TokenStream stream = new TokenStream(text);
-    stream.skipUntil();
-    tokens = removeAlias(stream.getTokensFrom(0));
-    sql = tokens.isEmpty() ? "" : text.substring(0, tokens.get(tokens.size() - 1).end());
+    tokens = result.tokens();
+    sql = result.sql();
   }
 
   /** Returns the text of a string or a number, or else null. */
   @Nullable String findLiteral() {
+    CopyTerm inner = findInnerTermAt(findSoleNameIndex());
+    if (inner != null) {
+      return inner.findLiteral();
+    }
     int index = tokens.size() == 2 && tokens.get(0).matches("-") ? 1 : 0;
     return tokens.size() == index + 1
             && (tokens.get(index).type() == Token.Type.STRING
@@ -44,6 +103,11 @@ final class CopyTerm {
 
   /** Returns the source's column if the term is only its name, in any parentheses. */
   @Nullable Column findColumn() {
+    return findColumnAt(findSoleNameIndex(), CopyTerm::findColumn);
+  }
+
+  /** Returns the index of the only token besides parentheses and qualifiers, or else -1. */
+  private int findSoleNameIndex() {
     int depth = 0;
     while (depth < tokens.size() && tokens.get(depth).matches("(")) {
       depth++;
@@ -52,7 +116,7 @@ final class CopyTerm {
     while (matchesAt(index + 1, ".")) {
       index += 2;
     }
-    return index + depth == tokens.size() - 1 ? findColumnAt(index) : null;
+    return index + depth == tokens.size() - 1 ? index : -1;
   }
 
   /** Returns the source's column if the term changes at most its type, collation or NULLs. */
@@ -65,11 +129,12 @@ final class CopyTerm {
     while (matchesAt(index + 1, ".")) {
       index += 2;
     }
-    Column column = index < tokens.size() ? findColumnAt(index) : null;
+    Column column = findColumnAt(index, CopyTerm::findConvertedColumn);
     if (column == null) {
       return null;
     }
-    for (TokenStream rest = new TokenStream(sql.substring(tokens.get(index).end()));
+    for (TokenStream rest =
+            new TokenStream(sql.substring(tokens.get(index).end() - tokens.get(0).start()));
         !rest.isAtEnd(); ) {
       if (rest.accept("COLLATE")) {
         rest.next();
@@ -84,20 +149,30 @@ final class CopyTerm {
 
   /** Returns the source's columns that the term reads, also through generated ones. */
   List<Column> listInputs(Catalog catalog) {
-    List<Column> inputs = new ArrayList<>();
-    for (int index = 0; index < tokens.size(); index++) {
-      Column column = findColumnAt(index);
-      if (column != null
-          && !inputs.contains(column)
-          && (matchesAt(index - 1, ".") || !hasOtherTableWith(column, catalog))) {
-        inputs.add(column);
-      }
-    }
-    Set<String> inputIds = new HashSet<>();
-    inputs.forEach(input -> inputIds.add(input.id()));
-    return GeneratedColumn.addInputs(source.getDefinition(), inputIds).stream()
+    return GeneratedColumn.addInputs(source.getDefinition(), new HashSet<>(getInputIds(catalog)))
+        .stream()
         .map(source::resolveColumn)
         .collect(Collectors.toList());
+  }
+
+  private Set<String> getInputIds(Catalog catalog) {
+    if (inputIds != null) {
+      return inputIds;
+    }
+    Set<String> ids = new HashSet<>();
+    for (int index = 0; index < tokens.size(); index++) {
+      CopyTerm inner = findInnerTermAt(index);
+      Column column = findColumnAt(index, term -> null);
+      if (inner != null) {
+        ids.addAll(inner.getInputIds(catalog));
+      } else if (column != null
+          && !ids.contains(column.id())
+          && (matchesAt(index - 1, ".") || !hasOtherTableWith(column, catalog))) {
+        ids.add(column.id());
+      }
+    }
+    inputIds = ids;
+    return ids;
   }
 
   private boolean hasOtherTableWith(Column column, Catalog catalog) {
@@ -115,8 +190,34 @@ final class CopyTerm {
     return false;
   }
 
-  private @Nullable Column findColumnAt(int index) {
-    String name = Names.normalize(tokens.get(index).value());
+  /** {@code traceTerm} continues the search in a result of {@link #nested}. */
+  private @Nullable Column findColumnAt(int index, Function<CopyTerm, @Nullable Column> traceTerm) {
+    if (nested != null) {
+      CopyTerm inner = findInnerTermAt(index);
+      return inner == null ? null : traceTerm.apply(inner);
+    }
+    String name = findNameAt(index);
+    return name != null
+            && (source.getDefinition().findColumn(name) != null
+                || (source.hasAssignedKey() && Names.ROWID_NAMES.contains(name)))
+        ? source.resolveColumn(name)
+        : null;
+  }
+
+  private @Nullable CopyTerm findInnerTermAt(int index) {
+    if (nested == null) {
+      return null;
+    }
+    String name = findNameAt(index);
+    int termIndex = name == null || name.isEmpty() ? -1 : nested.names().indexOf(name);
+    return termIndex < 0 ? null : nested.query().terms().get(termIndex);
+  }
+
+  /** Returns the token at {@code index} in lower case, if it can name a column of the FROM item. */
+  private @Nullable String findNameAt(int index) {
+    if (index < 0 || index >= tokens.size()) {
+      return null;
+    }
     boolean hasOtherQualifier =
         index >= 2
             && matchesAt(index - 1, ".")
@@ -125,9 +226,7 @@ final class CopyTerm {
             && !hasOtherQualifier
             && !matchesAt(index - 1, "AS", "COLLATE")
             && !matchesAt(index + 1, "(", ".")
-            && (source.getDefinition().findColumn(name) != null
-                || (source.hasAssignedKey() && Names.ROWID_NAMES.contains(name)))
-        ? source.resolveColumn(name)
+        ? Names.normalize(tokens.get(index).value())
         : null;
   }
 

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -52,15 +53,48 @@ public record TableCopy(
       Predicate<String> canCompile,
       Predicate<CatalogTable> keepsKeys) {
     InsertClauses clauses = requireNonNull(statement.clauses());
-    String sql = statement.sql();
-    CopyQuery query =
-        CopyQuery.parse(sql.substring(clauses.sourceStart(), clauses.sourceEnd()), catalog);
+    List<CopyQuery> queries =
+        CopyQueryParser.listQueries(
+            statement.sql().substring(0, clauses.sourceEnd()), clauses.sourceStart(), catalog);
+    for (CopyQuery query : queries) {
+      TableCopy copy =
+          parseQuery(
+              statement,
+              query,
+              catalog,
+              edit -> canCompile.test(toSourceSql(statement, edit)),
+              keepsKeys);
+      if (copy != null) {
+        for (CopyQuery other : queries) {
+          if (other.source() == query.source()) {
+            copy.addInputs(other, catalog);
+          }
+        }
+        return copy;
+      }
+    }
+    return null;
+  }
+
+  /** Returns a query for the source of the INSERT {@code statement} after {@code edit}. */
+  private static String toSourceSql(ParsedStatement statement, Consumer<TextEdits> edit) {
+    InsertClauses clauses = requireNonNull(statement.clauses());
+    TextEdits edits = new TextEdits();
+    edit.accept(edits);
+    edits.replaceRange(clauses.start(), clauses.sourceStart(), "SELECT * FROM (");
+    return edits.applyTo(statement.sql().substring(0, clauses.sourceEnd())) + "\n)";
+  }
+
+  /** Returns null unless {@code statement} is a copy of the source of {@code query}. */
+  private static @Nullable TableCopy parseQuery(
+      ParsedStatement statement,
+      CopyQuery query,
+      Catalog catalog,
+      Predicate<Consumer<TextEdits>> compilesAfter,
+      Predicate<CatalogTable> keepsKeys) {
+    InsertClauses clauses = requireNonNull(statement.clauses());
     CatalogTable target = catalog.getTable(statement.table());
-    if (query == null
-        || query.source() == target
-        || query.source().isDropped()
-        || query.source().isLocal()
-        || canCompile.test(query.toAggregateProbeSql())) {
+    if (query.source() == target || query.source().isDropped() || query.source().isLocal()) {
       return null;
     }
     CatalogTable source = query.source();
@@ -71,35 +105,35 @@ public record TableCopy(
         query.terms().size() == columnIds.size() && index < columnIds.size();
         index++) {
       CopyTerm term = query.terms().get(index);
-      copy.addTerm(catalog, source, target, target.resolveColumn(columnIds.get(index)), term);
+      copy.addTerm(source, target, target.resolveColumn(columnIds.get(index)), term);
       movesKey |= source.getKeyColumns().contains(term.findConvertedColumn());
     }
-    String head = sql.substring(0, clauses.sourceEnd());
     boolean omitsKey =
         query.isPlain()
             && source.hasAssignedKey()
             && target.hasAssignedKey()
             && !columnIds.containsAll(target.getDefinition().keyIds())
-            && (!movesKey || source.getDefinition().hasHiddenKey());
+            && (!movesKey || source.getDefinition().hasHiddenKey())
+            && (query.item().nested() == null
+                || compilesAfter.test(trial -> query.addKeyResult(trial, target)));
     if (omitsKey) {
       Column key = target.getKeyColumns().get(0);
       copy.sourceColumns.put(
           target.getStoredId(key), source.getStoredId(source.getKeyColumns().get(0)));
     }
+    if (copy.listKeyIds(source, target).isEmpty()
+        || query.listAggregateProbes().stream().anyMatch(compilesAfter)) {
+      return null;
+    }
     boolean assignsKeys = omitsKey && !keepsKeys.test(source);
+    TextEdits edits = new TextEdits();
     if (omitsKey && !assignsKeys) {
       columnIds.add(0, target.getKeyColumns().get(0).id());
-      head =
-          String.format(
-              "%s (%s) %s",
-              sql.substring(0, clauses.targetEnd()),
-              Names.quoteAll(columnIds),
-              query.toKeyedSql(target));
-    } else if (source.hasLocalRowid() && canCompile.test(query.toOrderedSql())) {
-      head = sql.substring(0, clauses.sourceStart()) + query.toOrderedSql();
-    }
-    if (copy.listKeyIds(source, target).isEmpty()) {
-      return null;
+      edits.replaceRange(
+          clauses.targetEnd(), clauses.sourceStart(), "(" + Names.quoteAll(columnIds) + ")");
+      query.addKeyResult(edits, target);
+    } else if (source.hasLocalRowid() && compilesAfter.test(query::addKeyOrder)) {
+      query.addKeyOrder(edits);
     }
     Set<String> columnNames = new HashSet<>(columnIds);
     source
@@ -108,7 +142,7 @@ public record TableCopy(
         .forEach(former -> columnNames.add(former.column().id()));
     ParsedStatement rewritten =
         StatementNames.replaceDoubleQuotes(
-            statement.withSql(head + sql.substring(clauses.sourceEnd())), columnNames);
+            statement.withSql(edits.applyTo(statement.sql())), columnNames);
     return createEmpty(rewritten, assignsKeys, source.getId(), target.getId()).mergeWith(copy);
   }
 
@@ -198,13 +232,17 @@ public record TableCopy(
   /** The results of {@code querySql} become the values of the columns {@code names}, if any. */
   private void addAssignment(
       Catalog catalog, CatalogTable target, List<String> names, String querySql) {
-    CopyQuery query = CopyQuery.parse(querySql, catalog);
-    if (query == null || !query.source().getId().equals(sourceId)) {
+    CopyQuery query =
+        CopyQueryParser.listQueries(querySql, 0, catalog).stream()
+            .filter(candidate -> candidate.source().getId().equals(sourceId))
+            .findFirst()
+            .orElse(null);
+    if (query == null) {
       return;
     }
+    addInputs(query, catalog);
     for (int index = 0; index < query.terms().size(); index++) {
       CopyTerm term = query.terms().get(index);
-      term.listInputs(catalog).forEach(input -> inputIds.add(query.source().getStoredId(input)));
       Column converted = term.findConvertedColumn();
       if (converted != null && names.size() == query.terms().size() && query.matchesKeyOf(target)) {
         addConvertedColumn(
@@ -214,10 +252,14 @@ public record TableCopy(
     }
   }
 
-  private void addTerm(
-      Catalog catalog, CatalogTable source, CatalogTable target, Column column, CopyTerm term) {
+  private void addInputs(CopyQuery query, Catalog catalog) {
+    for (CopyTerm term : query.terms()) {
+      term.listInputs(catalog).forEach(input -> inputIds.add(query.source().getStoredId(input)));
+    }
+  }
+
+  private void addTerm(CatalogTable source, CatalogTable target, Column column, CopyTerm term) {
     String storedId = target.getStoredId(column);
-    term.listInputs(catalog).forEach(input -> inputIds.add(source.getStoredId(input)));
     String literal = term.findLiteral();
     Column copied = term.findColumn();
     Column converted = term.findConvertedColumn();

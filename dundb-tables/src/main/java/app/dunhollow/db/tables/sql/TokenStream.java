@@ -12,7 +12,7 @@ import java.util.List;
 public final class TokenStream {
 
   private final String sql;
-  private final List<Token> tokens = new ArrayList<>();
+  private final List<Token> tokens;
   private final boolean hasReservedText;
   private int index;
 
@@ -24,6 +24,7 @@ public final class TokenStream {
           "The statement contains a NUL character or an unpaired surrogate");
     }
     this.sql = sql;
+    tokens = new ArrayList<>();
     Tokenizer tokenizer = new Tokenizer(sql);
     TokenGuard guard = new TokenGuard(sql, tokens);
     StatementBoundary boundary = new StatementBoundary();
@@ -43,6 +44,18 @@ public final class TokenStream {
     }
     tokens.add(token);
     hasReservedText = guard.hasReservedText();
+  }
+
+  private TokenStream(TokenStream original) {
+    sql = original.sql;
+    tokens = original.tokens;
+    hasReservedText = original.hasReservedText;
+    index = original.index;
+  }
+
+  /** Returns a stream of the same tokens, whose read position starts at this one's. */
+  public TokenStream copyStream() {
+    return new TokenStream(this);
   }
 
   /** See {@link TokenGuard#hasReservedText}. */
