@@ -8,5 +8,3 @@
   row number, around its damaged pages.
 - **Test:** `TableRepairTest.unsentWriteSurvivesAnOutdatedFirstPage`, `rowsOfLostCommitsSurviveADamagedIndexOfTheirTable`.
 - **Cost:** None.
-- **Limits:** If a commit and one of its rows are both destroyed, nothing shows which transaction is incomplete. Its
-  other rows are delivered, because the alternative is to discard every transaction whose commit is lost.

@@ -7,9 +7,12 @@ import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.tables.merge.ConflictLog;
+import app.dunhollow.db.tables.merge.IncompleteTransactions;
 import app.dunhollow.db.tables.merge.SnapshotCausality;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.MalformedDataException;
+import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.schema.SchemaOverride;
@@ -17,16 +20,24 @@ import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.storage.ChecksumTotals;
 import app.dunhollow.db.tables.storage.DatabaseFormat;
 import app.dunhollow.db.tables.storage.KeyValueTable;
+import app.dunhollow.db.tables.storage.ManifestStore;
 import app.dunhollow.db.tables.storage.RowCursor;
 import app.dunhollow.db.tables.storage.RowRange;
 import app.dunhollow.db.tables.storage.SqlConnection;
+import app.dunhollow.db.tables.storage.TableRows;
 import app.dunhollow.db.tables.storage.TableStore;
 import app.dunhollow.db.tables.storage.VerifiedScan;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -50,6 +61,7 @@ public final class DatabaseSalvage implements AutoCloseable {
   private ByteString localSchema = ByteString.EMPTY;
   private boolean hasAllProperties;
   private long copiedRowCount;
+  private boolean hasWithheldChanges;
 
   /** The methods that copy need an empty {@code target}. */
   public DatabaseSalvage(Path sourceFile, GroupDatabase target, Environment environment) {
@@ -85,7 +97,7 @@ public final class DatabaseSalvage implements AutoCloseable {
   public boolean addMissingRows() {
     ChecksumTotals checksums = target.getTableStore().getChecksums();
     long initialSum = checksums.getCombinedSum();
-    mergeIntactRows();
+    mergeRows(/* listsConflicts= */ true);
     return checksums.getCombinedSum() != initialSum;
   }
 
@@ -115,18 +127,48 @@ public final class DatabaseSalvage implements AutoCloseable {
   }
 
   /**
-   * Merges the schema and the rows that match their checksums, for commits that the log lacks.
-   * Returns false if it met a damaged page.
+   * Merges the schema and the rows that match their checksums, for commits that the log lacks. It
+   * withholds the transactions that lack a change. Returns false if it met one, or a damaged page.
    */
   public boolean mergeIntactRows() {
+    return mergeRows(/* listsConflicts= */ false) && !hasWithheldChanges;
+  }
+
+  /** Lists as conflicts the withheld changes that no recovered commit has completed. */
+  public void listWithheldChanges() {
+    if (hasWithheldChanges) {
+      mergeRows(/* listsConflicts= */ true);
+    }
+  }
+
+  private boolean mergeRows(boolean listsConflicts) {
     AtomicBoolean hasSkipped = new AtomicBoolean();
     Consumer<Runnable> runStep = step -> hasSkipped.compareAndSet(false, !runUntilDamage(step));
     runStep.accept(
         () -> {
           TableStore store = new TableStore(target.getTableStore().getGroupId(), source);
-          runStep.accept(() -> mergeSchema(store));
-          VerifiedScan.listTableIds(store)
-              .forEach(tableId -> hasSkipped.compareAndSet(false, !mergeTable(store, tableId)));
+          List<SchemaChange> changes = new ArrayList<>();
+          runStep.accept(() -> changes.addAll(readSchemaAndMergeName(store)));
+          IncompleteTransactions incomplete =
+              new IncompleteTransactions(target.getTableStore(), readManifests());
+          incomplete.addSchemaChanges(changes);
+          Set<ByteString> tableIds = VerifiedScan.listTableIds(store);
+          for (ByteString tableId : tableIds) {
+            store
+                .getRows(tableId)
+                .scanIntactStates(
+                    (key, state) -> {
+                      copiedRowCount++;
+                      incomplete.addRow(tableId, key, state);
+                    });
+          }
+          hasWithheldChanges = incomplete.withholdTransactions();
+          changes.removeIf(incomplete::isWithheld);
+          target.getTableStore().mergeSchema(changes);
+          for (ByteString tableId : tableIds) {
+            hasSkipped.compareAndSet(
+                false, !mergeTable(store, tableId, incomplete, listsConflicts));
+          }
         });
     target.getTableStore().updateDroppedTables();
     return !hasSkipped.get();
@@ -263,39 +305,63 @@ public final class DatabaseSalvage implements AutoCloseable {
     }
   }
 
-  private void mergeSchema(TableStore store) {
-    TableStore targetStore = target.getTableStore();
+  /** Returns the readable manifests, newest first. */
+  private Collection<ByteString> readManifests() {
+    Map<String, ByteString> manifests = new TreeMap<>(Comparator.reverseOrder());
+    scanReadableRows(
+        source,
+        "name, value FROM _dundb_properties",
+        (name, value) -> {
+          if (name instanceof String text
+              && text.startsWith(ManifestStore.PROPERTY_PREFIX)
+              && value instanceof ByteString bytes) {
+            copiedRowCount++;
+            manifests.put(text, bytes);
+          }
+        });
+    return manifests.values();
+  }
+
+  private List<SchemaChange> readSchemaAndMergeName(TableStore store) {
     List<SchemaChange> changes = store.getCatalog().getChanges();
     if (runUntilDamage(() -> new KeyValueTable(source).readValue(ChecksumTotals.KEY))) {
       if (!DatabaseFormat.lacksChecksums(source)) {
         new ChecksumTotals().loadAndVerify(new KeyValueTable(source), store);
       }
-      targetStore.mergeSchema(changes);
       Optional.ofNullable(store.readGroupName()).ifPresent(target.getMerger()::mergeGroupName);
     } else {
       // The checksum shares its page with the latest commits, so the same damage destroys both.
       try {
-        changes.forEach(targetStore::checkChange);
+        changes.forEach(target.getTableStore()::checkChange);
       } catch (InvalidSqlException e) {
         throw StorageException.forDamage("A schema change is invalid", e);
       }
-      targetStore.mergeSchema(changes);
     }
+    return changes;
   }
 
-  private boolean mergeTable(TableStore store, ByteString tableId) {
+  private boolean mergeTable(
+      TableStore store,
+      ByteString tableId,
+      IncompleteTransactions incomplete,
+      boolean listsConflicts) {
     SnapshotCausality causality = target.getMerger().createSnapshotCausality();
     causality.markSalvaged();
-    return store
-        .getRows(tableId)
-        .scanIntactStates(
-            (key, state) -> {
-              copiedRowCount++;
-              target
-                  .getMerger()
-                  .mergeSortedRows(
-                      tableId, List.of(KeyedRow.fromEncodedKey(key, state)), causality);
-            });
+    ConflictLog conflicts =
+        new ConflictLog(target.getTableStore().getConnection(), environment.clock());
+    TableRows rows = store.getRows(tableId);
+    return rows.scanIntactStates(
+        (key, state) -> {
+          copiedRowCount++;
+          RowState delivered = incomplete.removeWithheldChanges(tableId, key, state);
+          target
+              .getMerger()
+              .mergeSortedRows(
+                  tableId, List.of(KeyedRow.fromEncodedKey(key, delivered)), causality);
+          if (listsConflicts) {
+            incomplete.recordConflict(rows, key, state, conflicts);
+          }
+        });
   }
 
   /** Visits the two columns of {@code selectionSql}; returns false if it had to skip a page. */

@@ -263,6 +263,13 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     return new LocalTransaction(store, recorder, versions, merger);
   }
 
+  /** Call when peers hold every committed transaction. */
+  public void markReplicated() {
+    if (!uncommitted) {
+      store.getManifests().markReplicated();
+    }
+  }
+
   public IdempotencyStore getIdempotencyStore() {
     return new IdempotencyStore(store);
   }

@@ -252,6 +252,7 @@ record GroupFileRebuilder(Machine machine, GroupId groupId, Path file, GroupFile
       recoverWrites(copy, salvage, target, () -> false);
     }
     rowsIntact &= salvage.copyConflicts();
+    salvage.listWithheldChanges();
     boolean localTablesIntact = salvage.copyLocalTables();
     target.commit(new TreeMap<>(Bytes.ORDER));
     target.eraseReplacedRecords();

@@ -93,6 +93,9 @@ final class TableRepair implements DamageListener {
   void handleStatus(ReplicaStatus status) {
     GroupEngine attached = requireNonNull(engine);
     gateBackup.saveRecord(attached.getDatabase());
+    if (status.replicated()) {
+      attached.getDatabase().markReplicated();
+    }
     if (findDueImport() != null) {
       attached.getLock().executeIfOpen(this::runDueImports);
     }

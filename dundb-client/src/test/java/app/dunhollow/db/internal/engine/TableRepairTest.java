@@ -20,11 +20,11 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage to the file of a device that has unsent writes, in virtual time. */
 class TableRepairTest extends VirtualGroupFixture {
@@ -102,7 +102,6 @@ class TableRepairTest extends VirtualGroupFixture {
   }
 
   @Test
-  @ExpectedToFail("Without the commit, the salvage cannot tell that its transaction lacks a row")
   void transactionWithALostCommitAndALostRowIsNotDeliveredInPart() throws Exception {
     founder.stop();
     long position = new EntryLog(new RecordStore(writer.database)).getEnd() + 1;
@@ -121,7 +120,79 @@ class TableRepairTest extends VirtualGroupFixture {
     founder.start();
     scheduler.advanceTime(120_000);
 
-    assertThat(founder.queryColumn("SELECT count(*) FROM files")).containsAnyOf(0L, 3L);
+    assertThat(founder.queryColumn("SELECT count(*) FROM files")).containsExactly(0L);
+    assertThat(writer.engine.getReader().getConflicts())
+        .extracting(Conflict::primaryKey)
+        .containsExactlyInAnyOrder(List.of("a"), List.of("b"));
+  }
+
+  @Test
+  void onlyTheIncompleteTransactionOfSeveralLostCommitsIsWithheld() throws Exception {
+    loseCommitsAndRootPage(
+        "files",
+        "INSERT INTO items (id, amount) VALUES ('a', '1'), ('b', '1')",
+        "UPDATE items SET amount = 'paid' WHERE id = 'rent'; INSERT INTO files (id) VALUES ('receipt')",
+        "UPDATE items SET amount = '2' WHERE id IN ('a', 'b')");
+    assertAllDevicesHave("a=2", "b=2", "rent=amount-10");
+    assertThat(writer.engine.getReader().getConflicts())
+        .extracting(Conflict::lostValues)
+        .containsExactly(Map.of("amount", "paid"));
+  }
+
+  @Test
+  void transactionWhoseValueAWithheldOneOverwroteIsWithheldToo() throws Exception {
+    loseCommitsAndRootPage(
+        "files",
+        "INSERT INTO items (id, amount) VALUES ('a', '1'), ('b', '1')",
+        "UPDATE items SET amount = '2' WHERE id = 'a'; INSERT INTO files (id) VALUES ('receipt')");
+    assertAllDevicesHave("rent=amount-10");
+    assertThat(writer.engine.getReader().getConflicts()).hasSize(2);
+  }
+
+  @Test
+  void transactionWithALostTombstoneIsWithheldWithItsSchemaChange() throws Exception {
+    loseCommitsAndRootPage(
+        "_dundb_hidden",
+        "CREATE TABLE archive (id TEXT PRIMARY KEY); INSERT INTO archive SELECT id FROM items; DELETE FROM items");
+    assertAllDevicesHave("rent=amount-10");
+    assertThat(founder.database.getCatalog().findTable("archive")).isNull();
+    assertThat(writer.engine.getReader().getConflicts())
+        .extracting(Conflict::table)
+        .containsExactly("archive");
+  }
+
+  @Test
+  void manifestsOfReplicatedTransactionsAreDeleted() throws Exception {
+    for (int count = 0; count < 3; count++) {
+      writer.execute("INSERT INTO files (id) VALUES (uuid()), (uuid())");
+    }
+    assertThat(
+            writer.queryFile("SELECT count(*) FROM _dundb_properties WHERE name GLOB 'manifest:*'"))
+        .isEqualTo(1);
+  }
+
+  /** Runs each of {@code scripts} as an unsent transaction, damages the file, and syncs. */
+  private void loseCommitsAndRootPage(String tableName, String... scripts) throws Exception {
+    founder.stop();
+    long startPosition = new EntryLog(new RecordStore(writer.database)).getEnd() + 1;
+    for (String script : scripts) {
+      writer.runQueuedBatches(
+          List.of(transaction -> List.of(script.split(";", -1)).forEach(transaction::execute)));
+    }
+    // The stop stores the log record of the last commit.
+    writer.stop();
+    writer.start();
+    RecordStore store = new RecordStore(writer.database);
+    for (int index = 0; index < scripts.length; index++) {
+      store.deleteRecord(RecordType.LOG.createKey(startPosition + index));
+    }
+    store.deleteRecords(RecordType.UNSIGNED);
+    store.commit();
+    writer.stop();
+    zeroPage(writer.file, writer.findRootPage(tableName));
+    writer.start();
+    founder.start();
+    scheduler.advanceTime(120_000);
   }
 
   @Test

@@ -363,10 +363,10 @@ public final class LocalTransaction {
     schemaChanges.forEach(
         change -> dependencies.addTable(change.resolveTableId(store.getGroupId())));
     encoder.setDependencies(dependencies.getChanges());
+    ByteString payload = encoder.finishPayload(groupName, schemaChanges);
+    store.getManifests().addManifest(encoder.getManifest());
     return new Output(
-        encoder.finishPayload(groupName, schemaChanges),
-        CommitPayload.needsAdmin(groupName, schemaChanges),
-        schema.getPrecedingPayloads());
+        payload, CommitPayload.needsAdmin(groupName, schemaChanges), schema.getPrecedingPayloads());
   }
 
   /** Keeps the changes for the store's next commit, once the payload is in the log. */

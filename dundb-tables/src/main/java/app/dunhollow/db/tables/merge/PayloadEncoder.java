@@ -9,6 +9,7 @@ import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.SchemaChange;
+import app.dunhollow.db.tables.storage.TransactionManifest;
 import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
@@ -31,12 +32,19 @@ public final class PayloadEncoder {
   private final Map<ByteString, Integer> tableIds = new HashMap<>();
   private final Map<String, Integer> columns = new HashMap<>();
   private final Map<Version, Integer> versions = new HashMap<>();
+  private final TransactionManifest manifest;
   private List<SchemaChange> dependencies = List.of();
   private int rowCount;
   private long valueCount;
 
   public PayloadEncoder(MachineId author) {
     this.author = author;
+    manifest = new TransactionManifest(author);
+  }
+
+  /** Call after {@link #finishPayload}. */
+  public TransactionManifest getManifest() {
+    return manifest;
   }
 
   public int getRowCount() {
@@ -53,6 +61,7 @@ public final class PayloadEncoder {
     rowCount++;
     if (writer.getSize() <= Limits.MAX_COMMIT_BYTES) {
       writeRow(row);
+      manifest.addRow(row.tableId(), row.key(), row.change());
     }
   }
 
@@ -69,7 +78,9 @@ public final class PayloadEncoder {
     int tableCount = tableIds.size();
     int columnCount = columns.size();
     int versionCount = versions.size();
+    Runnable restoreManifest = manifest.markState();
     return () -> {
+      restoreManifest.run();
       writer.truncate(byteCount);
       rowCount = initialRowCount;
       valueCount = initialValueCount;
@@ -87,6 +98,7 @@ public final class PayloadEncoder {
     header.writeValue(groupName);
     header.writeNumber(schemaChanges.size());
     schemaChanges.forEach(change -> change.writeTo(header));
+    schemaChanges.forEach(manifest::addSchemaChange);
     checkLimits((long) header.getSize() + writer.getSize());
     byte[] body = header.takeBytes().concat(writer.takeBytes()).toByteArray();
     byte[] compressed =

@@ -77,7 +77,7 @@ public record Base(
     return order > 0;
   }
 
-  Base withValues(Map<String, @Nullable Object> newValues) {
+  public Base withValues(Map<String, @Nullable Object> newValues) {
     return new Base(kind, anchor, version, floor, newValues);
   }
 }

@@ -45,6 +45,7 @@ public final class TableStore {
   private final SqlConnection connection;
   private long overwriteCount;
   private final ChecksumTotals checksums = new ChecksumTotals();
+  private final ManifestStore manifests = new ManifestStore(this);
   private final Map<ByteString, TableRows> rowsByTable = new HashMap<>();
 
   /** The tables whose capture triggers exist. */
@@ -82,6 +83,10 @@ public final class TableStore {
   /** Returns the sums that this store's writes change. A writer must load them after a rollback. */
   public ChecksumTotals getChecksums() {
     return checksums;
+  }
+
+  public ManifestStore getManifests() {
+    return manifests;
   }
 
   public Catalog getCatalog() {

@@ -1,0 +1,15 @@
+# A repair delivered part of a transaction
+
+- **Found by:** a model that tested the operator's tools independently, with random damage.
+- **Symptom:** After damage to an unsent commit and to one of its rows, every member got the transaction's other rows.
+- **Cause:** Only the commit said which rows belong together.
+- **Fix:** A transaction with several changes also stores a manifest of their keys and versions, on other pages than the
+  log. The salvage withholds each transaction that lacks a change, and each whose value such a transaction overwrote. Their
+  readable values become conflicts.
+- **Test:** `TableRepairTest.transactionWithALostCommitAndALostRowIsNotDeliveredInPart` and the three tests after it.
+- **Cost:** Two more pages per such commit, and the size of its keys. The next manifest deletes those that are replicated,
+  or older than 16 MiB. A salvage reads the tables twice.
+- **Rejected:** Withholding every transaction without a commit would lose intact writes. A row count per version cannot
+  tell a destroyed change from an overwritten one.
+- **Limits:** Without its manifest, nothing identifies a transaction. A later commit that survives has what it computed
+  from the withheld one, as a counter's running total does.
