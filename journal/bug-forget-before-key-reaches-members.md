@@ -7,6 +7,4 @@
 - **Fix:** Every confirmed member must have a share. A removed device learns of later grants from one bit in a
   `DeliveryReply`.
 - **Test:** `StatusClaimTest#removedAuthorMayForgetOnlyOnceEveryMemberHasItsKey`
-- **Cost:** If a member joined concurrently with the removed device's key, `forget(false)` waits for the grant. The key is
-  still lost if every member that the device knew leaves without receiving it, because a departure needs no majority of the
-  hosts.
+- **Cost:** If a member joined concurrently with the removed device's key, `forget(false)` waits for the grant.

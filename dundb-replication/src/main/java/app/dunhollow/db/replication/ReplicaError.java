@@ -33,7 +33,7 @@ public record ReplicaError(String code, String message) {
   public static final ReplicaError KEY_UNAVAILABLE =
       new ReplicaError(
           "KEY_UNAVAILABLE",
-          "Some rows are missing, because only a former member has their content key; they appear if that device joins again");
+          "Some rows are missing, because only a former member has their content key; they appear once that device is online or, if it was removed, joins again");
 
   /** A join has made no progress; the message says what it waits for. */
   public static final String JOIN_STALLED = "JOIN_STALLED";

@@ -170,6 +170,8 @@ class ConfirmationValidityTest {
     group.waitUntilQuiet();
     group.founder.applyEdit(MembershipEditor::createLeave);
     group.waitUntilQuiet();
+    // The founder has a share of the author's key, and would still grant it.
+    group.founder.powerOff();
     survivor.removeDevice(author);
     author.writeRow("row");
     group.waitUntilQuiet();

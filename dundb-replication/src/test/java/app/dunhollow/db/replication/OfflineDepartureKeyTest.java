@@ -7,11 +7,9 @@ import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.membership.Role;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OfflineDepartureKeyTest {
   @Test
-  @ExpectedToFail("The author's departure is sent before it grants its key to the new member")
   void offlineWriteIsReadableAfterAllItsKeyHoldersLeave() {
     TestGroup group = new TestGroup(1, 50);
     TestMachine author = group.addMember();

@@ -285,8 +285,6 @@ class StatusClaimTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "A departure needs no majority, so the only holder of a key leaves without seeing it")
   void replicatedWriteIsReadableAfterItsOnlyKeyHolderLeavesThroughAPartitionedHost() {
     TestGroup group = new TestGroup(3, 50);
     TestMachine author = group.addMember();

@@ -17,6 +17,7 @@ import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.ObjectRequest;
 import app.dunhollow.db.replication.session.ForgetCheck;
 import app.dunhollow.db.replication.session.IndirectConfirmations;
+import app.dunhollow.db.replication.session.KeyHandover;
 import app.dunhollow.db.replication.state.OverwriteTracker;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.topology.DeviceTopology;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The engine of a device. The phase of its gate selects a joiner, a topology or a probe. */
 final class DeviceEngine extends SyncEngine {
+  /** Covers a removal notice, a probe and an exchange between hosts at 900 ms of delay. */
+  private static final long KEY_RELEASE_TIMEOUT_MILLIS = 6_000;
+
   private final ReliefPeriod relief;
   private final LocalSharing sharing;
   private final MemberMaintenance maintenance;
@@ -39,6 +43,7 @@ final class DeviceEngine extends SyncEngine {
   private @Nullable DeviceTopology topology;
   private @Nullable ReinstatementProbe reinstatementProbe;
   private @Nullable CompletableFuture<Void> forgetReplies;
+  private long keyReleaseDeadlineMillis;
 
   DeviceEngine(ReplicaState state, Executor executor) {
     super(state, null, executor);
@@ -77,6 +82,7 @@ final class DeviceEngine extends SyncEngine {
   /** See {@link Replica#prepareForget}. */
   CompletableFuture<Void> prepareForget() {
     forgetAttempt.start();
+    keyReleaseDeadlineMillis = loop.getNowMillis() + KEY_RELEASE_TIMEOUT_MILLIS;
     if (reinstatementProbe != null && findForgetRefusal() != null) {
       reinstatementProbe.restart();
     }
@@ -157,7 +163,9 @@ final class DeviceEngine extends SyncEngine {
 
     boolean awaitingReply =
         forgetAttempt.isAwaitingReply()
-            || (reinstatementProbe != null && reinstatementProbe.isAwaitingReply());
+            || (reinstatementProbe != null && reinstatementProbe.isAwaitingReply())
+            || (new KeyHandover(state, progress).isAwaitingRelease()
+                && !loop.isDue(keyReleaseDeadlineMillis));
     if (!awaitingReply || findForgetRefusal() == null) {
       forgetReplies = null;
       replies.complete(null);

@@ -21,6 +21,9 @@ final class HostEngine extends SyncEngine {
   private final HostPolicy policy;
   private final HostTopology topology;
 
+  /** The value at the latest pass with a parked request, which may wait for a greater one. */
+  private long majorityExchangePosition;
+
   HostEngine(ReplicaState state, HostPolicy policy, Executor executor) {
     super(state, policy, executor);
     this.policy = policy;
@@ -87,8 +90,18 @@ final class HostEngine extends SyncEngine {
       sendLog(topology.getAwaitedPosition());
       snapshotScheduler.update();
       topology.completeSyncs();
+      if (!parkedRequests.isEmpty()) {
+        long previousPosition = majorityExchangePosition;
+        majorityExchangePosition = getMajorityExchangePosition();
+        retryParked |= majorityExchangePosition != previousPosition;
+      }
     }
     return finishPass(null, retryParked);
+  }
+
+  @Override
+  long getMajorityExchangePosition() {
+    return topology.getMajorityExchangePosition();
   }
 
   @Override

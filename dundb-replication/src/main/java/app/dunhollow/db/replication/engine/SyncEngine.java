@@ -40,6 +40,7 @@ import app.dunhollow.db.replication.session.ExpiryClock;
 import app.dunhollow.db.replication.session.ForgetAttempt;
 import app.dunhollow.db.replication.session.HiddenAncestors;
 import app.dunhollow.db.replication.session.HostQuota;
+import app.dunhollow.db.replication.session.KeyCollector;
 import app.dunhollow.db.replication.session.LogReceiver;
 import app.dunhollow.db.replication.session.LogSender;
 import app.dunhollow.db.replication.session.LogSummarizer;
@@ -251,8 +252,14 @@ abstract class SyncEngine implements ChannelTable.Listener {
             parkedRequests,
             channel,
             donor,
+            new KeyCollector(state, progress, quota, channel, this::getMajorityExchangePosition),
             this::serveLocalPeer));
     channel.dispatchMessage(opening.message());
+  }
+
+  /** Returns the prefix of a host's log that it has exchanged with a majority, or 0 on a device. */
+  long getMajorityExchangePosition() {
+    return 0;
   }
 
   /** Returns whether {@link #finishCommit} left work for another commit. */

@@ -20,6 +20,7 @@ import app.dunhollow.db.replication.proto.SessionState;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.session.DeliveryCheck;
 import app.dunhollow.db.replication.session.HostQuota;
+import app.dunhollow.db.replication.session.KeyCollector;
 import app.dunhollow.db.replication.session.RemovalNotice;
 import app.dunhollow.db.replication.session.Session;
 import app.dunhollow.db.replication.session.SessionFactory;
@@ -48,9 +49,12 @@ public final class IncomingHandshake implements ChannelHandler {
   private final Set<IncomingHandshake> parkedRequests;
   private final Channel channel;
   private final Donor donor;
+  private final KeyCollector keyCollector;
   private final BiConsumer<Channel, ObjectRequest> serveLocalPeer;
   private @Nullable SessionState openingState;
   private @Nullable JoinRequest joinRequest;
+  private @Nullable SyncMessage probe;
+  private boolean deliveryReplyOwed;
   private @Nullable StagedControls proof;
 
   /** From the last message of a proof that has yet to be answered. */
@@ -69,6 +73,7 @@ public final class IncomingHandshake implements ChannelHandler {
       Set<IncomingHandshake> parkedRequests,
       Channel channel,
       Donor donor,
+      KeyCollector keyCollector,
       BiConsumer<Channel, ObjectRequest> serveLocalPeer) {
     this.state = state;
     this.serveLocalPeer = serveLocalPeer;
@@ -80,6 +85,7 @@ public final class IncomingHandshake implements ChannelHandler {
     this.parkedRequests = parkedRequests;
     this.channel = channel;
     this.donor = donor;
+    this.keyCollector = keyCollector;
   }
 
   @Override
@@ -94,14 +100,17 @@ public final class IncomingHandshake implements ChannelHandler {
     } else if (message.hasObjectRequest() && firstRequest) {
       serveLocalPeer.accept(channel, message.getObjectRequest());
     } else if (message.hasReinstatement() && firstRequest) {
-      if (canAnswer()) {
-        if (message.hasDeliveryQuery()) {
-          DeliveryCheck.answerQuery(state, channel, message.getDeliveryQuery());
-        }
-        ReinstatementProbe.answerProbe(state, channel, message);
+      if (canAnswer() || message.getOffersKeys()) {
+        probe = message;
+        deliveryReplyOwed = message.hasDeliveryQuery();
+        serveRequest();
       } else {
         channel.close();
       }
+    } else if (message.hasKeyGrant() && probe != null && parkedRequests.contains(this)) {
+      keyCollector.handleGrant(message.getKeyGrant());
+      deliveryReplyOwed = probe.hasDeliveryQuery();
+      serveRequest();
     } else if (message.hasProof() && openingState != null && !parkedRequests.contains(this)) {
       handleProof(message.getProof());
     }
@@ -118,8 +127,29 @@ public final class IncomingHandshake implements ChannelHandler {
 
   private void serveRequest() {
     boolean served =
-        joinRequest != null ? serveJoin(joinRequest) : serveSync(requireNonNull(openingState));
+        probe != null
+            ? serveProbe(probe)
+            : joinRequest != null
+                ? serveJoin(joinRequest)
+                : serveSync(requireNonNull(openingState));
     loop.markTopologyChangedIf(served ? parkedRequests.remove(this) : parkedRequests.add(this));
+  }
+
+  private boolean serveProbe(SyncMessage message) {
+    if (!canAnswer()) {
+      return false;
+    }
+
+    if (deliveryReplyOwed) {
+      deliveryReplyOwed = false;
+      DeliveryCheck.answerQuery(state, channel, message.getDeliveryQuery());
+    }
+    if (message.getOffersKeys() && !keyCollector.tryComplete()) {
+      return false;
+    }
+
+    ReinstatementProbe.answerProbe(state, channel, message);
+    return true;
   }
 
   private boolean serveJoin(JoinRequest request) {

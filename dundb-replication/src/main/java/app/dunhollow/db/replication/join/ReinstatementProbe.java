@@ -21,6 +21,7 @@ import app.dunhollow.db.replication.proto.EntryReference;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.session.DeliveryCheck;
+import app.dunhollow.db.replication.session.KeyHandover;
 import app.dunhollow.db.replication.session.Progress;
 import app.dunhollow.db.replication.state.Gate;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -51,6 +52,7 @@ public final class ReinstatementProbe {
   private final EventLoop loop;
   private final ChannelTable channels;
   private final DeliveryCheck delivery;
+  private final KeyHandover handover;
   private final List<Channel> probes = new ArrayList<>();
   private long intervalMillis = INITIAL_INTERVAL_MILLIS;
   private long deadlineMillis;
@@ -61,7 +63,8 @@ public final class ReinstatementProbe {
     this.loop = loop;
     this.channels = channels;
     delivery = new DeliveryCheck(state, progress);
-    deadlineMillis = loop.getNowMillis() + intervalMillis;
+    handover = new KeyHandover(state, progress);
+    deadlineMillis = loop.getNowMillis() + (handover.isAwaitingRelease() ? 0 : intervalMillis);
   }
 
   /**
@@ -111,6 +114,12 @@ public final class ReinstatementProbe {
   }
 
   private void handleReply(MachineId peer, SyncMessage message) {
+    if (message.hasKeyGrantRequest()) {
+      probes.stream()
+          .filter(probe -> probe.getPeer().equals(peer))
+          .findFirst()
+          .ifPresent(probe -> handover.handleRequest(probe, message.getKeyGrantRequest()));
+    }
     if (message.hasDeliveryReply()) {
       delivery.handleReply(peer, message.getDeliveryReply());
     }
@@ -190,7 +199,8 @@ public final class ReinstatementProbe {
     SyncMessage.Builder builder =
         SyncMessage.newBuilder()
             .setReinstatement(state.getGate().getRemoval())
-            .addAllSyncedGrants(state.listSyncedGrantIds());
+            .addAllSyncedGrants(state.listSyncedGrantIds())
+            .setOffersKeys(handover.canGrantKeys());
     delivery.addQuery(builder);
     SyncMessage probe = builder.build();
     for (Endpoint peer : peers) {

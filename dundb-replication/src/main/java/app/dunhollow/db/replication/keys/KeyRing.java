@@ -11,8 +11,10 @@ import app.dunhollow.db.replication.membership.KeyAccess;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.membership.wire.KeyShares;
+import app.dunhollow.db.replication.membership.wire.ShareId;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -35,7 +37,7 @@ public final class KeyRing {
   private static final long NO_VERSION = -1;
 
   /** Keeps a grant within the size limit of a control record. The next grant has the rest. */
-  private static final int MAX_SHARES_PER_GRANT = 2_000;
+  public static final int MAX_SHARES_PER_GRANT = 2_000;
 
   private final KeyAccess access;
   private final MembershipEditor editor;
@@ -174,9 +176,37 @@ public final class KeyRing {
    * them. Returns null if there are none, or if this device was removed.
    */
   public @Nullable ByteString createGrantRecord(Random random) {
+    return sealKeys(findMissingRecipients(), random);
+  }
+
+  /**
+   * On a device that has left: returns a control record with those of {@code shares} whose key it
+   * can derive and whose recipient is entitled, or null if there are none.
+   */
+  public @Nullable ByteString createHandoverRecord(List<ShareId> shares, Random random) {
+    if (!access.hasLeft(self)) {
+      return null;
+    }
+
+    Set<ByteString> entitled =
+        access.getRecipients().stream().map(MachineId::bytes).collect(toCollection(HashSet::new));
+    Map<ContentKey, Set<MachineId>> recipientsByKey = new LinkedHashMap<>();
+    for (ShareId share : shares.subList(0, Math.min(shares.size(), MAX_SHARES_PER_GRANT))) {
+      ContentKey key = deriver.getKeys().get(share.getKeyId());
+      if (key != null && entitled.contains(share.getRecipient())) {
+        recipientsByKey
+            .computeIfAbsent(key, unused -> new LinkedHashSet<>())
+            .add(new MachineId(share.getRecipient()));
+      }
+    }
+    return sealKeys(recipientsByKey, random);
+  }
+
+  private @Nullable ByteString sealKeys(
+      Map<ContentKey, ? extends Collection<MachineId>> recipientsByKey, Random random) {
     List<KeyShares> grants = new ArrayList<>();
-    findMissingRecipients()
-        .forEach((key, recipients) -> grants.add(key.createShares(recipients, List.of(), random)));
+    recipientsByKey.forEach(
+        (key, recipients) -> grants.add(key.createShares(recipients, List.of(), random)));
     return grants.isEmpty() ? null : access.createGrantRecord(self, grants);
   }
 

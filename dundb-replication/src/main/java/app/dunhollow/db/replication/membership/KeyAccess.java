@@ -8,6 +8,8 @@ import app.dunhollow.db.replication.membership.wire.KeyRecord;
 import app.dunhollow.db.replication.membership.wire.KeyShares;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -103,7 +105,7 @@ public final class KeyAccess {
                         || !presented.getValue().contains(invitation.getInvitationId()));
   }
 
-  private boolean isConfirmedDevice(MachineId device) {
+  boolean isConfirmedDevice(MachineId device) {
     Authority authority = membership.getResolution().findAuthority(device);
     return authority != null && membership.getResolution().isConfirmed(authority);
   }
@@ -147,18 +149,29 @@ public final class KeyAccess {
     Set<ByteString> keyIds = findKeysHeldByMembers();
     for (Endpoint device : membership.getDevices()) {
       if (isConfirmedDevice(device.id())) {
-        keyIds.retainAll(
-            findHeldKeys(
-                getPublicKeys(device.id()).stream()
-                    .map(MachineId::bytes)
-                    .collect(Collectors.toSet())));
+        keyIds.retainAll(findKeysHeldBy(device.id()));
       }
     }
     return keyIds;
   }
 
+  /** Returns the keys that {@code device} holds or can unwrap, according to the records. */
+  Set<ByteString> findKeysHeldBy(MachineId device) {
+    return findHeldKeys(
+        getPublicKeys(device).stream().map(MachineId::bytes).collect(Collectors.toSet()));
+  }
+
+  /** Returns whether a writer has reported a share of {@code distributor} as invalid. */
+  boolean isReported(MachineId distributor) {
+    return graph.reportedDistributors.entrySet().stream()
+        .anyMatch(
+            report ->
+                report.getValue().contains(distributor)
+                    && membership.isTrustedForwarder(report.getKey()));
+  }
+
   private Set<ByteString> findHeldKeys(Set<ByteString> memberKeys) {
-    Set<ByteString> keyIds = new HashSet<>();
+    Set<ByteString> keyIds = new LinkedHashSet<>();
     for (AuthorityGraph.KeyNode node : graph.keys) {
       if (reachesMember(node.source().author, node.shares(), memberKeys)) {
         keyIds.add(node.shares().getKeyId());
@@ -201,9 +214,14 @@ public final class KeyAccess {
     if (!membership.isRemoved(device) || membership.isRemovedByOther(device)) {
       return null;
     }
+    // Only an admin's departure also names the grants of its earlier memberships.
+    List<DeviceGrant> grants = graph.getGrants(device);
+    DeviceGrant latest = Collections.max(grants, Comparator.comparingLong(grant -> grant.sequence));
+    List<DeviceGrant> requiredGrants =
+        membership.getResolution().isValid(latest) ? List.of(latest) : grants;
     return graph.revocations.stream()
         .filter(revocation -> revocation.source().author.equals(device))
-        .filter(revocation -> revocation.devices().containsAll(graph.getGrants(device)))
+        .filter(revocation -> revocation.devices().containsAll(requiredGrants))
         .map(Revocation::author)
         .findFirst()
         .orElse(null);
@@ -215,11 +233,7 @@ public final class KeyAccess {
     if (memberKeys.contains(distributor.bytes())) {
       return true;
     }
-    if (graph.reportedDistributors.entrySet().stream()
-        .anyMatch(
-            report ->
-                report.getValue().contains(distributor)
-                    && membership.isTrustedForwarder(report.getKey()))) {
+    if (isReported(distributor)) {
       return false;
     }
     return shares.getSharesList().stream()

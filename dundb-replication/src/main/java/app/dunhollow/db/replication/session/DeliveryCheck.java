@@ -21,7 +21,7 @@ public final class DeliveryCheck {
   private final ReplicaState state;
   private final Progress progress;
 
-  /** The log of a removed device does not change. */
+  /** The commits of a removed device do not change. */
   private @Nullable DeliveryQuery query;
 
   public DeliveryCheck(ReplicaState state, Progress progress) {

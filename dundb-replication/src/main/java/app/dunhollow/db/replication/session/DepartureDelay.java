@@ -43,10 +43,10 @@ final class DepartureDelay {
     // up.
     boolean caughtUp =
         session.isCaughtUp() && exchanges.getAnsweredNumber() >= exchanges.getLatestNumber();
-    if (progress.isKeyGrantOwed()
-        || (!caughtUp
-            && !state.getGate().isSendOnly()
-            && keyPosition > progress.getReplicatedPosition())) {
+    // This device can neither grant keys to a peer whose admission it lacks, nor dial it later.
+    boolean awaitsRecords =
+        !session.isTrusted() || (!caughtUp && keyPosition > progress.getReplicatedPosition());
+    if (progress.isKeyGrantOwed() || (awaitsRecords && !state.getGate().isSendOnly())) {
       return departurePosition - 1;
     }
     session.getSender().attachEntries(departurePosition, laterRecords);

@@ -44,6 +44,10 @@ public final class ForgetCheck {
     }
 
     Membership membership = state.getMembership();
+    if (new KeyHandover(state, progress).isAwaitingRelease()) {
+      return "A member may lack a key that only this device can grant; retry when a majority of the hosts is reachable";
+    }
+
     if (!membership.getHosts().isEmpty()) {
       return progress.isFormerMember() || progress.isReplicated()
           ? null

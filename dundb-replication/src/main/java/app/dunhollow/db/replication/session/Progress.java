@@ -222,6 +222,7 @@ public final class Progress {
             .setVouchedPosition(Math.min(record.getVouchedPosition(), vouchedPosition))
             .setReplicatedPosition(Math.min(record.getReplicatedPosition(), replicatedPosition))
             .setHandoverPosition(isMember() ? 0 : record.getHandoverPosition())
+            .setKeysReleased(!isMember() && record.getKeysReleased())
             .setUnreadablePosition(findUnreadableCommit(membership));
     Set<MachineId> previousHostIds = hostIds;
     hostIds = listHostIds();
@@ -252,6 +253,17 @@ public final class Progress {
   void recordRemoval(Membership evidence) {
     updateRecord(record.toBuilder().setUnreadablePosition(findUnreadableCommit(evidence)));
     saveRecords();
+  }
+
+  /** See {@link KeyHandover#isAwaitingRelease}. */
+  void recordKeysReleased() {
+    if (!areKeysReleased()) {
+      updateRecord(record.toBuilder().setKeysReleased(true));
+    }
+  }
+
+  boolean areKeysReleased() {
+    return record.getKeysReleased();
   }
 
   /** On a former member: records that every member has the keys of its commits. */

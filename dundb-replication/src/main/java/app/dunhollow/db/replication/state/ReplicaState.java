@@ -376,6 +376,15 @@ public final class ReplicaState {
     return appended;
   }
 
+  /** Appends a control record by this machine whose {@code parents} need not be its tips. */
+  public Entry appendControlAfter(List<EntryId> parents, ByteString record) {
+    Entry entry =
+        Entry.sign(
+            groupId, machine.identity(), Entry.KIND_CONTROL, parents, ByteString.EMPTY, record);
+    appendOwnEntry(entry);
+    return entry;
+  }
+
   /** Appends the receipts and attestations that this machine owes for new revocations. */
   public void reviewRevocations() {
     requireNonNull(reviewer).appendOwedRecords();

@@ -159,6 +159,22 @@ public final class HostTopology {
         }
       }
     }
+    return selectMajorityPosition(positions);
+  }
+
+  /** Like {@link #getMajorityPosition}, if this log also has all that those hosts held by then. */
+  public long getMajorityExchangePosition() {
+    return selectMajorityPosition(
+        state.getMembership().getHosts().stream()
+            .mapToLong(
+                host ->
+                    host.id().equals(state.getSelf())
+                        ? state.getLog().getEnd()
+                        : progress.getCursor(host.id()).getConfirmedPosition())
+            .toArray());
+  }
+
+  private long selectMajorityPosition(long[] positions) {
     Arrays.sort(positions);
     return positions.length == 0
         ? 0
