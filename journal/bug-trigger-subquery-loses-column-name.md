@@ -5,5 +5,5 @@
 - **Cause:** `AppTrigger` replaces the reference, from which SQLite derives the name of the result.
 - **Fix:** `ResultAliases` adds the name as an alias.
 - **Test:** `TriggerTest#oldAndNewKeepTheirColumnNamesInASubquery`.
-- **Cost:** The alias could hide a column of an enclosing query. So it is omitted if the subquery also uses that name
-  unqualified, and none of its own tables has the column. That case still fails.
+- **Cost:** Where the alias could hide a column of an enclosing query, a CTE with a column list wraps the subquery instead.
+- **Still open:** A column list cannot name the results of an asterisk, so that combination fails.

@@ -75,6 +75,10 @@ class TriggerTest extends TwoDeviceFixture {
           SELECT id FROM (SELECT old.id FROM parts WHERE id = 2)                      | 7
           SELECT id + weight FROM (SELECT old.id, weight FROM parts ORDER BY id DESC LIMIT 1) | 27
           SELECT count(*) FROM (SELECT old.size FROM parts WHERE weight = size)       | 1
+          SELECT d.size + w FROM (SELECT ALL old.size, weight w FROM parts WHERE weight = size) d | 11
+          SELECT d.size + id FROM (SELECT old.size, new.id WHERE size = 10) d         | 8
+          SELECT id FROM (SELECT old.id FROM (SELECT 2 AS id) WHERE id = 2)           | 7
+          WITH p AS (SELECT * FROM parts), d AS (SELECT old.id, p.weight FROM p ORDER BY id DESC LIMIT 1) SELECT id + weight FROM d | 27
           """)
   void oldAndNewKeepTheirColumnNamesInASubquery(String query, int expected) {
     first.execute(
@@ -92,7 +96,6 @@ class TriggerTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail("The result gets no alias, because only tables are searched for the bare name")
   void oldKeepsItsColumnNameInASubqueryThatFiltersAViewByThatName() {
     first.execute(
         "CREATE TABLE boxes (id INTEGER PRIMARY KEY)",
@@ -102,6 +105,17 @@ class TriggerTest extends TwoDeviceFixture {
         "INSERT INTO boxes VALUES (7)",
         "DELETE FROM boxes");
     assertThat(first.query("SELECT * FROM removed")).isEqualTo("[[7]]");
+  }
+
+  @Test
+  @ExpectedToFail("An alias would hide the outer column, and an asterisk prevents a column list")
+  void oldKeepsItsColumnNameBesideAnAsteriskInACorrelatedSubquery() {
+    first.execute(
+        "CREATE TABLE boxes (id INTEGER PRIMARY KEY, total)",
+        "CREATE TRIGGER logged AFTER DELETE ON boxes BEGIN UPDATE boxes SET total = (SELECT d.id FROM (SELECT old.id, * FROM (SELECT 1) WHERE id = 1) d); END",
+        "INSERT INTO boxes (id) VALUES (1), (7)",
+        "DELETE FROM boxes WHERE id = 7");
+    assertThat(first.query("SELECT total FROM boxes")).isEqualTo("[[7]]");
   }
 
   @Test

@@ -7,6 +7,7 @@ import app.dunhollow.db.error.ConstraintViolationException;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.query.StatementResult;
 import app.dunhollow.db.tables.sql.ParsedStatement;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -236,6 +237,33 @@ class UpsertTest extends TwoDeviceFixture {
     assertSyncedRows("SELECT * FROM lists, covers, images", "[[2, food, 2, 2]]");
     assertThatThrownBy(() -> first.execute("UPDATE lists SET id = 3"))
         .isInstanceOf(ConstraintViolationException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id INTEGER PRIMARY KEY, item INTEGER UNIQUE",
+        "id TEXT PRIMARY KEY DEFAULT (uuid()), item INTEGER UNIQUE",
+        "item INTEGER PRIMARY KEY",
+        "item BIGINT PRIMARY KEY"
+      })
+  void excludedHasTheAffinitiesOfItsColumns(String keySql) {
+    first.execute(
+        "CREATE TABLE prices ("
+            + keySql
+            + ", lowest DECIMAL(10, 2), highest REAL, code TEXT, summary)");
+    String sql =
+        "INSERT INTO prices (item, lowest, highest, code) VALUES (1, ?1, ?1, 7) ON CONFLICT (item) DO UPDATE"
+            + " SET lowest = min(lowest, excluded.lowest), highest = max(highest, excluded.highest), code = excluded.code,"
+            + " summary = json_array(excluded.code, excluded.lowest, excluded.highest, excluded.lowest = '3')"
+            + " WHERE excluded.lowest < 10";
+    for (Object price : List.of(new BigDecimal("10.5"), "4.5", new BigDecimal("3.00"))) {
+      List<Object> parameters = List.of(price);
+      first.runTransaction(
+          transaction ->
+              transaction.execute(first.database.parseStatement(sql, parameters), parameters));
+    }
+    assertSyncedRows("SELECT lowest, highest, summary FROM prices", "[[3, 10.5, [\"7\",3,3.0,0]]]");
   }
 
   @Test

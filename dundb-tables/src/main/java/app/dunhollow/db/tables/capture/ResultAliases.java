@@ -3,6 +3,7 @@ package app.dunhollow.db.tables.capture;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.sql.Names;
+import app.dunhollow.db.tables.sql.ResultColumn;
 import app.dunhollow.db.tables.sql.Token;
 import app.dunhollow.db.tables.sql.TokenStream;
 import java.util.ArrayDeque;
@@ -32,22 +33,30 @@ final class ResultAliases {
     final Set<String> bareNames = new HashSet<>();
 
     final Set<String> sourceColumns = new HashSet<>();
+
+    /** Whether a bare name can be a column of an enclosing query. */
+    boolean canCorrelate;
+
+    boolean lacksAlias;
+    int startOffset;
     boolean namesColumns;
     String clause = "";
   }
 
+  private final String sql;
   private final Catalog catalog;
   private final List<Token> tokens = new ArrayList<>();
   private final Deque<Scope> outerScopes = new ArrayDeque<>();
   private final Map<Integer, String> insertions = new TreeMap<>();
   private Scope scope = new Scope();
 
-  private ResultAliases(Catalog catalog) {
+  private ResultAliases(String sql, Catalog catalog) {
+    this.sql = sql;
     this.catalog = catalog;
   }
 
   static String addAliases(String sql, Catalog catalog) {
-    ResultAliases aliases = new ResultAliases(catalog);
+    ResultAliases aliases = new ResultAliases(sql, catalog);
     for (TokenStream stream = new TokenStream(sql); !stream.isAtEnd(); ) {
       aliases.tokens.add(stream.next());
     }
@@ -71,8 +80,14 @@ final class ResultAliases {
       outerScopes.push(scope);
       scope = new Scope();
       scope.namesColumns = startsSource || previous.matchesAny("AS", "MATERIALIZED");
+      // A common table is resolved where it is used.
+      scope.canCorrelate = !startsSource || outerScopes.element().canCorrelate;
+      scope.startOffset = token.end();
     } else if (token.matches(")") && !outerScopes.isEmpty()) {
       finishSelect();
+      if (scope.lacksAlias) {
+        addColumnList(token.start());
+      }
       outerScopes.element().bareNames.addAll(scope.bareNames);
       scope = outerScopes.pop();
     } else if (token.matchesAny("UNION", "EXCEPT", "INTERSECT")) {
@@ -117,12 +132,36 @@ final class ResultAliases {
     scope.bareNames.removeAll(scope.sourceColumns);
     scope.resultEnds.forEach(
         (name, offset) -> {
-          if (!scope.bareNames.contains(name)) {
+          if (scope.canCorrelate && scope.bareNames.contains(name)) {
+            scope.lacksAlias = true;
+          } else {
             insertions.put(offset, " AS " + Names.quote(name));
           }
         });
     scope.resultEnds.clear();
     scope.namesColumns = false;
+  }
+
+  /**
+   * Names the results of the query that ends at {@code endOffset} from outside, unless it has an
+   * asterisk.
+   */
+  private void addColumnList(int endOffset) {
+    TokenStream query = new TokenStream(sql.substring(scope.startOffset, endOffset));
+    query.skipUntil("SELECT");
+    if (!query.accept("SELECT", "DISTINCT") && !query.accept("SELECT", "ALL")) {
+      query.next();
+    }
+    List<String> names = new ArrayList<>();
+    do {
+      ResultColumn result = ResultColumn.readFrom(query);
+      if (result.isAsterisk()) {
+        return;
+      }
+      names.add(result.name());
+    } while (query.accept(","));
+    insertions.put(scope.startOffset, "WITH `named results` (" + Names.quoteAll(names) + ") AS (");
+    insertions.merge(endOffset, ") SELECT * FROM `named results`", String::concat);
   }
 
   private String getName(int index) {

@@ -4,6 +4,7 @@ import app.dunhollow.db.tables.schema.CopyQuery.FromItem;
 import app.dunhollow.db.tables.schema.CopyQuery.Layout;
 import app.dunhollow.db.tables.schema.CopyQuery.Nested;
 import app.dunhollow.db.tables.sql.Names;
+import app.dunhollow.db.tables.sql.ResultColumn;
 import app.dunhollow.db.tables.sql.StatementNames;
 import app.dunhollow.db.tables.sql.Token;
 import app.dunhollow.db.tables.sql.TokenStream;
@@ -108,10 +109,10 @@ final class CopyQueryParser {
       return List.of();
     }
     boolean hasQuantifier = tokens.accept("DISTINCT") || tokens.accept("ALL");
-    List<CopyTerm.Result> results = new ArrayList<>();
+    List<ResultColumn> results = new ArrayList<>();
     List<List<Token>> asterisks = new ArrayList<>();
     do {
-      CopyTerm.Result result = CopyTerm.Result.readFrom(tokens);
+      ResultColumn result = ResultColumn.readFrom(tokens);
       results.add(result);
       if (result.isAsterisk()) {
         asterisks.add(result.tokens());
@@ -241,7 +242,7 @@ final class CopyQueryParser {
   }
 
   private static CopyQuery createQuery(
-      Source source, List<CopyTerm.Result> results, Layout layout, boolean isPlain) {
+      Source source, List<ResultColumn> results, Layout layout, boolean isPlain) {
     FromItem item = source.item();
     Nested nested = item.nested();
     Set<String> qualifiers = new HashSet<>(Set.of(item.qualifier()));
@@ -250,8 +251,7 @@ final class CopyQueryParser {
     if (nested == null) {
       qualifiers.add(Names.normalize(source.table().getName()));
       for (Column column : source.table().getDefinition().columns()) {
-        CopyTerm.Result result =
-            CopyTerm.Result.readFrom(new TokenStream(Names.quote(column.id())));
+        ResultColumn result = ResultColumn.readFrom(new TokenStream(Names.quote(column.id())));
         itemNames.add(column.id());
         itemTerms.add(new CopyTerm(result, source.table(), null, qualifiers));
       }
@@ -263,7 +263,7 @@ final class CopyQueryParser {
     List<String> names = new ArrayList<>();
     // Another item's asterisk has unknown names, which take precedence over later ones.
     boolean hasUnknownNames = false;
-    for (CopyTerm.Result result : results) {
+    for (ResultColumn result : results) {
       int startIndex = names.size();
       boolean isBare = result.tokens().size() == 1;
       boolean selectsItem =

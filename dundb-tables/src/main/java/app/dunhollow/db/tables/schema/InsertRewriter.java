@@ -338,11 +338,11 @@ public final class InsertRewriter {
               + getText.apply(upserts.get(upserts.size() - 1).end(), end);
     }
     if (listLookups(clauseIndex).isEmpty()) {
-      return ExcludedIntegers.rewriteReferences(tail, table);
+      return rewriteExcluded(tail);
     }
     if (!statement.replacesColumns()) {
       refuseExcludedKey(tail);
-      return ExcludedIntegers.rewriteReferences(tail, table);
+      return rewriteExcluded(tail);
     }
     // The key of excluded is that of the matching row, which a written key replaces.
     TokenStream tokens = new TokenStream(tail);
@@ -354,6 +354,11 @@ public final class InsertRewriter {
             name -> Names.quote(name) + " = " + toReplacementSql(name))
         + " "
         + tokens.readRemainingText();
+  }
+
+  private String rewriteExcluded(String upsertSql) {
+    return ExcludedIntegers.rewriteReferences(
+        ExcludedAffinities.convertReferences(upsertSql, table), table);
   }
 
   private String toReplacementSql(String columnName) {
