@@ -7,4 +7,4 @@
 - **Test:** `StorageReceiptTest#writerThatJoinedFromALaterSnapshotConfirmsThroughAReader`
 - **Cost:** Up to one request a second while such a device is unreplicated and receives entries.
 - **Alternatives:** Signing for a tip that a snapshot may contain could confirm a fork that the writer lacks. A removed device cannot
-  catch up, so its `DeliveryQuery` still has this bug (`ForgetRefusalTest#removedDeviceMayForgetOnceAWriterHoldsItsLogInASnapshot`).
+  catch up, so its `forget(false)` [needs another writer](status-limits.md).

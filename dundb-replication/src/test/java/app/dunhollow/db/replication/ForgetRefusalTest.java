@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Without hosts, a device may forget a group exactly if the other members lose nothing. */
 class ForgetRefusalTest {
@@ -190,6 +189,8 @@ class ForgetRefusalTest {
     holder.writeRow("holder");
     group.waitUntilQuiet();
     assertThat(author.requestForgetRefusal()).isNull();
+    // The holder receives the cancellation, and so is not told of the erasure below.
+    group.waitUntilQuiet();
     holder.powerOff();
     author.restartWith(new TestDisk());
 
@@ -206,31 +207,41 @@ class ForgetRefusalTest {
     assertThat(holder.requestForgetRefusal()).contains("last copy");
   }
 
-  @Test
-  @ExpectedToFail("DeliveryCheck cannot prove that a snapshot contains a removed device's tips")
-  void removedDeviceMayForgetOnceAWriterHoldsItsLogInASnapshot() {
+  /** In both cases, the writer has only a later tip of the founder's chain, inside a snapshot. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void removedDeviceNeedsAWriterThatCanProveItHoldsTheCommits(boolean forked) {
     TestMachine member = group.addMember();
     TestMachine writer = group.addMember();
     writer.restartWith(new TestDisk());
+    TestDisk backup = founder.disk.copy();
     founder.writeRow("first");
     group.waitUntilQuiet();
     member.powerOff();
+    if (forked) {
+      founder.restartWith(backup);
+    }
     founder.removeDevice(member);
     founder.writeRows("later", 100, 4_000);
     writer.replica.join(founder.createInvitation());
     group.waitUntilQuiet();
     founder.powerOff();
+
     member.start();
     group.waitUntilQuiet();
 
     assertThat(writer.disk.installedSnapshotCount).isOne();
-    assertThat(writer.disk.getRows()).containsAll(member.disk.getRows());
+    assertThat(writer.disk.getRows().contains("first")).isEqualTo(!forked);
     assertThat(member.getStatus().state()).isEqualTo(JoinState.REMOVED);
-    assertThat(member.requestForgetRefusal()).isNull();
+    assertThat(member.requestForgetRefusal()).contains("last copy");
+
+    founder.start();
+    group.waitUntilQuiet();
+
+    assertThat(member.requestForgetRefusal() == null).isEqualTo(!forked);
   }
 
   @Test
-  @ExpectedToFail("Progress.hasUnsentRevocation lists the peers after applying the unsent removal")
   void offlineRemovalOfTheOnlyOtherMemberCountsAsUnsent() {
     TestMachine member = group.addMember();
     group.network.isolateMachine(founder.transport);
@@ -242,6 +253,106 @@ class ForgetRefusalTest {
 
     assertThat(member.isWritable()).isTrue();
     assertThat(revocationsSent).isNotDone();
+
+    group.network.healAllLinks();
+    group.assertWithin(30_000, revocationsSent::isDone);
+
+    assertThat(member.getStatus().state()).isEqualTo(JoinState.REMOVED);
+    assertThat(founder.requestForgetRefusal()).isNull();
+  }
+
+  @Test
+  void removalOfAConnectedMemberStaysSentAfterARestart() {
+    TestMachine member = group.addMember();
+    founder.removeDevice(member);
+    founder.applyEdit(MembershipEditor::createDeletion);
+    group.assertWithin(2_000, founder.replica.whenRevocationsSent()::isDone);
+    member.powerOff();
+    group.waitUntilQuiet();
+
+    founder.restartWith(founder.disk.copy());
+
+    assertThat(founder.replica.whenRevocationsSent()).isDone();
+  }
+
+  @Test
+  void removalOfALostDeviceStaysSentAfterItsWitnessHasLeft() {
+    TestMachine lost = group.addMember();
+    TestMachine witness = group.addMember();
+    lost.powerOff();
+    founder.removeDevice(lost);
+    group.waitUntilQuiet();
+    witness.applyEdit(MembershipEditor::createLeave);
+    group.waitUntilQuiet();
+
+    founder.applyEdit(MembershipEditor::createDeletion);
+
+    assertThat(founder.replica.whenRevocationsSent()).isDone();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void lastCopyIsKeptDuringARejoin(boolean departureSent) {
+    TestMachine author = group.addMember();
+    TestMachine holder = group.addMember();
+    TestMachine reader = group.addMember(founder, Role.READER);
+    group.separateFromFounderAndHosts(List.of(author, holder, reader));
+    author.writeRow("row");
+    group.waitUntilQuiet();
+    author.powerOff();
+    if (!departureSent) {
+      reader.powerOff();
+    }
+    holder.applyEdit(MembershipEditor::createLeave);
+    group.waitUntilQuiet();
+
+    holder.replica.join(founder.createInvitation());
+    group.waitUntilQuiet();
+
+    assertThat(holder.getStatus().state()).isEqualTo(JoinState.FETCHING_HISTORIES);
+    assertThat(holder.requestForgetRefusal()).contains("last copy");
+    assertThat(holder.replica.whenRevocationsSent().isDone()).isEqualTo(departureSent);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void lastCopyIsKeptAfterTheOnlyOtherMemberForgets(boolean founderForgets) {
+    TestMachine member = group.addMember();
+    founder.writeRow("row");
+    group.waitUntilQuiet();
+    TestMachine erased = founderForgets ? founder : member;
+    TestMachine holder = founderForgets ? member : founder;
+
+    // A cancelled attempt withdraws nothing.
+    assertThat(erased.requestForgetRefusal()).isNull();
+    group.waitUntilQuiet();
+    erased.powerOff();
+    assertThat(holder.getStatus().replicated()).isTrue();
+    assertThat(holder.requestForgetRefusal()).isNull();
+
+    erased.start();
+    group.waitUntilQuiet();
+    group.assertWithin(1_000, erased.replica.prepareForget()::isDone);
+    assertThat(erased.replica.findForgetRefusal()).isNull();
+    erased.powerOff();
+    holder.restartWith(holder.disk.copy());
+    group.waitUntilQuiet();
+
+    assertThat(holder.getStatus().replicated()).isEqualTo(founderForgets);
+    assertThat(holder.requestForgetRefusal()).isNotNull();
+  }
+
+  @Test
+  void oneOfTwoConcurrentForgetCallsOfAllMembersIsRefused() {
+    List<TestMachine> devices = List.of(founder, group.addMember());
+    founder.writeRow("row");
+    group.waitUntilQuiet();
+
+    List<CompletableFuture<Void>> replies =
+        devices.stream().map(device -> device.replica.prepareForget()).toList();
+    group.assertWithin(1_000, () -> replies.stream().allMatch(CompletableFuture::isDone));
+
+    assertThat(devices).filteredOn(device -> device.replica.findForgetRefusal() == null).hasSize(1);
   }
 
   private void leaveAfterAddingAdmin(boolean adminHasAddress) {

@@ -211,7 +211,7 @@ class StatusClaimTest {
     holder.powerOff();
     group.waitUntilQuiet();
 
-    assertThat(author.requestForgetRefusal()).contains("last copy");
+    assertThat(author.requestForgetRefusal()).contains("Only this device has 1 of its commits");
     group.founder.start();
     group.waitUntilQuiet();
     assertThat(author.requestForgetRefusal()).isNull();

@@ -166,7 +166,10 @@ final class DeviceEngine extends SyncEngine {
             || (reinstatementProbe != null && reinstatementProbe.isAwaitingReply())
             || (new KeyHandover(state, progress).isAwaitingRelease()
                 && !loop.isDue(keyReleaseDeadlineMillis));
-    if (!awaitingReply || findForgetRefusal() == null) {
+    // Without one reply, a concurrent attempt could erase the only other copy.
+    boolean announced =
+        !forgetAttempt.isAwaitingReply() || !forgetAttempt.getRemainingWriters().isEmpty();
+    if (!awaitingReply || (announced && findForgetRefusal() == null)) {
       forgetReplies = null;
       replies.complete(null);
     }

@@ -252,6 +252,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
             parkedRequests,
             channel,
             donor,
+            progress,
             new KeyCollector(state, progress, quota, channel, this::getMajorityExchangePosition),
             this::serveLocalPeer));
     channel.dispatchMessage(opening.message());

@@ -21,6 +21,7 @@ import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.session.DeliveryCheck;
 import app.dunhollow.db.replication.session.HostQuota;
 import app.dunhollow.db.replication.session.KeyCollector;
+import app.dunhollow.db.replication.session.Progress;
 import app.dunhollow.db.replication.session.RemovalNotice;
 import app.dunhollow.db.replication.session.Session;
 import app.dunhollow.db.replication.session.SessionFactory;
@@ -49,6 +50,7 @@ public final class IncomingHandshake implements ChannelHandler {
   private final Set<IncomingHandshake> parkedRequests;
   private final Channel channel;
   private final Donor donor;
+  private final Progress progress;
   private final KeyCollector keyCollector;
   private final BiConsumer<Channel, ObjectRequest> serveLocalPeer;
   private @Nullable SessionState openingState;
@@ -73,6 +75,7 @@ public final class IncomingHandshake implements ChannelHandler {
       Set<IncomingHandshake> parkedRequests,
       Channel channel,
       Donor donor,
+      Progress progress,
       KeyCollector keyCollector,
       BiConsumer<Channel, ObjectRequest> serveLocalPeer) {
     this.state = state;
@@ -85,6 +88,7 @@ public final class IncomingHandshake implements ChannelHandler {
     this.parkedRequests = parkedRequests;
     this.channel = channel;
     this.donor = donor;
+    this.progress = progress;
     this.keyCollector = keyCollector;
   }
 
@@ -102,6 +106,7 @@ public final class IncomingHandshake implements ChannelHandler {
     } else if (message.hasReinstatement() && firstRequest) {
       if (canAnswer() || message.getOffersKeys()) {
         probe = message;
+        progress.recordRemovalNotice(channel.getPeer());
         deliveryReplyOwed = message.hasDeliveryQuery();
         serveRequest();
       } else {
@@ -118,7 +123,12 @@ public final class IncomingHandshake implements ChannelHandler {
 
   @Override
   public void handleClose() {
-    parkedRequests.remove(this);
+    boolean wasParked = parkedRequests.remove(this);
+
+    // A removed device answers its notice by closing the stream.
+    if (openingState != null && !wasParked && channel.wasClosedByPeer()) {
+      progress.recordRemovalNotice(channel.getPeer());
+    }
   }
 
   public void retryParkedRequest() {

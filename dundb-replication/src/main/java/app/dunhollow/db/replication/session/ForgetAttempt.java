@@ -1,13 +1,16 @@
 package app.dunhollow.db.replication.session;
 
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.proto.CursorRecord;
 import app.dunhollow.db.replication.proto.ForgetQuery;
 import app.dunhollow.db.replication.proto.ForgetReply;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -23,6 +26,10 @@ public final class ForgetAttempt {
   private final List<Session> queriedSessions = new ArrayList<>(0);
   private final Set<Session> awaitedSessions = new HashSet<>(0);
   private final Set<MachineId> remainingWriters = new HashSet<>(0);
+
+  /** For the session of each peer's first uncancelled query: the peer's cursor before it. */
+  private final Map<Session, CursorRecord> withdrawnCursors = new HashMap<>(0);
+
   private long queryNumber;
   private boolean active;
 
@@ -32,16 +39,15 @@ public final class ForgetAttempt {
     this.sessions = sessions;
   }
 
-  /** Discards all earlier replies, and queries the connected writers if that can end a refusal. */
+  /**
+   * Discards all earlier replies, and queries the connected writers, which then discount this copy.
+   */
   public void start() {
     awaitedSessions.clear();
     remainingWriters.clear();
     active = true;
     queryNumber++;
-    if (!state.canSync()
-        || !state.getMembership().getHosts().isEmpty()
-        || !progress.isMember()
-        || new ForgetCheck(state, progress, Set.of()).findRefusal() == null) {
+    if (!state.canSync() || !state.getMembership().getHosts().isEmpty() || !progress.isMember()) {
       return;
     }
 
@@ -66,7 +72,7 @@ public final class ForgetAttempt {
   /** Of two concurrent attempts, that of the greater id restarts, so that the other can succeed. */
   public void handleQuery(Session session, ForgetQuery query) {
     if (query.getCancelled()) {
-      setPeerForgetting(session.getPeer(), false);
+      setPeerForgetting(session, false);
       return;
     }
 
@@ -74,7 +80,7 @@ public final class ForgetAttempt {
     boolean keepsGroup =
         (!active || restarts) && state.canSync() && state.getMembership().isWriter(state.getSelf());
     if (keepsGroup) {
-      setPeerForgetting(session.getPeer(), true);
+      setPeerForgetting(session, true);
     }
 
     ForgetReply.Builder reply =
@@ -109,9 +115,19 @@ public final class ForgetAttempt {
   }
 
   /** This device is not replicated by a copy whose erasure it permits. */
-  private void setPeerForgetting(MachineId peer, boolean forgetting) {
+  private void setPeerForgetting(Session querySession, boolean forgetting) {
+    MachineId peer = querySession.getPeer();
+    withdrawnCursors.keySet().retainAll(sessions);
     if (forgetting) {
-      progress.resetReplicatedPosition();
+      CursorRecord cursor = progress.withdrawCopy(peer);
+      if (withdrawnCursors.keySet().stream().noneMatch(other -> other.getPeer().equals(peer))) {
+        withdrawnCursors.put(querySession, cursor);
+      }
+    } else {
+      CursorRecord cursor = withdrawnCursors.remove(querySession);
+      if (cursor != null) {
+        progress.restoreCopy(peer, cursor);
+      }
     }
     for (Session session : sessions) {
       if (session.getPeer().equals(peer)) {

@@ -8,6 +8,7 @@ import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.KeyAccess;
 import app.dunhollow.db.replication.membership.MissingShares;
 import app.dunhollow.db.replication.membership.wire.ShareId;
+import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.KeyGrantRequest;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.proto.SyncMessage;
@@ -36,7 +37,10 @@ public final class KeyHandover {
   /** Returns whether this device has left, and knows of no removal by another device. */
   public boolean canGrantKeys() {
     Gate gate = state.getGate();
-    boolean removedByOther = gate.isSynced() ? gate.isSendOnly() : gate.isRemovedByOther();
+    boolean removedByOther =
+        gate.getPhaseBeforeJoin() == GateRecord.Phase.REMOVED
+            ? gate.isRemovedByOther()
+            : gate.isSendOnly();
     return progress.isFormerMember()
         && !removedByOther
         && new KeyAccess(state.getMembership()).hasLeft(state.getSelf());

@@ -75,7 +75,8 @@ public final class Progress {
    * @param durable false for a passive session, whose cursor is not worth a disk write
    */
   void recordBatch(MachineId peer, Batch batch, boolean durable) {
-    CursorRecord.Builder builder = getCursor(peer).toBuilder().setReceived(batch.getPosition());
+    CursorRecord.Builder builder =
+        getCursor(peer).toBuilder().setReceived(batch.getPosition()).clearKnowsRemoval();
     // Only the end of the peer's log is sure to follow what the peer received from this machine.
     if (!batch.getMore()) {
       builder.setConfirmedPosition(
@@ -99,8 +100,22 @@ public final class Progress {
 
   /** Records that an untrusted {@code peer} has stored this log up to {@code position}. */
   public void recordDelivery(MachineId peer, long position) {
-    cursors.put(peer, getCursor(peer).toBuilder().setConfirmedPosition(position).build());
-    unsavedRecords.put(createCursorKey(peer), getCursor(peer));
+    updateCursor(peer, getCursor(peer).toBuilder().setConfirmedPosition(position).build());
+  }
+
+  /** On a device: records that {@code peer} has received the notice of its removal. */
+  public void recordRemovalNotice(MachineId peer) {
+    if (!state.isHost()
+        && state.canSync()
+        && state.getMembership().isRemoved(peer)
+        && !getCursor(peer).getKnowsRemoval()) {
+      updateCursor(peer, getCursor(peer).toBuilder().setKnowsRemoval(true).build());
+    }
+  }
+
+  private void updateCursor(MachineId peer, CursorRecord cursor) {
+    cursors.put(peer, cursor);
+    unsavedRecords.put(createCursorKey(peer), cursor);
   }
 
   /**
@@ -235,8 +250,25 @@ public final class Progress {
     }
   }
 
+  /** Records that {@code peer} is about to erase its copy, and returns its former cursor. */
+  CursorRecord withdrawCopy(MachineId peer) {
+    CursorRecord cursor = getCursor(peer);
+    resetReplicatedPosition();
+    limitCursor(peer, 0);
+    recordLostCommit(peer, state.getAncestry().getLastPosition(new ChainId(peer, false)));
+    reviewConfirmations();
+    saveRecords();
+    return cursor;
+  }
+
+  /** Reverses {@link #withdrawCopy}, which has returned {@code cursor}. */
+  void restoreCopy(MachineId peer, CursorRecord cursor) {
+    updateCursor(peer, cursor);
+    recordConfirmation(peer, getHeldPosition(peer), 0, /* caughtUp= */ false);
+  }
+
   /** Counts only what all other devices hold as replicated, until a writer confirms more again. */
-  void resetReplicatedPosition() {
+  private void resetReplicatedPosition() {
     long position = record.getReplicatedPosition();
     for (Endpoint device : state.getMembership().getDevices()) {
       if (!state.getMachine().hasKey(device.id())) {
@@ -335,10 +367,12 @@ public final class Progress {
     return state.getGate().isSynced() && state.getMembership().getRole(self) != null;
   }
 
+  /** A device that joins again stays a former member until its gate opens. */
   boolean isFormerMember() {
+    GateRecord.Phase phase = state.getGate().getPhaseBeforeJoin();
     return state.getGate().isSynced()
         ? state.getMembership().getRole(self) == null
-        : state.getGate().getPhase() == GateRecord.Phase.REMOVED;
+        : phase == GateRecord.Phase.REMOVED || phase == GateRecord.Phase.SYNCED;
   }
 
   /** Returns whether a member lacks the key of one of this former member's commits. */
@@ -487,13 +521,13 @@ public final class Progress {
 
   /** Returns whether a revocation or deletion by this device has yet to reach another machine. */
   public boolean hasUnsentRevocation() {
-    if (!state.getGate().isSynced()) {
+    if (state.getGate().getPhaseBeforeJoin() != GateRecord.Phase.SYNCED) {
       return false;
     }
     Membership membership = state.getMembership();
     if (membership.getHosts().isEmpty()
         && membership.getDevices().stream().allMatch(device -> device.id().equals(self))) {
-      return false;
+      return RemovalNotice.hasUndeliveredRemoval(state, this);
     }
     return state.getLog().readControlItems().stream()
         .filter(item -> item.getPosition().getPosition() > record.getStoredPosition())

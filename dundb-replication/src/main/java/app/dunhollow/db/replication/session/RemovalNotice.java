@@ -55,6 +55,30 @@ public final class RemovalNotice {
             EntryId.toMessages(state.getAncestry().getTips(new ChainId(peer, true))));
   }
 
+  /** Returns whether this device has removed another, and no other machine has learned of it. */
+  static boolean hasUndeliveredRemoval(ReplicaState state, Progress progress) {
+    List<MachineId> peers = new ArrayList<>(state.getMembership().listAdmittedDevices());
+    peers.removeIf(state.getMachine()::hasKey);
+    long sentPosition = peers.stream().mapToLong(progress::getHeldPosition).max().orElse(0);
+    peers.removeIf(peer -> progress.getCursor(peer).getKnowsRemoval());
+
+    Membership replayed = new Membership(state.getMembership().getFounding());
+    for (LogItem item : state.getLog().readControlItems()) {
+      boolean unsent =
+          item.getPosition().getPosition() > sentPosition
+              && state
+                  .getMachine()
+                  .hasKey(Entry.parse(state.getGroupId(), item.getEntry()).getAuthor());
+      List<MachineId> members = new ArrayList<>(unsent ? peers : List.of());
+      members.removeIf(peer -> replayed.getRole(peer) == null);
+      ReplicaState.addControlItem(replayed, item);
+      if (members.stream().anyMatch(replayed::isRemoved)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Closes the gate and returns true if {@code request} proves that this device was removed. */
   static boolean applyEvidence(
       ProofRequest request, ReplicaState state, Progress progress, MachineId peer) {

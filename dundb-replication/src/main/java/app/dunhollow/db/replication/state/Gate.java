@@ -73,6 +73,11 @@ public final class Gate {
     return getPhase() == GateRecord.Phase.JOINING;
   }
 
+  /** Returns the phase, or during a join the one to which a rejection returns. */
+  public GateRecord.Phase getPhaseBeforeJoin() {
+    return isJoining() ? record.getPhaseBeforeJoin() : getPhase();
+  }
+
   /** Returns whether {@link #markRemoved} is legal. */
   public boolean isRemovable() {
     return GateTransition.REMOVE_DEVICE.isLegalFrom(getPhase());
@@ -164,7 +169,7 @@ public final class Gate {
 
   /** Returns whether the present or next join follows a removal notice. */
   boolean wasRemoved() {
-    return (isJoining() ? record.getPhaseBeforeJoin() : getPhase()) == GateRecord.Phase.REMOVED;
+    return getPhaseBeforeJoin() == GateRecord.Phase.REMOVED;
   }
 
   public void markRejected(ReplicaError reason) {
@@ -292,7 +297,7 @@ public final class Gate {
 
   /** A rejection returns to the present phase if {@code keepsKey}, and the device has joined. */
   void markJoining(Invitation invitation, boolean keepsKey, List<ByteString> syncedGrantIds) {
-    GateRecord.Phase previousPhase = isJoining() ? record.getPhaseBeforeJoin() : getPhase();
+    GateRecord.Phase previousPhase = getPhaseBeforeJoin();
     List<Invitation> invitations = getInvitations();
     invitations.remove(invitation);
     invitations.add(invitation);
