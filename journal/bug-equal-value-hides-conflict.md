@@ -8,7 +8,7 @@
   and any other change of the value makes them lost.
 - **Test:** `LostValueTest.valueThatAnEqualOneReplacedIsListedWhenThatIsUndone` and
   `changeAfterEqualValuesHaveMergedIsNoConflict`, `LostValuePropertyTest`.
-- **Cost:** About 70 bytes per such row until its next change, up to 1 MiB in a snapshot, and one lookup per written row
+- **Cost:** About 70 bytes per such row until its next change, also in snapshots, and one lookup per written row
   of a table that has any.
 - **Alternatives:** If only the author kept its versions, no later write could name them, and each would be a false conflict. At first, the upgrade of a file of version 3 omitted the new
   table; `LostValueTest.fileOfFormatVersion3GetsTheTableOfEqualWrites` covers that.

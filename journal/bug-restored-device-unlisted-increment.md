@@ -1,9 +1,15 @@
-# A restored device gets no conflict for a discarded increment
+# A restored device got no conflict for a discarded increment
 
 - **Found by:** a model that reviewed an exemption of `LostValuePropertyTest`. It was reproduced only in unit tests.
 - **Symptom:** A device increments a counter after its backup, and another deletes the row concurrently. The restored device
-  catches up from a snapshot and lists no conflict. The same device lists it if it is not restored.
-- **Cause:** A snapshot merge takes the lost values from the device's own tables, and the backup lacks the increment.
-- **Fix:** None was attempted. A snapshot that held the value would reveal deleted values to later members. A peer could send
-  the commit instead, but only while it still has it.
-- **Test:** `OpenLimitTest.restoredDeviceListsALaterIncrementThatASnapshotDiscarded`, an expected failure.
+  caught up from a snapshot and listed no conflict. The same held for any value that it wrote after the backup.
+- **Cause:** A snapshot merge took the lost values from the device's own tables, and the backup lacks them.
+- **Fix:** The record of a loss holds the value, encrypted for its author. A device lists those values of a snapshot that it
+  neither holds nor has a record of.
+- **Test:** `RestoredConflictTest`, `OpenLimitTest.restoredDeviceListsALaterIncrementThatASnapshotDiscarded`, and
+  `LostValuePropertyTest`, which no longer has the exemption.
+- **Cost:** Each snapshot and file keeps the latest lost value of each cell and author, and about 60 bytes more.
+- **Rejected:** A plaintext value would reveal deleted values to later members. A peer could send the commit instead, but
+  only while it still has it.
+- **Limits:** The conflict for a value above 64 KiB has only the row's key. A value that the device itself replaced by
+  another lost one is not listed, because snapshots would otherwise grow with the history.

@@ -2,6 +2,7 @@ package app.dunhollow.db.tables;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Environment;
@@ -52,6 +53,7 @@ import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +66,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -308,6 +311,11 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   public void setAuthor(MachineId author, Predicate<MachineId> isOwnAuthor) {
     versions.setAuthor(author);
     ownAuthors.setKeys(author, isOwnAuthor);
+  }
+
+  @Override
+  public void setIdentities(List<Identity> identities, Supplier<Collection<MachineId>> devices) {
+    ownAuthors.getSealer().setIdentities(identities, devices);
   }
 
   @Override

@@ -13,7 +13,6 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,9 +48,6 @@ class LostValuePropertyTest {
   /** The commits that each device holds, in arrival order. */
   private final List<Map<ByteString, Commit>> logs = new ArrayList<>();
 
-  /** A restored device cannot list a value of which a snapshot has only the replacement. */
-  private final Set<ByteString> unlistablePayloads = new HashSet<>();
-
   private TestCluster cluster;
 
   @AfterEach
@@ -84,8 +80,7 @@ class LostValuePropertyTest {
     syncDevice(1, 0, false);
     cluster.devices.set(0, backup).close();
     logs.set(0, backupLog);
-    MachineId newId = new MachineId(Bytes.generateRandom(cluster.random, MachineId.LENGTH));
-    backup.switchKey(newId);
+    backup.switchKey();
     runSteps(RESTORE_STEP, STEP_COUNT);
     syncAllDevices();
     logs.get(0)
@@ -214,9 +209,7 @@ class LostValuePropertyTest {
                       .forEach(
                           commit ->
                               installer.addConcurrentCommit(commit.author(), commit.payload())));
-      missing.stream()
-          .filter(commit -> commit.deviceIndex() == receiverIndex)
-          .forEach(commit -> unlistablePayloads.add(commit.payload()));
+
     } else {
       missing.forEach(
           commit -> receiver.database.applyCommit(commit.author(), commit.payload(), false));
@@ -227,7 +220,6 @@ class LostValuePropertyTest {
 
   private void checkWrite(Commit commit, Write write) {
     if (write.value() == null
-        || unlistablePayloads.contains(commit.payload())
         || containsValue(readValue(0, write.table(), write.key(), write.column()), write)
         || logs.get(0).values().stream()
             .anyMatch(

@@ -85,8 +85,6 @@ class OpenLimitTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      "Beyond 10,000 lost values, one record stands for all of an author's values in a table")
   void snapshotAfterManyConflictsListsNoKnowingOverwrite() {
     first.execute(
         "CREATE TABLE notes (id INTEGER PRIMARY KEY, body)",
@@ -104,7 +102,25 @@ class OpenLimitTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail("Neither the backup nor the snapshot holds a discarded increment")
+  void snapshotAfterManyEqualWritesListsNoKnowingOverwrite() {
+    first.execute(
+        "CREATE TABLE notes (id INTEGER PRIMARY KEY, body)",
+        "INSERT INTO notes VALUES (0, 'seen')");
+    second.receiveFrom(first);
+    first.commits.clear();
+    for (TestDevice device : List.of(first, second)) {
+      clock.wallMillis += 1000;
+      device.execute(withNumbers(15_000) + "INSERT INTO notes SELECT n, 'equal' FROM numbers");
+    }
+    second.execute("UPDATE notes SET body = 'later' WHERE id = 0");
+    second.receiveFrom(first);
+
+    TestSnapshot.build(second, 100_000).installInto(first);
+
+    assertThat(listConflicts(first)).isEmpty();
+  }
+
+  @Test
   void restoredDeviceListsALaterIncrementThatASnapshotDiscarded(@TempDir Path directory)
       throws IOException {
     first.execute(

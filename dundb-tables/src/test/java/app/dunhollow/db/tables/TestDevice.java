@@ -1,6 +1,7 @@
 package app.dunhollow.db.tables;
 
 import app.dunhollow.db.core.crypto.Hashes;
+import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
@@ -23,13 +24,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /** A database that commits each transaction and keeps the payloads for other devices. */
 public final class TestDevice implements AutoCloseable {
   private static final GroupId GROUP_ID = new GroupId(Hashes.computeHash("test group"));
 
+  /** Stands for the membership of the group. */
+  private static final Set<MachineId> DEVICE_IDS = ConcurrentHashMap.newKeySet();
+
   private final Environment environment;
+  private final Identity identity;
   public final MachineId id;
   public final Path file;
   public final GroupDatabase database;
@@ -37,24 +43,24 @@ public final class TestDevice implements AutoCloseable {
   private MachineId author;
 
   public TestDevice(Path directory, Environment environment) {
-    this(
-        directory,
-        environment,
-        new MachineId(Bytes.generateRandom(environment.random(), MachineId.LENGTH)));
+    this(directory, environment, Identity.generate(environment.random()));
   }
 
-  private TestDevice(Path directory, Environment environment, MachineId id) {
-    this.id = id;
+  private TestDevice(Path directory, Environment environment, Identity identity) {
+    this.identity = identity;
+    id = identity.getId();
     author = id;
     this.environment = environment;
     file = directory.resolve(id + ".db");
     database = new GroupDatabase(file, GROUP_ID, id, environment, changes -> {});
+    DEVICE_IDS.add(id);
+    database.setIdentities(List.of(identity), () -> DEVICE_IDS);
   }
 
   /** Closes this device, and returns it as after a restart. */
   TestDevice reopen() {
     close();
-    TestDevice device = new TestDevice(file.getParent(), environment, id);
+    TestDevice device = new TestDevice(file.getParent(), environment, identity);
     device.commits.addAll(commits);
     return device;
   }
@@ -64,12 +70,16 @@ public final class TestDevice implements AutoCloseable {
     for (String name : List.of(id + ".db", id + ".db-wal")) {
       Files.copy(file.resolveSibling(name), directory.resolve(name));
     }
-    return new TestDevice(directory, environment, id);
+    return new TestDevice(directory, environment, identity);
   }
 
-  /** Makes {@code newId} the author of further commits, as after a restore. */
-  void switchKey(MachineId newId) {
+  /** Makes a new key the author of further commits, as after a restore. */
+  void switchKey() {
+    Identity newIdentity = Identity.generate(environment.random());
+    MachineId newId = newIdentity.getId();
     author = newId;
+    DEVICE_IDS.add(newId);
+    database.setIdentities(List.of(identity, newIdentity), () -> DEVICE_IDS);
     database.setAuthor(newId, Set.of(id, newId)::contains);
   }
 

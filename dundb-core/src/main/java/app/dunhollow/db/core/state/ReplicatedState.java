@@ -1,14 +1,17 @@
 package app.dunhollow.db.core.state;
 
+import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.error.StorageException;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,15 @@ public interface ReplicatedState {
    * changes its key. {@code isOwnAuthor} also accepts its other keys.
    */
   default void setAuthor(MachineId author, Predicate<MachineId> isOwnAuthor) {}
+
+  /**
+   * Supplies the keys for lost values, which are encrypted for their authors. Called at each load.
+   *
+   * @param identities all keys of this device, oldest first
+   * @param listDevices returns every device that has been a member
+   */
+  default void setIdentities(
+      List<Identity> identities, Supplier<Collection<MachineId>> listDevices) {}
 
   /** Merges one commit. {@code byAdmin} tells whether it may contain admin-only changes. */
   void applyCommit(MachineId author, ByteString payload, boolean byAdmin);

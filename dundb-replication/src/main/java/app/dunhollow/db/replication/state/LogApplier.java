@@ -111,6 +111,7 @@ public final class LogApplier {
     this.gate = gate;
     this.deletion = deletion;
     this.tables = tables;
+    tables.setIdentities(machine.listIdentities(), () -> getMembership.get().listAdmittedDevices());
     drops = new DropAuthorizations(groupId, tables);
     laterFormats = new LaterFormats(log.getAncestry());
     store.scanBytes(

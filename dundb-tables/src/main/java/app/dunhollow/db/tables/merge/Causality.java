@@ -3,8 +3,6 @@ package app.dunhollow.db.tables.merge;
 import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.Version;
 import com.google.protobuf.ByteString;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.LongSupplier;
 
 /** Tells an overwrite by an author who had seen the value from a conflict. */
@@ -50,9 +48,14 @@ interface Causality {
     return true;
   }
 
-  /** Returns the incoming state's {@link EqualWrites}, by key. */
-  default Map<ByteString, Map<String, Set<Version>>> getEqualWrites(ByteString tableId) {
-    return Map.of();
+  /** Returns whether the incoming state can include commits of this device that its tables lack. */
+  default boolean listsUnheldValues() {
+    return false;
+  }
+
+  /** Returns the history of the incoming state with {@code key}. */
+  default RowHistory getHistory(ByteString key) {
+    return RowHistory.EMPTY;
   }
 
   /**

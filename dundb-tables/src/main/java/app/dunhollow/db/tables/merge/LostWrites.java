@@ -4,21 +4,28 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.tables.storage.RowCursor;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers which values of other authors lost to a concurrent change. Snapshots carry the list, so
- * that an author who catches up from a snapshot still learns of its conflicts.
+ * Remembers which values lost to a concurrent change. Snapshots carry each row's records, so that
+ * an author who catches up from a snapshot still learns of its conflicts.
  *
- * <p>An id is a hash: 16 bits of the table and the author, then 48 of the key and the column. Once
- * the list is long, a new id keeps only its first part and stands for all of that author's values
- * in the table. So the list is bounded, and can overstate conflicts but never omit one.
+ * <p>An id is a hash: 16 bits of the table and the author, then 48 of the key and the column.
+ * Earlier releases kept one list for all rows, which snapshots pass on in their header. In it, an
+ * id can have only its first part, and then stands for all of that author's values in the table.
  */
 public final class LostWrites {
   private static final int MAX_EXACT_COUNT = 10_000;
+
+  /** These limits let the records of a row fit in a snapshot's chunk. */
+  static final int MAX_ROW_LOSS_COUNT = 100_000;
+
+  private static final int MAX_ROW_SEALED_BYTES = 2 * 1024 * 1024;
   private static final int GROUP_BITS = 16;
   private static final long GROUP_MASK = -1L << (Long.SIZE - GROUP_BITS);
   static final int MAX_COUNT = MAX_EXACT_COUNT + (1 << GROUP_BITS);
@@ -34,25 +41,17 @@ public final class LostWrites {
         | (computeHash(key, ByteString.copyFromUtf8(columnId)) & ~GROUP_MASK);
   }
 
-  /**
-   * Records in {@code timestamps} that at most {@code seenCount} increments of the total with the
-   * loss {@code id} did not lose. The complement makes the least count win.
-   */
-  static void addSeenCount(Map<Long, Long> timestamps, long id, long seenCount) {
-    timestamps.merge(toSeenCountId(id), ~seenCount, Math::max);
-  }
-
-  /** Returns the least count of {@link #addSeenCount}, or 0. */
+  /** Returns how many increments of the total with the loss {@code id} did not lose, or 0. */
   static long getSeenCount(Map<Long, Long> timestamps, long id) {
     return Math.max(0, ~timestamps.getOrDefault(toSeenCountId(id), -1L));
   }
 
-  private static long toSeenCountId(long id) {
+  static long toSeenCountId(long id) {
     return id ^ ~GROUP_MASK;
   }
 
   /** Returns the id that stands for all values of {@code author} in a table. */
-  static long computeGroupId(ByteString tableId, MachineId author) {
+  private static long computeGroupId(ByteString tableId, MachineId author) {
     return computeHash(tableId, author.bytes()) & GROUP_MASK;
   }
 
@@ -64,7 +63,49 @@ public final class LostWrites {
         || timestamp <= timestamps.getOrDefault(id & GROUP_MASK, -1L);
   }
 
-  /** Returns the timestamp of the latest loss for each id, in a modifiable map. */
+  public boolean hasRowLosses(ByteString tableId) {
+    return connection.queryValue("SELECT 1 FROM _dundb_row_losses WHERE table_id = ?", tableId)
+        != null;
+  }
+
+  public Map<Long, RowHistory.Loss> readRowLosses(ByteString tableId, ByteString key) {
+    Map<Long, RowHistory.Loss> losses = new LinkedHashMap<>();
+    long sealedBytes = 0;
+    try (RowCursor cursor =
+        connection.query(
+            "SELECT id, timestamp, sealed_value FROM _dundb_row_losses WHERE table_id = ? AND key = ? LIMIT "
+                + MAX_ROW_LOSS_COUNT,
+            tableId,
+            key)) {
+      for (@Nullable Object[] row = cursor.readValues(); row != null; row = cursor.readValues()) {
+        if (!(row[0] instanceof Long id
+            && row[1] instanceof Long timestamp
+            && row[2] instanceof ByteString sealedValue)) {
+          throw connection.reportDamage("A record of a lost value is malformed", null);
+        }
+        sealedBytes += sealedValue.size();
+        losses.put(
+            id,
+            new RowHistory.Loss(
+                timestamp, sealedBytes <= MAX_ROW_SEALED_BYTES ? sealedValue : ByteString.EMPTY));
+      }
+    }
+    return losses;
+  }
+
+  void addRowLosses(ByteString tableId, ByteString key, Map<Long, RowHistory.Loss> losses) {
+    losses.forEach(
+        (id, loss) ->
+            connection.execute(
+                "INSERT INTO _dundb_row_losses VALUES (?1, ?2, ?3, ?4, ?5) ON CONFLICT DO UPDATE SET timestamp = ?4, sealed_value = ?5 WHERE (?4, length(?5)) > (timestamp, length(sealed_value))",
+                tableId,
+                key,
+                id,
+                loss.timestamp(),
+                loss.sealedValue()));
+  }
+
+  /** Returns the list for a snapshot's header: the timestamp of the latest loss for each id. */
   public Map<Long, Long> readAll() {
     Map<Long, Long> timestamps = new LinkedHashMap<>();
     connection

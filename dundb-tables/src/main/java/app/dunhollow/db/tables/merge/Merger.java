@@ -155,19 +155,21 @@ public final class Merger {
         index -> isCovered ? new CoveredUpdate(updates.get(index)) : updates.get(index));
   }
 
+  private RowBatchMerge createBatchMerge(ByteString tableId) {
+    return new RowBatchMerge(
+        store.getRows(tableId),
+        tableId,
+        isOwnAuthor,
+        store.getConnection(),
+        conflicts,
+        changedRows);
+  }
+
   private void mergeRows(
       ByteString tableId, List<KeyedRow> rows, IntFunction<Causality> getCausality) {
     prepareForBatch(rows);
-    RowBatchMerge merge =
-        new RowBatchMerge(
-            store.getRows(tableId),
-            tableId,
-            isOwnAuthor,
-            new EqualWrites(store.getConnection()),
-            conflicts,
-            changedRows);
+    RowBatchMerge merge = createBatchMerge(tableId);
     merge.mergeRows(rows, getCausality);
-    lostWrites.recordAll(merge.getLossTimestamps());
     if (merge.hasFoundStoredRow()) {
       store.recordOverwrite();
     }
@@ -201,7 +203,8 @@ public final class Merger {
       return;
     }
     prepareForBatch(rows);
-    new EqualWrites(store.getConnection()).copyVersions(tableId, rows, causality);
+    RowBatchMerge merge = createBatchMerge(tableId);
+    rows.forEach(row -> merge.addHistory(row, causality));
     table.writeRows(
         writer -> {
           for (KeyedRow row : rows) {

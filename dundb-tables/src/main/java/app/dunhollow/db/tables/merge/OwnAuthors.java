@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 /** Recognizes the writes of this device, under its present key and its former ones. */
 public final class OwnAuthors implements Predicate<MachineId> {
   private final SqlConnection connection;
+  private final LossSealer sealer = new LossSealer();
   private MachineId self;
   private boolean recovering;
   private Predicate<MachineId> isOwnAuthor;
@@ -24,6 +25,10 @@ public final class OwnAuthors implements Predicate<MachineId> {
   public void setKeys(MachineId newSelf, Predicate<MachineId> newIsOwnAuthor) {
     self = newSelf;
     isOwnAuthor = newIsOwnAuthor;
+  }
+
+  public LossSealer getSealer() {
+    return sealer;
   }
 
   @Override

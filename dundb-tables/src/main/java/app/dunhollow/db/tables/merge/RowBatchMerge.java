@@ -7,10 +7,10 @@ import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.ColumnAliases;
 import app.dunhollow.db.tables.storage.RowWriter;
+import app.dunhollow.db.tables.storage.SqlConnection;
 import app.dunhollow.db.tables.storage.StoredRow;
 import app.dunhollow.db.tables.storage.TableRows;
 import com.google.protobuf.ByteString;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,7 +28,7 @@ final class RowBatchMerge {
   private final EqualWrites equalWrites;
   private final ConflictLog conflicts;
   private final ChangedRows changedRows;
-  private final Map<Long, Long> lossTimestamps = new LinkedHashMap<>();
+  private final LostWrites lostWrites;
 
   private boolean foundStoredRow;
 
@@ -36,14 +36,15 @@ final class RowBatchMerge {
       TableRows table,
       ByteString tableId,
       OwnAuthors isOwnAuthor,
-      EqualWrites equalWrites,
+      SqlConnection connection,
       ConflictLog conflicts,
       ChangedRows changedRows) {
     this.changedRows = changedRows;
     this.table = table;
     this.tableId = tableId;
     this.isOwnAuthor = isOwnAuthor;
-    this.equalWrites = equalWrites;
+    equalWrites = new EqualWrites(connection);
+    lostWrites = new LostWrites(connection);
     this.conflicts = conflicts;
   }
 
@@ -51,9 +52,13 @@ final class RowBatchMerge {
     return foundStoredRow;
   }
 
-  /** Returns the lost values of other authors, for {@link LostWrites}. */
-  Map<Long, Long> getLossTimestamps() {
-    return lossTimestamps;
+  /** Stores the incoming history of {@code row}, of which this device held no state. */
+  void addHistory(KeyedRow row, Causality causality) {
+    RowHistory history = causality.getHistory(row.key());
+    if (!history.isEmpty()) {
+      equalWrites.writeVersions(tableId, row.key(), history.equalVersions());
+      saveLosses(createLosses(row, causality), row, RowState.EMPTY, Map.of(), causality);
+    }
   }
 
   /** {@code getCausality} takes the index of a row. */
@@ -62,7 +67,7 @@ final class RowBatchMerge {
         && rows.stream().allMatch(row -> row.state().isPlainInsert())
         && table.tryAppendRows(rows)) {
       rows.forEach(row -> changedRows.addRow(tableId, row.key()));
-      equalWrites.copyVersions(tableId, rows, getCausality.apply(0));
+      rows.forEach(row -> addHistory(row, getCausality.apply(0)));
       return;
     }
     boolean[] found = new boolean[rows.size()];
@@ -78,8 +83,7 @@ final class RowBatchMerge {
           for (int index = 0; index < found.length; index++) {
             if (!found[index]) {
               insertRow(writer, rows.get(index));
-              equalWrites.copyVersions(
-                  tableId, rows.subList(index, index + 1), getCausality.apply(index));
+              addHistory(rows.get(index), getCausality.apply(index));
             }
           }
         });
@@ -104,21 +108,24 @@ final class RowBatchMerge {
     CatalogTable definition = table.getTable();
     if (definition != null) {
       recordLosses(definition, row, stored.state(), merged, causality);
+    } else {
+      lostWrites.addRowLosses(tableId, row.key(), causality.getHistory(row.key()).losses());
     }
   }
 
   private void recordLosses(
       CatalogTable definition, KeyedRow row, RowState before, RowState after, Causality causality) {
     ColumnAliases aliases = definition.getAliases();
+    SealedLosses records = createLosses(row, causality);
+    RowState held = aliases.mergeValues(before);
     RowLosses losses =
         new RowLosses(
-            tableId,
             row.withState(aliases.mergeValues(row.state())),
-            aliases.mergeValues(before),
+            held,
             aliases.mergeValues(after),
             causality,
             isOwnAuthor,
-            lossTimestamps);
+            records);
     Map<String, Set<Version>> storedEqual = equalWrites.readVersions(tableId, row.key());
     Map<String, Set<Version>> equal = losses.findLosses(definition, storedEqual);
     if (!equal.equals(storedEqual)) {
@@ -126,11 +133,40 @@ final class RowBatchMerge {
     }
     Map<String, @Nullable Object> ownValues = losses.getOwnValues();
     if (!ownValues.isEmpty() && before.base().kind() != Base.Kind.NONE) {
-      conflicts.recordConflict(
-          after.isVisible() ? TableConflict.Kind.OVERWRITTEN : TableConflict.Kind.DELETED,
-          definition.getName(),
-          row.key(),
-          ConflictLog.nameValues(definition, ownValues));
+      recordConflict(definition, row.withState(after), ownValues);
     }
+    saveLosses(records, row.withState(after), held, storedEqual, causality);
+  }
+
+  private SealedLosses createLosses(KeyedRow row, Causality causality) {
+    return new SealedLosses(
+        tableId, row.key(), isOwnAuthor.getSealer(), causality.getHistory(row.key()));
+  }
+
+  /** Stores {@code records}, and lists the values in them that a restore has removed from here. */
+  private void saveLosses(
+      SealedLosses records,
+      KeyedRow merged,
+      RowState held,
+      Map<String, Set<Version>> heldEqual,
+      Causality causality) {
+    CatalogTable definition = table.getTable();
+    if (definition != null && causality.listsUnheldValues() && !records.getLosses().isEmpty()) {
+      RowHistory known = new RowHistory(heldEqual, lostWrites.readRowLosses(tableId, merged.key()));
+      records
+          .openUnheldValues(known, held)
+          .values()
+          .forEach(values -> recordConflict(definition, merged, values));
+    }
+    lostWrites.addRowLosses(tableId, merged.key(), records.getLosses());
+  }
+
+  private void recordConflict(
+      CatalogTable definition, KeyedRow merged, Map<String, @Nullable Object> values) {
+    conflicts.recordConflict(
+        merged.state().isVisible() ? TableConflict.Kind.OVERWRITTEN : TableConflict.Kind.DELETED,
+        definition.getName(),
+        merged.key(),
+        ConflictLog.nameValues(definition, values));
   }
 }

@@ -7,7 +7,6 @@ import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,32 +21,29 @@ final class RowLosses {
   /** The value of {@link EqualWrites#ROW_COLUMN_ID}. */
   private static final Long EXISTS = 1L;
 
-  private final ByteString tableId;
-  private final ByteString key;
   private final RowState before;
   private final RowState incoming;
   private final RowState after;
   private final Causality causality;
   private final OwnAuthors ownAuthors;
-  private final Map<Long, Long> lossTimestamps;
+  private final SealedLosses losses;
+  private final Map<String, Set<Version>> incomingEqual;
   private final Map<String, @Nullable Object> ownValues = new HashMap<>();
 
-  /** Adds the lost values of other authors to {@code lossTimestamps}, for {@link LostWrites}. */
+  /** Adds every lost value to {@code losses}. */
   RowLosses(
-      ByteString tableId,
       KeyedRow row,
       RowState before,
       RowState after,
       Causality causality,
       OwnAuthors ownAuthors,
-      Map<Long, Long> lossTimestamps) {
-    this.tableId = tableId;
+      SealedLosses losses) {
     this.before = before;
     this.after = after;
     this.causality = causality;
     this.ownAuthors = ownAuthors;
-    this.lossTimestamps = lossTimestamps;
-    key = row.key();
+    this.losses = losses;
+    incomingEqual = causality.getHistory(row.key()).equalVersions();
     incoming = row.state();
   }
 
@@ -58,8 +54,7 @@ final class RowLosses {
 
   /** Takes the row's {@link EqualWrites} before the merge, and returns those after it. */
   Map<String, Set<Version>> findLosses(CatalogTable table, Map<String, Set<Version>> storedEqual) {
-    Map<String, Set<Version>> incomingEqual =
-        causality.getEqualWrites(tableId).getOrDefault(key, Map.of());
+
     Map<String, Set<Version>> equal = new HashMap<>(storedEqual);
     List<String> columnIds = new ArrayList<>(List.of(EqualWrites.ROW_COLUMN_ID));
     table.getStoredColumns().forEach(column -> columnIds.add(column.id()));
@@ -92,7 +87,7 @@ final class RowLosses {
           && !isWinner(version, winner)
           && (incomingVersions.contains(version)
               || causality.isStoredValueConcurrent(
-                  version, isOwn, () -> computeLossId(columnId, version)))) {
+                  version, isOwn, () -> losses.computeId(columnId, version)))) {
         addReplacedValue(columnId, version, findCell(before, columnId), isOwn, equal);
       }
     }
@@ -115,10 +110,11 @@ final class RowLosses {
     }
     if (winner != null && Objects.equals(winner.value(), cell.value())) {
       equal.add(version);
-    } else if (isOwn) {
+      return;
+    }
+    losses.addCell(columnId, version, cell.value());
+    if (isOwn) {
       ownValues.put(columnId, cell.value());
-    } else {
-      addLoss(columnId, version);
     }
   }
 
@@ -129,7 +125,7 @@ final class RowLosses {
         Increments.listTotals(incoming.cells().get(Increments.SEEN_COLUMN_ID));
     for (Increments.SessionTotal total : totals) {
       boolean isOwn = ownTotals.contains(total);
-      long lossId = computeLossId(total.columnId(), total.toVersion());
+      long lossId = losses.computeId(total.columnId(), total.toVersion());
       if (causality.isStoredTotalConcurrent(total, isOwn, () -> lossId)) {
         Increments.SessionTotal seen =
             seenTotals.stream()
@@ -137,7 +133,7 @@ final class RowLosses {
                 .findAny()
                 .orElseGet(() -> causality.findSeenPart(total, isOwn, lossId));
         if (seen.count() < total.count()) {
-          addLostTotal(total, seen, isOwn);
+          addLostTotal(total, seen, seenTotals.contains(seen), isOwn);
         }
       }
     }
@@ -148,25 +144,30 @@ final class RowLosses {
       if (causality.isIncomingValueConcurrent(total.toVersion())) {
         long seenCount =
             causality.countSeenIncrements(
-                total, computeLossId(total.columnId(), total.toVersion()));
+                total, losses.computeId(total.columnId(), total.toVersion()));
         addLostTotal(
-            total, total.withCount(seenCount, 0), isRestoredCommit(total.highestVersion()));
+            total,
+            total.withCount(seenCount, 0),
+            /* hasSeenSum= */ false,
+            isRestoredCommit(total.highestVersion()));
       }
     }
   }
 
   private void addLostTotal(
-      Increments.SessionTotal total, Increments.SessionTotal seen, boolean isOwn) {
+      Increments.SessionTotal total,
+      Increments.SessionTotal seen,
+      boolean hasSeenSum,
+      boolean isOwn) {
+    losses.addTotal(total, seen, hasSeenSum);
     if (isOwn) {
-      long amount = total.sum() - seen.sum();
-      ownValues.put(
-          total.columnId(),
-          amount + (ownValues.get(total.columnId()) instanceof Long lost ? lost : 0));
-    } else {
-      addLoss(total.columnId(), total.toVersion());
-      LostWrites.addSeenCount(
-          lossTimestamps, computeLossId(total.columnId(), total.toVersion()), seen.count());
+      addAmount(ownValues, total.columnId(), total.sum() - seen.sum());
     }
+  }
+
+  /** Adds lost increments to the lost value of {@code columnId} in {@code values}. */
+  static void addAmount(Map<String, @Nullable Object> values, String columnId, long amount) {
+    values.put(columnId, amount + (values.get(columnId) instanceof Long lost ? lost : 0));
   }
 
   private List<Increments.SessionTotal> listDiscardedTotals(RowState state) {
@@ -211,13 +212,5 @@ final class RowLosses {
     return state.base().kind() == Base.Kind.NONE
         ? state.cells().get(columnId)
         : state.findVisibleCell(columnId);
-  }
-
-  private void addLoss(String columnId, Version version) {
-    lossTimestamps.merge(computeLossId(columnId, version), version.timestamp(), Math::max);
-  }
-
-  private long computeLossId(String columnId, Version version) {
-    return LostWrites.computeId(tableId, key, columnId, version.author());
   }
 }

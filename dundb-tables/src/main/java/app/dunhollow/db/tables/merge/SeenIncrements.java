@@ -24,12 +24,14 @@ final class SeenIncrements {
   /** For each total: the number of its increments that a concurrent commit has discarded. */
   private final Map<Long, Long> discardedCounts = new HashMap<>();
 
-  /** For each total of the own commits that were read: its sum at {@link #countSeen}. */
-  private final Map<Long, Long> ownSums = new HashMap<>();
+  private record TotalPart(long lossId, long count) {}
+
+  /** The sums in the own commits that were read. */
+  private final Map<TotalPart, Long> ownSums = new HashMap<>();
 
   private Iterator<Map.Entry<MachineId, ByteString>> ownCommits = Collections.emptyIterator();
 
-  /** {@code lossTimestamps} gets the losses of the snapshot before its rows are merged. */
+  /** {@code lossTimestamps} gets the losses of each row before it is merged. */
   SeenIncrements(Map<Long, Long> lossTimestamps) {
     this.lossTimestamps = lossTimestamps;
   }
@@ -56,11 +58,12 @@ final class SeenIncrements {
   /** See {@link Causality#findSeenPart}. */
   Increments.SessionTotal findPart(Increments.SessionTotal total, boolean isOwn, long lossId) {
     long count = countSeen(lossId);
-    while (isOwn && count > 0 && !ownSums.containsKey(lossId) && ownCommits.hasNext()) {
+    TotalPart part = new TotalPart(lossId, count);
+    while (isOwn && count > 0 && !ownSums.containsKey(part) && ownCommits.hasNext()) {
       Map.Entry<MachineId, ByteString> commit = ownCommits.next();
       readSums(commit.getKey(), commit.getValue());
     }
-    return total.withCount(count, ownSums.getOrDefault(lossId, 0L));
+    return total.withCount(count, ownSums.getOrDefault(part, 0L));
   }
 
   private long countSeen(long lossId) {
@@ -77,11 +80,7 @@ final class SeenIncrements {
         visitTotals(
             row,
             Increments.COLUMN_ID,
-            (lossId, total) -> {
-              if (total.count() == countSeen(lossId)) {
-                ownSums.put(lossId, total.sum());
-              }
-            });
+            (lossId, total) -> ownSums.put(new TotalPart(lossId, total.count()), total.sum()));
       }
     } catch (MalformedDataException e) {
       // An unreadable commit leaves the sum unknown, so the conflict has the whole total.

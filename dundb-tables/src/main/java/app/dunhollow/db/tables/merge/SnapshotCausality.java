@@ -30,10 +30,12 @@ public final class SnapshotCausality implements Causality {
 
   private final Set<Integer> overwrittenVersions = new HashSet<>();
 
-  /** By table id and key. */
-  private final Map<ByteString, Map<ByteString, Map<String, Set<Version>>>> equalWrites =
-      new HashMap<>();
+  private final Map<Long, Long> headerTimestamps = new HashMap<>();
 
+  /** Those of the rows that are being merged, by key. */
+  private Map<ByteString, RowHistory> histories = Map.of();
+
+  private boolean initial;
   private boolean hasUnreadableCommits;
   private boolean salvagesRows;
 
@@ -51,6 +53,7 @@ public final class SnapshotCausality implements Causality {
     for (int index = 0; index < ids.size(); index++) {
       lossTimestamps.merge(ids.get(index), timestamps.get(index), Math::max);
     }
+    headerTimestamps.putAll(lossTimestamps);
     lostWrites.recordAll(lossTimestamps);
   }
 
@@ -61,16 +64,34 @@ public final class SnapshotCausality implements Causality {
         "The list of losses has a wrong length");
   }
 
-  /** Adds a record of the snapshot's header that has passed {@link EqualWrites#decodeVersions}. */
-  public void addEqualWrites(ByteString tableId, ByteString key, ByteString versions) {
-    equalWrites
-        .computeIfAbsent(tableId, id -> new HashMap<>())
-        .put(key, EqualWrites.decodeVersions(versions));
+  /** Declares that the tables were empty, so that this device has no conflict with the snapshot. */
+  public void markInitial() {
+    initial = true;
+  }
+
+  /** Supplies the histories of the next rows, by key. */
+  public void setHistories(Map<ByteString, RowHistory> newHistories) {
+    for (RowHistory history : histories.values()) {
+      history
+          .losses()
+          .keySet()
+          .forEach(
+              id -> lossTimestamps.compute(id, (unusedId, unused) -> headerTimestamps.get(id)));
+    }
+    histories = newHistories;
+    for (RowHistory history : histories.values()) {
+      history.losses().forEach((id, loss) -> lossTimestamps.merge(id, loss.timestamp(), Math::max));
+    }
   }
 
   @Override
-  public Map<ByteString, Map<String, Set<Version>>> getEqualWrites(ByteString tableId) {
-    return equalWrites.getOrDefault(tableId, Map.of());
+  public RowHistory getHistory(ByteString key) {
+    return histories.getOrDefault(key, RowHistory.EMPTY);
+  }
+
+  @Override
+  public boolean listsUnheldValues() {
+    return !initial && !salvagesRows;
   }
 
   /** Adds a commit that this device holds and the snapshot lacks. */

@@ -103,6 +103,13 @@ public final class BinaryReader {
     return values;
   }
 
+  /** Reads an author as bytes, and its version. */
+  public Version readVersionWithAuthor() {
+    ByteString author = copyBytes();
+    checkData(author.size() == MachineId.LENGTH, "invalid author");
+    return readVersion(new MachineId(author));
+  }
+
   public Version readVersion(MachineId author) {
     long timestamp = readNumber();
     checkData(timestamp >= 0, "timestamp is negative");

@@ -276,8 +276,8 @@ public final class Increments {
     SortedMap<Version, Totals> byAnchor = new TreeMap<>();
     try {
       for (BinaryReader reader = new BinaryReader(bytes); reader.hasRemaining(); ) {
-        Version anchor = readVersion(reader);
-        Totals totals = new Totals(readVersion(reader), new TreeMap<>(Slot.ORDER));
+        Version anchor = reader.readVersionWithAuthor();
+        Totals totals = new Totals(reader.readVersionWithAuthor(), new TreeMap<>(Slot.ORDER));
         MalformedDataException.checkData(
             totals.version().isAfter(anchor) && !totals.version().isAfter(cell.version()),
             "versions are out of order");
@@ -318,11 +318,5 @@ public final class Increments {
     writer.writeFixed(slot.sessionId(), Long.BYTES);
     writer.writeNumber(total.count());
     writer.writeNumber(CodedOutputStream.encodeZigZag64(total.sum()));
-  }
-
-  private static Version readVersion(BinaryReader reader) {
-    ByteString author = reader.readBytes();
-    MalformedDataException.checkData(author.size() == MachineId.LENGTH, "invalid author");
-    return reader.readVersion(new MachineId(author));
   }
 }

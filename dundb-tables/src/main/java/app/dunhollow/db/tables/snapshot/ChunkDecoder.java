@@ -2,14 +2,20 @@ package app.dunhollow.db.tables.snapshot;
 
 import static app.dunhollow.db.tables.row.MalformedDataException.checkRange;
 
+import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.tables.merge.RowHistory;
+import app.dunhollow.db.tables.row.BinaryReader;
+import app.dunhollow.db.tables.row.Compression;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.snapshot.column.ColumnReader;
 import app.dunhollow.db.tables.snapshot.column.Vocabulary;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Decodes and hashes the row chunks of one snapshot, from the lists of its header. Thread-safe. */
 record ChunkDecoder(
@@ -17,8 +23,8 @@ record ChunkDecoder(
     List<MachineId> authors,
     List<String> columnIds,
     BigInteger commitCount) {
-  /** Consecutive rows of one table, and the sum of their hashes. */
-  record DecodedSegment(List<KeyedRow> rows, long digest) {}
+  /** Consecutive rows of one table, the sum of their hashes, and their histories by key. */
+  record DecodedSegment(List<KeyedRow> rows, long digest, Map<ByteString, RowHistory> histories) {}
 
   /** Throws {@code MalformedDataException} if {@code chunk} is invalid or exceeds a limit. */
   List<DecodedSegment> decodeChunk(ByteString chunk) {
@@ -36,7 +42,17 @@ record ChunkDecoder(
       for (KeyedRow row : rows) {
         digest += hasher.computeHash(row, segment.getColumnIds());
       }
-      segments.add(new DecodedSegment(rows, digest));
+      segments.add(new DecodedSegment(rows, digest, new HashMap<>()));
+    }
+    BinaryReader histories =
+        new BinaryReader(
+            Bytes.wrap(
+                Compression.decompressBytes(
+                    reader.getHistoryFrame(), ChunkLimits.MAX_HISTORY_BYTES)));
+    while (histories.hasRemaining()) {
+      DecodedSegment segment = segments.get(histories.readIndex(segments.size()));
+      KeyedRow row = segment.rows().get(histories.readIndex(segment.rows().size()));
+      segment.histories().put(row.key(), RowHistory.readFrom(histories));
     }
     return segments;
   }

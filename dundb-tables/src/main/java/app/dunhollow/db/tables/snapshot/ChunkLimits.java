@@ -18,6 +18,8 @@ final class ChunkLimits {
 
   private static final int COLUMN_ID_CHARACTERS_PER_FIELD = 256;
 
+  static final int MAX_HISTORY_BYTES = 8 * 1024 * 1024;
+
   private ChunkLimits() {}
 
   /** A long column id counts as several fields, because each row of an unknown column stores it. */

@@ -2,10 +2,15 @@ package app.dunhollow.db.tables.snapshot;
 
 import app.dunhollow.db.error.LimitExceededException;
 import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.merge.RowHistory;
+import app.dunhollow.db.tables.row.BinaryWriter;
+import app.dunhollow.db.tables.row.Compression;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.snapshot.column.ColumnReader;
 import app.dunhollow.db.tables.snapshot.column.ColumnWriter;
 import app.dunhollow.db.tables.snapshot.column.Vocabulary;
+import app.dunhollow.db.tables.snapshot.format.ColumnBlock;
+import app.dunhollow.db.tables.storage.RowChecksums;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -23,6 +28,7 @@ final class ChunkWriter {
   private final Consumer<ByteString> sink;
   private final List<Segment> segments = new ArrayList<>();
   private @Nullable Segment openSegment;
+  private final BinaryWriter histories = new BinaryWriter();
   private long valueBytes;
   private long closedFieldCount;
 
@@ -45,12 +51,12 @@ final class ChunkWriter {
   }
 
   /** Adds the next row of the current table; {@code columnIds} are those that it has values for. */
-  void addRow(KeyedRow row, Set<String> columnIds) {
+  void addRow(KeyedRow row, Set<String> columnIds, RowHistory history) {
     int keyColumnCount = row.keyValues().size();
     if (openSegment != null && openSegment.keyColumnCount() != keyColumnCount) {
       closeSegment();
     }
-    if (valueBytes >= targetValueBytes
+    if (Math.max(valueBytes, histories.getSize()) >= targetValueBytes
         || countFieldsWithRow(keyColumnCount, columnIds) > ChunkLimits.MAX_FIELD_COUNT) {
       flushChunk();
     }
@@ -58,6 +64,11 @@ final class ChunkWriter {
       openSegment = new Segment(keyColumnCount, new TreeSet<>(), new ArrayList<>());
     }
     openSegment.columnIds().addAll(columnIds);
+    if (!history.isEmpty()) {
+      histories.writeNumber(segments.size());
+      histories.writeNumber(openSegment.rows().size());
+      history.writeTo(histories);
+    }
     openSegment.rows().add(row);
     forEachValue(row, value -> valueBytes += ColumnReader.measureValue(value));
   }
@@ -94,7 +105,21 @@ final class ChunkWriter {
     segments.clear();
     valueBytes = 0;
     closedFieldCount = 0;
-    ByteString chunk = writer.finishBlock();
+    Limits.checkLimit(
+        "History size of a snapshot chunk in bytes",
+        histories.getSize(),
+        ChunkLimits.MAX_HISTORY_BYTES);
+    ByteString historyFrame = Compression.compressBytes(histories.takeBytes().toByteArray());
+    // The concatenation of two messages has the fields of both.
+    ByteString chunk =
+        writer
+            .finishBlock()
+            .concat(
+                ColumnBlock.newBuilder()
+                    .setHistories(historyFrame)
+                    .setHistoryChecksum(RowChecksums.hashBytes(historyFrame))
+                    .build()
+                    .toByteString());
     Limits.checkLimit("Snapshot chunk size in bytes", chunk.size(), ChunkLimits.MAX_ENCODED_BYTES);
     sink.accept(chunk);
   }

@@ -8,12 +8,12 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.tables.merge.EqualWrites;
 import app.dunhollow.db.tables.merge.LostWrites;
+import app.dunhollow.db.tables.merge.RowHistory;
 import app.dunhollow.db.tables.query.ReaderPool;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.snapshot.column.Vocabulary;
 import app.dunhollow.db.tables.snapshot.column.VocabularyBuilder;
-import app.dunhollow.db.tables.snapshot.format.EqualWriteRecord;
 import app.dunhollow.db.tables.snapshot.format.HeaderBody;
 import app.dunhollow.db.tables.snapshot.format.TableManifest;
 import app.dunhollow.db.tables.storage.TableStore;
@@ -73,23 +73,29 @@ public final class SnapshotEncoder implements SnapshotSource {
         HeaderBody.newBuilder().setVocabulary(Bytes.wrap(vocabulary.toByteArray()));
     HeaderIndexes indexes = new HeaderIndexes(header);
     ChunkWriter chunks = new ChunkWriter(vocabulary, indexes, chunkValueBytes, sink);
+    LostWrites lostWrites = new LostWrites(reader.connection());
+    EqualWrites equalWrites = new EqualWrites(reader.connection());
     for (ByteString tableId : tableIds) {
-      header.addTables(readTable(scan, tableId, chunks::addRow));
+      boolean hasLosses = lostWrites.hasRowLosses(tableId);
+      header.addTables(
+          readTable(
+              scan,
+              tableId,
+              (row, columnIds) ->
+                  chunks.addRow(
+                      row,
+                      columnIds,
+                      new RowHistory(
+                          equalWrites.readVersions(tableId, row.key()),
+                          hasLosses ? lostWrites.readRowLosses(tableId, row.key()) : Map.of()))));
       chunks.closeSegment();
     }
     scan.finish();
     chunks.flushChunk();
     header.setCatalog(SnapshotHeader.encodeCatalog(store.getCatalog().getChanges(), indexes));
-    Map<Long, Long> lossTimestamps = new LostWrites(reader.connection()).readAll();
-    for (EqualWrites.Row row :
-        new EqualWrites(reader.connection()).listSnapshotRows(lossTimestamps)) {
-      header.addEqualWrites(
-          EqualWriteRecord.newBuilder()
-              .setTableId(row.tableId())
-              .setKey(row.key())
-              .setVersions(row.versions()));
-    }
-    lossTimestamps.forEach((id, timestamp) -> header.addLossIds(id).addLossTimestamps(timestamp));
+    lostWrites
+        .readAll()
+        .forEach((id, timestamp) -> header.addLossIds(id).addLossTimestamps(timestamp));
     Optional.ofNullable(store.readGroupName()).ifPresent(header::setGroupName);
     return SnapshotHeader.encodeHeader(header.build(), store.getCatalog().getChanges(), indexes);
   }

@@ -145,11 +145,11 @@ public final class SnapshotMerger implements SnapshotInstaller {
   private void mergeHeader(SnapshotVerifier verified) {
     HeaderBody header = verified.getHeader();
     causality.addLosses(header.getLossIdsList(), header.getLossTimestampsList());
-    header
-        .getEqualWritesList()
-        .forEach(
-            row -> causality.addEqualWrites(row.getTableId(), row.getKey(), row.getVersions()));
     boolean wasEmpty = store.getCatalog().getChanges().isEmpty();
+    if (wasEmpty || progress.getInitial()) {
+      progress.setInitial(true);
+      causality.markInitial();
+    }
     merger.mergeSchema(verified.getSchemaChanges());
     if (wasEmpty) {
       // Otherwise each dropped table would appear with its rows, and be hidden again at the commit.
@@ -161,6 +161,7 @@ public final class SnapshotMerger implements SnapshotInstaller {
   }
 
   private void mergeSegment(DecodedSegment segment) {
+    causality.setHistories(segment.histories());
     merger.mergeSortedRows(requireNonNull(verifier).addSegment(segment), segment.rows(), causality);
   }
 

@@ -4,7 +4,6 @@ import static app.dunhollow.db.tables.row.MalformedDataException.checkData;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.error.InvalidSqlException;
-import app.dunhollow.db.tables.merge.EqualWrites;
 import app.dunhollow.db.tables.merge.SnapshotCausality;
 import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.schema.CatalogTable;
@@ -54,7 +53,7 @@ public final class SnapshotVerifier {
     schemaChanges.forEach(change -> change.version().checkCommitCount(commitCount));
     schemaChanges.forEach(store::checkChange);
     SnapshotCausality.checkLosses(header.getLossIdsList(), header.getLossTimestampsList());
-    header.getEqualWritesList().forEach(row -> EqualWrites.decodeVersions(row.getVersions()));
+
     decoder = new ChunkDecoder(vocabulary, authors, header.getColumnIdsList(), commitCount);
     verifyCompleteTables();
   }

@@ -26,7 +26,7 @@ public final class DataEraser {
    */
   public void clearTables(Predicate<String> deletesProperty) {
     store.dropReplicatedObjects();
-    List.of("visible", "hidden", "losses", "equal_writes", "schema", "ids")
+    List.of("visible", "hidden", "losses", "row_losses", "equal_writes", "schema", "ids")
         .forEach(table -> connection.execute("DELETE FROM " + Names.INTERNAL_PREFIX + table));
     connection.queryRows("SELECT name FROM _dundb_properties").stream()
         .map(row -> (String) row.get(0))

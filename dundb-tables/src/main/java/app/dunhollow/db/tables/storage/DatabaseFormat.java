@@ -26,9 +26,11 @@ public final class DatabaseFormat {
           "_dundb_conflicts (id INTEGER PRIMARY KEY AUTOINCREMENT, kind, table_name, key, lost_values, detected_at)",
           "_dundb_properties (name TEXT PRIMARY KEY, value)");
 
-  /** A file of {@link #PREVIOUS_VERSION} lacks it. */
-  private static final String CREATE_EQUAL_WRITES =
-      "CREATE TABLE IF NOT EXISTS _dundb_equal_writes (table_id BLOB, key BLOB, versions BLOB NOT NULL, PRIMARY KEY (table_id, key)) WITHOUT ROWID";
+  /** A file of {@link #PREVIOUS_VERSION} lacks them. */
+  private static final List<String> ADDED_TABLES =
+      List.of(
+          "_dundb_equal_writes (table_id BLOB, key BLOB, versions BLOB NOT NULL, PRIMARY KEY (table_id, key)) WITHOUT ROWID",
+          "_dundb_row_losses (table_id BLOB, key BLOB, id INTEGER, timestamp INTEGER, sealed_value BLOB, PRIMARY KEY (table_id, key, id)) WITHOUT ROWID");
 
   private DatabaseFormat() {}
 
@@ -41,11 +43,11 @@ public final class DatabaseFormat {
     long version = (Long) requireNonNull(connection.queryValue("PRAGMA user_version"));
     if (version == 0) {
       TABLES.forEach(table -> connection.execute("CREATE TABLE " + table));
-      connection.execute(CREATE_EQUAL_WRITES);
+      ADDED_TABLES.forEach(table -> connection.execute("CREATE TABLE IF NOT EXISTS " + table));
       connection.execute("PRAGMA user_version = " + VERSION);
       connection.commit();
     } else if (version == PREVIOUS_VERSION) {
-      connection.execute(CREATE_EQUAL_WRITES);
+      ADDED_TABLES.forEach(table -> connection.execute("CREATE TABLE IF NOT EXISTS " + table));
       connection.execute("PRAGMA user_version = " + VERSION);
       connection.commit();
     } else if (version == VERSION_WITHOUT_CHECKSUMS) {

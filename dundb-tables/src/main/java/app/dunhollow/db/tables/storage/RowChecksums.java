@@ -33,7 +33,7 @@ public final class RowChecksums {
             + (value instanceof String ? 2 : value instanceof Long ? 3 : 4);
   }
 
-  static int hashBytes(ByteString bytes) {
+  public static int hashBytes(ByteString bytes) {
     CRC32 checksum = new CRC32();
     checksum.update(bytes.toByteArray(), 0, bytes.size());
     return (int) checksum.getValue();

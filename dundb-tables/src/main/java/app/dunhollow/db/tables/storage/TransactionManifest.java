@@ -75,8 +75,8 @@ public final class TransactionManifest {
     if (!base.hasOwnAnchor()) {
       return kind == Base.Kind.NONE ? Base.NONE : base;
     }
-    Version anchor = reader.readVersion(new MachineId(reader.readBytes()));
-    Version floor = reader.readVersion(new MachineId(reader.readBytes()));
+    Version anchor = reader.readVersionWithAuthor();
+    Version floor = reader.readVersionWithAuthor();
     return new Base(kind, anchor, version, floor, base.values());
   }
 

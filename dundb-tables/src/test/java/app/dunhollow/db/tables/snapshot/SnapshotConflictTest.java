@@ -83,7 +83,7 @@ class SnapshotConflictTest {
   }
 
   @Test
-  void boundedListOfLossesOmitsNone() {
+  void manyLossesAreListedWithoutEnlargingTheHeader() {
     String insert =
         "WITH numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers LIMIT 12000) "
             + "INSERT INTO notes SELECT n, '%s', 0 FROM numbers";
@@ -95,7 +95,7 @@ class SnapshotConflictTest {
 
     snapshot.installInto(member);
 
-    assertThat(snapshot.decodeHeader().getLossIdsCount()).isEqualTo(10_001);
+    assertThat(snapshot.decodeHeader().getLossIdsCount()).isZero();
     Object conflictCount =
         member.database.readCommitted(
             store -> store.getConnection().queryValue("SELECT count(*) FROM _dundb_conflicts"));

@@ -6,8 +6,10 @@ import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.state.SnapshotInstaller;
 import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.tables.TestDevice;
+import app.dunhollow.db.tables.snapshot.format.ColumnBlock;
 import app.dunhollow.db.tables.snapshot.format.HeaderBody;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,15 +55,23 @@ public record TestSnapshot(List<ByteString> chunks) {
 
   /** Removes the only part that depends on the order in which commits arrived. */
   TestSnapshot withoutLosses() {
-    return withChunk(
-        0,
+    List<ByteString> changedChunks = new ArrayList<>();
+    changedChunks.add(
         SnapshotHeader.encodeHeader(
-            decodeHeader().toBuilder()
-                .clearLossIds()
-                .clearLossTimestamps()
-                .clearEqualWrites()
-                .build(),
-            1));
+            decodeHeader().toBuilder().clearLossIds().clearLossTimestamps().build(), 1));
+    for (ByteString chunk : chunks.subList(1, chunks.size())) {
+      try {
+        changedChunks.add(
+            ColumnBlock.parseFrom(chunk).toBuilder()
+                .clearHistories()
+                .clearHistoryChecksum()
+                .build()
+                .toByteString());
+      } catch (InvalidProtocolBufferException e) {
+        throw new AssertionError(e);
+      }
+    }
+    return new TestSnapshot(changedChunks);
   }
 
   TestSnapshot withChunk(int index, ByteString chunk) {

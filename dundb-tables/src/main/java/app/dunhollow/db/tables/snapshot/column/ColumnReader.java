@@ -6,6 +6,7 @@ import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.tables.row.Compression;
 import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.snapshot.format.ColumnBlock;
+import app.dunhollow.db.tables.storage.RowChecksums;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.charset.StandardCharsets;
@@ -22,6 +23,7 @@ public final class ColumnReader {
   private final BitReader bits;
   private final TextReader textReader;
   private ByteString remainingBlobs;
+  private final ByteString historyFrame;
   private int remainingBytes;
 
   /** Opens a block whose values have a total {@link #measureValue} of at most {@code maxBytes}. */
@@ -40,6 +42,14 @@ public final class ColumnReader {
             Compression.decompressBytes(block.getLiterals(), MAX_STREAM_EXPANSION * maxBytes));
     remainingBlobs = Bytes.wrap(Compression.decompressBytes(block.getBlobs(), maxBytes));
     remainingBytes = maxBytes;
+    historyFrame = block.getHistories();
+    MalformedDataException.checkData(
+        RowChecksums.hashBytes(historyFrame) == block.getHistoryChecksum(),
+        "The histories do not match their checksum");
+  }
+
+  public ByteString getHistoryFrame() {
+    return historyFrame;
   }
 
   /**
