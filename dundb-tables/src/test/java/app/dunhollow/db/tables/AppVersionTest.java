@@ -294,6 +294,28 @@ class AppVersionTest extends TwoDeviceFixture {
     assertSyncedRows("SELECT count(*) FROM tasks", "[[3]]");
   }
 
+  @ParameterizedTest
+  @CsvSource({"logged, [[old]]", "renamed, '[[new], [old]]'"})
+  void oldVersionRunsItsOwnTriggersAndTheUndeclaredOnes(String newName, String expectedRows) {
+    String trigger =
+        "CREATE TRIGGER %s AFTER DELETE ON tasks BEGIN INSERT INTO log VALUES ('%s'); END";
+    declareOnBoth(TASKS, "CREATE TABLE log (entry)", trigger.formatted("logged", "old"));
+    migrateFirst("DROP TRIGGER logged;" + trigger.formatted(newName, "new"));
+    second.execute("DELETE FROM tasks");
+    assertSyncedRows("SELECT entry FROM log ORDER BY 1", expectedRows);
+  }
+
+  @Test
+  void triggerThatWasDroppedWithItsTargetBlocksNoOldVersion() {
+    declareOnBoth(
+        TASKS,
+        "CREATE TABLE log (entry)",
+        "CREATE TRIGGER logged AFTER DELETE ON tasks BEGIN INSERT INTO log VALUES (1); END");
+    migrateFirst("DROP TRIGGER logged; DROP TABLE log");
+    second.execute("DELETE FROM tasks");
+    assertSyncedRows("SELECT * FROM tasks", "[]");
+  }
+
   @Test
   void tableCanTakeTheNameOfADroppedView() {
     first.execute("CREATE VIEW tasks AS SELECT 1", "DROP VIEW tasks");

@@ -16,6 +16,7 @@ import app.dunhollow.db.tables.schema.InsertRewriter;
 import app.dunhollow.db.tables.sql.InsertSource;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
+import app.dunhollow.db.tables.sql.StatementNames;
 import app.dunhollow.db.tables.sql.TokenStream;
 import app.dunhollow.db.tables.storage.SearchIndexes;
 import app.dunhollow.db.tables.storage.SqlConnection;
@@ -116,11 +117,21 @@ final class AppTrigger {
     }
   }
 
-  /** An app version that still has a dropped column can have published a trigger on it. */
+  /**
+   * An app version that still has a dropped column can have published a trigger on it. It can also
+   * declare a trigger that was dropped together with a table that it names.
+   */
   private boolean belongsToOlderVersion() {
-    return !catalog.isLocal(definition.name())
-        && !catalog.getOverride().definitions().containsKey(Names.normalize(definition.name()))
-        && catalog.usesDroppedColumn(definition);
+    if (catalog.isLocal(definition.name())) {
+      return false;
+    }
+    if (!catalog.getOverride().definitions().containsKey(Names.normalize(definition.name()))) {
+      return catalog.usesDroppedColumn(definition);
+    }
+    return catalog.wasDropped(definition.name())
+        && catalog.getReplicated().findDefinition(definition.name()) == null
+        && StatementNames.listNames(definition.toSql()).stream()
+            .anyMatch(name -> catalog.findDefinition(name) == null && catalog.wasDropped(name));
   }
 
   /** Adds the statements that create what the step needs to {@code createStatements}. */

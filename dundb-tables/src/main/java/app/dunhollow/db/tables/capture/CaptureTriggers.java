@@ -143,7 +143,7 @@ final class CaptureTriggers {
     StringBuilder afterUpdate =
         new StringBuilder(toRecordSql(ChangeRecorder.UPDATED, index, newRow, "NOT " + keyChanged))
             .append(toRecordSql(ChangeRecorder.DELETED, index, oldRow, keyChanged))
-            .append(toRecordSql(ChangeRecorder.INSERTED, index, newRow, keyChanged));
+            .append(toRecordSql(ChangeRecorder.MOVED, index, newRow, keyChanged));
     UniqueChecks uniqueChecks = new UniqueChecks(store, table);
     String uniqueInsertSql = uniqueChecks.toAfterSql(true);
     afterInsert.append(uniqueInsertSql);

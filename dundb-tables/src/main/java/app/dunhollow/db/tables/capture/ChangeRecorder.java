@@ -45,9 +45,16 @@ public final class ChangeRecorder {
   static final int DELETED = 3;
   static final int REFERENCE_CHANGED = 4;
 
+  /** The insert that directly follows the delete of the same row under its former key. */
+  static final int MOVED = 5;
+
   /** One call by a trigger; {@code subject} is the index of a table or a relation. */
   record Event(
-      int operation, int subject, List<@Nullable Object> values, List<ColumnHash> previousHashes) {}
+      int operation,
+      int subject,
+      List<@Nullable Object> values,
+      List<ColumnHash> previousHashes,
+      boolean isMove) {}
 
   /** The hash and the size of the former value in the value column at {@code index}. */
   record ColumnHash(int index, int hash, long byteCount) {}
@@ -220,7 +227,13 @@ public final class ChangeRecorder {
             2L * Limits.MAX_COMMIT_VALUES);
         int operation = value_int(0);
         if (operation != CONTINUED) {
-          listener.accept(new Event(operation, value_int(1), values, previousHashes));
+          listener.accept(
+              new Event(
+                  operation == MOVED ? INSERTED : operation,
+                  value_int(1),
+                  values,
+                  previousHashes,
+                  operation == MOVED));
           previousHashes = new ArrayList<>();
           values = new ArrayList<>();
         }

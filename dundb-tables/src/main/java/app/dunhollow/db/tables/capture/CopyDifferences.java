@@ -19,12 +19,14 @@ import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -34,13 +36,29 @@ import org.jspecify.annotations.Nullable;
  * version, so that a value which a migration has computed loses to a member's concurrent edit.
  */
 final class CopyDifferences {
+  /**
+   * The dropped columns from which a column is computed. After an update of one, the result is
+   * written even if the row shows it already, because another device's run of the migration can
+   * lack that update.
+   *
+   * @param isNewColumn whether the result takes the place of that update in the order of versions
+   */
+  record DroppedInputs(Set<String> storedIds, boolean isNewColumn) {}
+
+  private final Map<String, DroppedInputs> droppedInputs;
   private final SqlConnection connection;
   private final UnaryOperator<Version> createSuccessor;
   private final TableRows rows;
   private final CatalogTable table;
   private final CatalogTable copy;
 
-  CopyDifferences(TableStore store, VersionSource versions, ByteString tableId, CatalogTable copy) {
+  CopyDifferences(
+      TableStore store,
+      VersionSource versions,
+      ByteString tableId,
+      CatalogTable copy,
+      Map<String, DroppedInputs> droppedInputs) {
+    this.droppedInputs = droppedInputs;
     this.copy = copy;
     connection = store.getConnection();
     createSuccessor = versions.createSuccessorSource();
@@ -116,7 +134,9 @@ final class CopyDifferences {
     for (Column column : copy.getValueColumns()) {
       int index = 2 * values.size();
       values.put(table.getStoredId(column), pairs.get(index));
-      if (!Objects.equals(pairs.get(index), pairs.get(index + 1))) {
+      if (!Objects.equals(pairs.get(index), pairs.get(index + 1))
+          || !Collections.disjoint(
+              requireNonNull(droppedInputs.get(column.id())).storedIds(), held.cells().keySet())) {
         changedIds.add(column.id());
       }
     }
@@ -130,10 +150,14 @@ final class CopyDifferences {
       List<String> connectedIds = new ArrayList<>(List.of(changedId));
       table.addConnectedColumns(connectedIds);
       connectedIds.replaceAll(table.getColumnHistory()::getStoredId);
-      Map<String, Cell> replaced = new HashMap<>(table.getAliases().mergeValues(held).cells());
-      replaced.keySet().retainAll(connectedIds);
+      List<String> replacedIds = new ArrayList<>(connectedIds);
+      DroppedInputs inputs = requireNonNull(droppedInputs.get(changedId));
+      if (inputs.isNewColumn() && connectedIds.size() == 1) {
+        replacedIds.addAll(inputs.storedIds());
+      }
       Version version =
-          createSuccessor.apply(new RowState(held.base(), replaced).getHighestVersion());
+          createSuccessor.apply(
+              table.getAliases().mergeValues(held).getVersionToExceed(replacedIds));
       connectedIds.forEach(
           id -> cells.put(id, new Cell(version, Increments.subtractSum(held, id, values.get(id)))));
     }

@@ -57,7 +57,7 @@ final class MigrationNames {
       return runAfterRemoval(statement, removed, run);
     }
     OutdatedDeclarations outdated = store.getCatalog().getOutdatedDeclarations();
-    if (outdated.getObjectNames().isEmpty()) {
+    if (outdated.getObjectNames().isEmpty() && !hasUnpublishedObjects()) {
       return run.apply(statement);
     }
     if (copies.getChoices().usesGroupNames) {
@@ -77,7 +77,10 @@ final class MigrationNames {
         };
     if ((isMigration(parsed)
             && StatementNames.containsAny(statement.sql(), outdated.getChangedTableNames()))
-        || (outdated.hasReusedNames() && addsUndeclaredColumn(parsed))) {
+        || (outdated.hasReusedNames() && addsUndeclaredColumn(parsed))
+        || (hasUnpublishedObjects()
+            && !isRepeatable(parsed)
+            && StatementNames.containsAny(statement.sql(), outdated.getUnpublishedNames()))) {
       return runFirstValid(() -> runWithGroupNames(statement, run, false), withDeclaredNames);
     }
     boolean isCopy = copies.fillsNewTable(statement);
@@ -105,7 +108,8 @@ final class MigrationNames {
   void useGroupNames() {
     if (removed == null
         && !store.hasDeclaredSchema()
-        && !store.getCatalog().getOutdatedDeclarations().getObjectNames().isEmpty()) {
+        && (hasUnpublishedObjects()
+            || !store.getCatalog().getOutdatedDeclarations().getObjectNames().isEmpty())) {
       removeDeclarations();
     }
   }
@@ -163,9 +167,25 @@ final class MigrationNames {
     return results.get(0);
   }
 
+  /**
+   * Returns whether the app is starting, and has declared objects as a reader. Those would collide
+   * with the migrations that its role has prevented.
+   */
+  private boolean hasUnpublishedObjects() {
+    return !store.hasDeclaredSchema()
+        && !store.getCatalog().getOutdatedDeclarations().getUnpublishedNames().isEmpty();
+  }
+
+  private static boolean isRepeatable(@Nullable SchemaStatement statement) {
+    return statement == null
+        || (statement instanceof SchemaStatement.Create create
+            && (create.ifNotExists() || create.local()));
+  }
+
   private OutdatedDeclarations removeDeclarations() {
     OutdatedDeclarations outdated = store.getCatalog().getOutdatedDeclarations();
-    schema.editSchema(editor -> store.setOverride(outdated.toCurrentOverride()));
+    schema.editSchema(
+        editor -> store.setOverride(outdated.toCurrentOverride(!store.hasDeclaredSchema())));
     removed = outdated;
     return outdated;
   }

@@ -1,5 +1,7 @@
 package app.dunhollow.db.tables.capture;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.merge.RowUpdate;
 import app.dunhollow.db.tables.row.RowState;
@@ -210,6 +212,7 @@ final class PendingChanges {
     Set<PendingRow> replacedRows = new LinkedHashSet<>();
     Map<String, Set<String>> zeroedColumnsBySql = new HashMap<>();
     for (List<RowEvent> events : statements) {
+      PendingRow previousRow = null;
       for (RowEvent event : events) {
         PendingRow row =
             rowsByTable
@@ -217,6 +220,9 @@ final class PendingChanges {
                 .computeIfAbsent(event.key(), key -> new PendingRow(event));
         if (event.operation() != ChangeRecorder.DELETED) {
           addWrite(event, row, !replacedRows.isEmpty() && replacedRows.remove(row));
+          if (event.isMove()) {
+            row.recordMove(requireNonNull(previousRow));
+          }
           if (event.operation() == ChangeRecorder.UPDATED && event.table().hasCounters()) {
             row.recordResets(
                 event,
@@ -228,6 +234,7 @@ final class PendingChanges {
         } else {
           row.recordDelete();
         }
+        previousRow = row;
       }
       if (!replacedRows.isEmpty()) {
         replacedRows.forEach(PendingRow::recordDelete);

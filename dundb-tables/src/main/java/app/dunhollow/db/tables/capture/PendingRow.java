@@ -58,6 +58,13 @@ final class PendingRow {
   /** The latest insert, if the table has a counter. */
   private @Nullable RowEvent insertEvent;
 
+  /**
+   * After an insert by an update of the key, the row whose {@link #metadata} this one continues.
+   */
+  private @Nullable PendingRow movedFrom;
+
+  private boolean isInserted;
+
   PendingRow(RowEvent firstEvent) {
     table = firstEvent.table();
     key = firstEvent.key();
@@ -66,7 +73,14 @@ final class PendingRow {
         firstEvent.operation() == ChangeRecorder.INSERTED ? null : firstEvent.rowNumber();
   }
 
+  /** Call after {@link #recordInsert}, if the row had the key of {@code former} before. */
+  void recordMove(PendingRow former) {
+    movedFrom = former.isInserted ? former.movedFrom : former;
+  }
+
   void recordInsert(RowEvent event) {
+    isInserted = true;
+    movedFrom = null;
     kind =
         event.statement().insertsIfAbsent() && kind == Base.Kind.NONE
             ? Base.Kind.INSERT_IF_ABSENT
@@ -182,6 +196,9 @@ final class PendingRow {
         values.put(column, value);
       }
     }
+    if (movedFrom != null && base.hasRow()) {
+      addDroppedValues(rows.decodeState(movedFrom.metadata, row), values);
+    }
     if (!amounts.isEmpty()) {
       addCounterCells(target, version, versions.getSessionId(), amounts, resetValues, cells);
     }
@@ -191,6 +208,21 @@ final class PendingRow {
     // Lets the values be collected while the payload grows.
     row = Collections.emptyList();
     return RowUpdate.forChange(table.getId(), key, held, change);
+  }
+
+  /**
+   * Adds to {@code values} what {@code former} shows to the app versions that have dropped columns.
+   */
+  private void addDroppedValues(RowState former, Map<String, @Nullable Object> values) {
+    RowState state = table.getAliases().mergeValues(former);
+    for (Column column : table.getDroppedColumns()) {
+      Cell cell = state.findVisibleCell(column.id());
+      if (cell != null || Increments.findSum(state, column.id()) != null) {
+        values.put(
+            column.id(),
+            Increments.addSum(state, column.id(), cell == null ? (Object) 0L : cell.value()));
+      }
+    }
   }
 
   /**

@@ -100,7 +100,10 @@ final class PendingSchema {
   /** Fills a new table with {@code rows}, to which no constraint applies. */
   void importRows(ImportedRows rows) {
     savePendingRows.run();
-    List<RowUpdate> updates = rows.toUpdates(store, versions);
+    applyUpdates(rows.toUpdates(store, versions));
+  }
+
+  private void applyUpdates(List<RowUpdate> updates) {
     merger.mergeUpdates(updates);
     store.prepareForLocalWrites();
     updates.forEach(copies::addRow);
@@ -203,6 +206,12 @@ final class PendingSchema {
                 && column.id().equals(Names.normalize(drop.column()))));
     savePendingRows.run();
     List<ColumnConversion> converted = listConversions(table, droppedColumns);
+    List<RowUpdate> defaults =
+        conversions.listDefaultUpdates(
+            requireNonNull(store.getCatalog().findTableById(table.getId())), converted, versions);
+    if (!defaults.isEmpty()) {
+      applyUpdates(defaults);
+    }
     executeStatement(alteration);
     publishConversions(converted);
     if (table.isLocal() && alteration instanceof SchemaStatement.RenameTable rename) {

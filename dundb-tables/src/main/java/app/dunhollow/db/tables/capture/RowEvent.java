@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * A trigger's report of one inserted, updated or deleted row.
  *
  * @param values the value columns; empty for a delete
+ * @param isMove whether it is an insert that reports a {@link ChangeRecorder#MOVED} row
  */
 @SuppressWarnings("ArrayRecordComponent") // Events are never compared.
 record RowEvent(
@@ -32,7 +33,8 @@ record RowEvent(
     ByteString key,
     int[] previousHashes,
     BitSet reportedColumns,
-    List<@Nullable Object> values) {
+    List<@Nullable Object> values,
+    boolean isMove) {
   static RowEvent parse(ParsedStatement statement, CatalogTable table, ChangeRecorder.Event event) {
     List<@Nullable Object> arguments = event.values();
     int keyEnd = 1 + table.getKeyColumns().size();
@@ -68,7 +70,8 @@ record RowEvent(
             key,
             previousHashes,
             reportedColumns,
-            values);
+            values,
+            event.isMove());
     if (table.hasCounters()) {
       rowEvent.checkCounters();
     }

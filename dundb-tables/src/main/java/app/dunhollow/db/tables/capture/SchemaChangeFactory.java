@@ -1,6 +1,7 @@
 package app.dunhollow.db.tables.capture;
 
 import app.dunhollow.db.tables.row.Version;
+import app.dunhollow.db.tables.schema.AbsentValues;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.ColumnConversion;
 import app.dunhollow.db.tables.schema.Definition;
@@ -63,6 +64,12 @@ final class SchemaChangeFactory {
   SchemaChange createConversionChange(ColumnConversion conversion) {
     lastVersion = versions.createVersion(lastVersion);
     return conversion.toChange(lastVersion, store.getCatalog().getRevision());
+  }
+
+  /** Returns the change of {@code values}, with the revision of the preceding {@code rebuild}. */
+  SchemaChange createAbsentValuesChange(AbsentValues values, SchemaChange rebuild) {
+    lastVersion = versions.createVersion(lastVersion);
+    return values.toChange(rebuild.tableId(), lastVersion, rebuild.revision());
   }
 
   private SchemaChange createChange(

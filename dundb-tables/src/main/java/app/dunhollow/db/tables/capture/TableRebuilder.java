@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.tables.merge.Merger;
 import app.dunhollow.db.tables.merge.RowUpdate;
+import app.dunhollow.db.tables.schema.AbsentValues;
 import app.dunhollow.db.tables.schema.Affinity;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
@@ -15,7 +16,11 @@ import app.dunhollow.db.tables.schema.SchemaOverride;
 import app.dunhollow.db.tables.schema.TableCopy;
 import app.dunhollow.db.tables.storage.TableStore;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +63,7 @@ final class TableRebuilder {
     for (Column column : target.getValueColumns()) {
       Column former = findSourceColumn(column);
       if (former != null
-          && copy.inputIds().contains(source.getStoredId(former))
+          && copy.readsColumn(source.getStoredId(former))
           && !copy.sourceColumns().containsKey(target.getStoredId(column))
           && !source
               .getStoredId(former)
@@ -75,6 +80,10 @@ final class TableRebuilder {
     MigrationEditor.checkReplicatedName(catalog, source, source.getName());
     SchemaChangeFactory factory = new SchemaChangeFactory(store, versions);
     List<SchemaChange> changes = new ArrayList<>(List.of(createChange(factory)));
+    AbsentValues absentValues = computeAbsentValues();
+    if (!absentValues.literals().isEmpty()) {
+      changes.add(factory.createAbsentValuesChange(absentValues, changes.get(0)));
+    }
     boolean movesReferences =
         catalog.wasRenamedFrom(source, target.getName())
             || (hasTemporaryName && catalog.hasPreviousName(source, target.getName()));
@@ -83,7 +92,8 @@ final class TableRebuilder {
     store.setOverride(movesReferences ? override.withRenaming(renaming) : override);
     store.mergeSchema(changes);
     List<RowUpdate> rows =
-        new CopyDifferences(store, versions, source.getId(), target).listUpdates();
+        new CopyDifferences(store, versions, source.getId(), target, listDroppedInputs())
+            .listUpdates();
     store.discardTable(target.getId(), this::isDiscarded);
     if (movesReferences
         && store.getCatalog().getReplicated().listDefinitions().stream()
@@ -140,6 +150,47 @@ final class TableRebuilder {
             && column.defaultSql().isEmpty()
         ? typed.withConstantDefault(literal)
         : typed;
+  }
+
+  /** A row without a value for a plainly copied column must not show that column's new default. */
+  private AbsentValues computeAbsentValues() {
+    Map<String, String> present = source.getColumnHistory().absentValues().literals();
+    Map<String, String> literals = new HashMap<>();
+    for (Column column : target.getValueColumns()) {
+      Column former = findSourceColumn(column);
+      if (former == null) {
+        continue;
+      }
+      Column rebuilt = inheritProperties(column);
+      String formerSql = source.getAbsentValueSql(former);
+      boolean isNull = formerSql.isEmpty() || formerSql.equalsIgnoreCase("NULL");
+      boolean keepsValue =
+          copy.sourceColumns().containsKey(target.getStoredId(column))
+              && !(isNull && rebuilt.notNull())
+              && (former.isCounter() || !rebuilt.isCounter());
+      String sql = keepsValue ? formerSql : rebuilt.getConstantDefaultSql();
+      String storedId = source.getStoredId(former);
+      if (!sql.equals(present.getOrDefault(storedId, rebuilt.getConstantDefaultSql()))) {
+        literals.put(storedId, sql);
+      }
+    }
+    return new AbsentValues(literals);
+  }
+
+  /** Returns by column id the dropped columns from which the copy computes that column. */
+  private Map<String, CopyDifferences.DroppedInputs> listDroppedInputs() {
+    Set<String> droppedIds = new HashSet<>();
+    listDroppedColumns().forEach(column -> droppedIds.add(source.getStoredId(column)));
+    Map<String, CopyDifferences.DroppedInputs> inputs = new HashMap<>();
+    for (Column column : target.getValueColumns()) {
+      Set<String> storedIds =
+          new HashSet<>(copy.inputs().getOrDefault(target.getStoredId(column), Set.of()));
+      storedIds.retainAll(droppedIds);
+      inputs.put(
+          column.id(),
+          new CopyDifferences.DroppedInputs(storedIds, findSourceColumn(column) == null));
+    }
+    return inputs;
   }
 
   private List<Column> listDroppedColumns() {

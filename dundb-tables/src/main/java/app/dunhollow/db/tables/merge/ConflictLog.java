@@ -15,6 +15,7 @@ import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
+import app.dunhollow.db.tables.schema.ColumnHistory;
 import app.dunhollow.db.tables.schema.Relation;
 import app.dunhollow.db.tables.schema.UniqueKey;
 import app.dunhollow.db.tables.storage.SqlConnection;
@@ -22,11 +23,13 @@ import app.dunhollow.db.tables.storage.TableRows;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the conflicts of this device, and derives those that are conditions of the tables. */
@@ -55,14 +58,7 @@ public final class ConflictLog {
     List<TableConflict> conflicts = new ArrayList<>();
     for (List<Object> row :
         connection.queryRows(SELECT_OLDEST, MAX_LISTED_COUNT, MAX_LISTED_BYTES)) {
-      conflicts.add(
-          new TableConflict(
-              (Long) row.get(0),
-              TableConflict.Kind.valueOf((String) row.get(1)),
-              (String) row.get(2),
-              RowKeys.decodeKey((ByteString) row.get(3)),
-              new BinaryReader((ByteString) row.get(4)).readValues(),
-              (Long) row.get(5)));
+      conflicts.add(readConflict(row, catalog));
     }
     for (CatalogTable table : catalog.getVisibleTables()) {
       if (table.isDropped()) {
@@ -94,6 +90,31 @@ public final class ConflictLog {
     return conflicts;
   }
 
+  /** Returns the stored conflict {@code row} with the present names of its table and columns. */
+  private static TableConflict readConflict(List<Object> row, Catalog catalog) {
+    BinaryReader reader = new BinaryReader((ByteString) row.get(4));
+    Map<String, @Nullable Object> values = reader.readValues();
+    CatalogTable table = reader.hasRemaining() ? catalog.findTableById(reader.copyBytes()) : null;
+    if (table != null) {
+      Map<String, @Nullable Object> valuesById = new HashMap<>();
+      while (reader.hasRemaining()) {
+        valuesById.put(reader.readText(), values.get(reader.readText()));
+      }
+      values = nameValues(listNames(table, valuesById.keySet()), valuesById);
+    }
+    return new TableConflict(
+        (Long) row.get(0),
+        TableConflict.Kind.valueOf((String) row.get(1)),
+        table == null ? (String) row.get(2) : getListedName(table),
+        RowKeys.decodeKey((ByteString) row.get(3)),
+        values,
+        (Long) row.get(5));
+  }
+
+  private static String getListedName(CatalogTable table) {
+    return table.isHidden() ? table.getDefinition().name() : table.getName();
+  }
+
   /** Returns whether a conflict was recorded or dismissed since the previous call. */
   boolean takeChanged() {
     boolean wasChanged = changed;
@@ -108,9 +129,34 @@ public final class ConflictLog {
 
   void recordConflict(
       TableConflict.Kind kind, String table, ByteString key, Map<String, @Nullable Object> values) {
-    changed = true;
     BinaryWriter writer = new BinaryWriter();
     writer.writeValues(values);
+    insertConflict(kind, table, key, writer);
+  }
+
+  /**
+   * Also stores the ids of {@code table} and of the columns, whose names a migration can change.
+   */
+  void recordLostValues(
+      TableConflict.Kind kind,
+      CatalogTable table,
+      ByteString key,
+      Map<String, @Nullable Object> valuesById) {
+    Map<String, String> names = listNames(table, valuesById.keySet());
+    BinaryWriter writer = new BinaryWriter();
+    writer.writeValues(nameValues(names, valuesById));
+    writer.writeBytes(table.getId());
+    names.forEach(
+        (storedId, name) -> {
+          writer.writeText(storedId);
+          writer.writeText(name);
+        });
+    insertConflict(kind, getListedName(table), key, writer);
+  }
+
+  private void insertConflict(
+      TableConflict.Kind kind, String table, ByteString key, BinaryWriter writer) {
+    changed = true;
     connection.execute(
         "INSERT INTO _dundb_conflicts VALUES (NULL, ?, ?, ?, ?, ?)",
         kind.name(),
@@ -155,24 +201,37 @@ public final class ConflictLog {
       }
     }
     if (!values.isEmpty()) {
-      recordConflict(
-          TableConflict.Kind.DELETED,
-          table.getDefinition().name(),
-          row.key(),
-          nameValues(table, values));
+      recordLostValues(TableConflict.Kind.DELETED, table, row.key(), values);
     }
   }
 
-  /** Returns {@code valuesById} by column name, in the order of the columns of {@code table}. */
+  /**
+   * Returns a distinct name for each of {@code storedIds}, in the order of the columns of {@code
+   * table}. A dropped column has its last name, and an unknown one its id.
+   */
+  private static Map<String, String> listNames(CatalogTable table, Set<String> storedIds) {
+    Map<String, String> names = new LinkedHashMap<>();
+    Stream.concat(table.getStoredColumns().stream(), table.getDroppedColumns().stream())
+        .filter(column -> storedIds.contains(column.id()))
+        .forEach(column -> names.put(column.id(), column.name()));
+    storedIds.forEach(id -> names.putIfAbsent(id, id));
+    names.remove(EqualWrites.ROW_COLUMN_ID);
+    Set<String> usedNames = new HashSet<>();
+    names.replaceAll(
+        (id, name) -> ColumnHistory.createUnusedName(name, candidate -> !usedNames.add(candidate)));
+    return names;
+  }
+
+  private static Map<String, @Nullable Object> nameValues(
+      Map<String, String> names, Map<String, @Nullable Object> valuesById) {
+    Map<String, @Nullable Object> values = new LinkedHashMap<>();
+    names.forEach((storedId, name) -> values.put(name, valuesById.get(storedId)));
+    return values;
+  }
+
   static Map<String, @Nullable Object> nameValues(
       CatalogTable table, Map<String, @Nullable Object> valuesById) {
-    Map<String, @Nullable Object> values = new LinkedHashMap<>();
-    for (Column column : table.getStoredColumns()) {
-      if (valuesById.containsKey(column.id())) {
-        values.put(column.name(), valuesById.get(column.id()));
-      }
-    }
-    return values;
+    return nameValues(listNames(table, valuesById.keySet()), valuesById);
   }
 
   private void addCondition(

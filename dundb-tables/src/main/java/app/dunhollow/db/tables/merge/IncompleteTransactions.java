@@ -131,11 +131,11 @@ public final class IncompleteTransactions {
       }
     }
     if (!values.isEmpty() || kept.isVisible() != complete.isVisible()) {
-      conflicts.recordConflict(
+      conflicts.recordLostValues(
           kept.isVisible() ? TableConflict.Kind.OVERWRITTEN : TableConflict.Kind.DELETED,
-          table.getDefinition().name(),
+          table,
           key,
-          ConflictLog.nameValues(table, values));
+          values);
     }
   }
 

@@ -93,7 +93,7 @@ final class UnconvertedValues {
                 : null;
         if (unread != null) {
           amount += unread;
-          values.put(conversion.columnName(), amount);
+          values.put(storedId, amount);
         }
       }
       Cell cell = state.findVisibleCell(storedId);
@@ -104,16 +104,15 @@ final class UnconvertedValues {
         continue;
       }
       if (state.cells().containsKey(storedId)) {
-        values.put(conversion.columnName(), Increments.addSum(state, storedId, cell.value()));
+        values.put(storedId, Increments.addSum(state, storedId, cell.value()));
       } else if (cell.value() != null) {
         values.put(
-            conversion.columnName(),
+            storedId,
             cell.value() instanceof Long number ? (Object) (number + amount) : cell.value());
       }
     }
     if (!values.isEmpty()) {
-      conflicts.recordConflict(
-          TableConflict.Kind.OVERWRITTEN, table.getDefinition().name(), key, values);
+      conflicts.recordLostValues(TableConflict.Kind.OVERWRITTEN, table, key, values);
     }
   }
 

@@ -1,5 +1,6 @@
 package app.dunhollow.db.tables.row;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -60,6 +61,16 @@ public record RowState(Base base, Map<String, Cell> cells) {
     Version highest = Version.max(base.version(), Version.max(base.anchor(), base.floor()));
     for (Cell cell : cells.values()) {
       highest = Version.max(highest, cell.version());
+    }
+    return highest;
+  }
+
+  /** Returns the highest version at which an update of one of {@code columns} would be hidden. */
+  public Version getVersionToExceed(Collection<String> columns) {
+    Version highest = Version.max(base.anchor(), base.floor());
+    for (String column : columns) {
+      Cell cell = cells.get(column);
+      highest = cell == null ? highest : Version.max(highest, cell.version());
     }
     return highest;
   }

@@ -47,6 +47,7 @@ public final class CatalogTable {
   private final Map<String, Column> replacedColumns;
 
   private volatile @Nullable CatalogTable hiddenTable;
+  private volatile @Nullable List<Column> droppedColumns;
 
   CatalogTable(ByteString id, Definition.Table definition, int generation) {
     this(id, definition.name(), definition, generation, false, ColumnHistory.EMPTY, null, Map.of());
@@ -180,6 +181,26 @@ public final class CatalogTable {
   /** Returns the value columns, each with its stored id in place of its id. */
   public List<Column> getStoredColumns() {
     return storedColumns;
+  }
+
+  /**
+   * Like {@link #getStoredColumns}, for the last definition of each column that this table has
+   * lost.
+   */
+  public List<Column> getDroppedColumns() {
+    List<Column> columns = droppedColumns;
+    if (columns == null) {
+      Set<String> storedIds = new HashSet<>(getAliases().storedIds().keySet());
+      definition.columns().forEach(column -> storedIds.add(getStoredId(column)));
+      columns = new ArrayList<>();
+      for (ColumnHistory.FormerColumn former : columnHistory.formerColumns()) {
+        if (storedIds.add(former.storedId())) {
+          columns.add(former.column().withId(former.storedId()));
+        }
+      }
+      droppedColumns = columns;
+    }
+    return columns;
   }
 
   public boolean hasCounters() {
@@ -471,7 +492,15 @@ public final class CatalogTable {
     return declared != null && declared.foreignKeys().contains(foreignKey);
   }
 
-  /** Returns the definition whose default a row without a value for {@code column} shows. */
+  /** Returns the constant that a row without a value for {@code column} shows; empty for NULL. */
+  public String getAbsentValueSql(Column column) {
+    return columnHistory
+        .absentValues()
+        .literals()
+        .getOrDefault(getStoredId(column), getReplicatedColumn(column).getConstantDefaultSql());
+  }
+
+  /** Returns the group's definition of {@code column}. */
   public Column getReplicatedColumn(Column column) {
     return replacedColumns.getOrDefault(column.id(), column);
   }
@@ -485,11 +514,7 @@ public final class CatalogTable {
     descriptions.add(toChecksSql() + "; " + new TreeMap<>(getAliases().storedIds()));
     for (Column column : definition.columns()) {
       descriptions.add(
-          toColumnSql(column)
-              + "; "
-              + getReplicatedColumn(column).defaultSql()
-              + "; "
-              + getStoredId(column));
+          toColumnSql(column) + "; " + getAbsentValueSql(column) + "; " + getStoredId(column));
     }
     return descriptions;
   }

@@ -282,6 +282,11 @@ public record Column(
     return new Column(name, id, type, affinity, collation, literal, true, notNull, checks, null);
   }
 
+  /** Returns the default if it is a constant, and otherwise an empty text. */
+  public String getConstantDefaultSql() {
+    return constantDefault ? defaultSql : "";
+  }
+
   /** Turns a constant default, which an INTEGER PRIMARY KEY ignores, into an expression. */
   Column toKeyWithoutRowid() {
     if (!Names.normalize(type).equals("integer") || defaultSql.isEmpty() || !constantDefault) {

@@ -17,8 +17,12 @@ import java.util.function.Predicate;
  * @param aliases the second stored ids of columns
  */
 public record ColumnHistory(
-    Map<String, String> storedIds, List<FormerColumn> formerColumns, ColumnAliases aliases) {
-  static final ColumnHistory EMPTY = new ColumnHistory(Map.of(), List.of(), ColumnAliases.NONE);
+    Map<String, String> storedIds,
+    List<FormerColumn> formerColumns,
+    ColumnAliases aliases,
+    AbsentValues absentValues) {
+  static final ColumnHistory EMPTY =
+      new ColumnHistory(Map.of(), List.of(), ColumnAliases.NONE, AbsentValues.NONE);
 
   /** Leaves room for a suffix within the limit on names. */
   private static final int MAX_PREFIX_CHARACTERS = 100;
@@ -27,7 +31,7 @@ public record ColumnHistory(
   public record FormerColumn(String storedId, Column column) {}
 
   /** Returns {@code name} if {@code isUsed} is false for it, and otherwise adds a suffix. */
-  static String createUnusedName(String name, Predicate<String> isUsed) {
+  public static String createUnusedName(String name, Predicate<String> isUsed) {
     int prefixLength = Math.min(MAX_PREFIX_CHARACTERS, name.codePointCount(0, name.length()));
     String candidate = name;
     for (int number = 1; isUsed.test(Names.normalize(candidate)); number++) {
@@ -48,7 +52,7 @@ public record ColumnHistory(
     allColumns.addAll(formerColumns);
     Map<String, String> allIds = new HashMap<>(storedIds);
     allIds.putAll(newIds);
-    return new ColumnHistory(allIds, allColumns, aliases);
+    return new ColumnHistory(allIds, allColumns, aliases, absentValues);
   }
 
   ColumnHistory withAlias(String columnId, String storedId, String aliasId) {
@@ -56,6 +60,10 @@ public record ColumnHistory(
     allIds.put(columnId, storedId);
     Map<String, String> aliasIds = new HashMap<>(aliases.storedIds());
     aliasIds.put(aliasId, storedId);
-    return new ColumnHistory(allIds, formerColumns, new ColumnAliases(aliasIds));
+    return new ColumnHistory(allIds, formerColumns, new ColumnAliases(aliasIds), absentValues);
+  }
+
+  ColumnHistory withAbsentValues(AbsentValues values) {
+    return new ColumnHistory(storedIds, formerColumns, aliases, absentValues.mergeWith(values));
   }
 }

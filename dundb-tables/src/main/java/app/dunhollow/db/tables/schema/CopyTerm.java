@@ -99,12 +99,12 @@ final class CopyTerm {
     return column;
   }
 
-  /** Returns the source's columns that the term reads, also through generated ones. */
-  List<Column> listInputs(Catalog catalog) {
+  /** Returns the stored ids of the columns that the term reads, also through generated ones. */
+  Set<String> listInputIds(Catalog catalog) {
     return GeneratedColumn.addInputs(source.getDefinition(), new HashSet<>(getInputIds(catalog)))
         .stream()
-        .map(source::resolveColumn)
-        .collect(Collectors.toList());
+        .map(source.getColumnHistory()::getStoredId)
+        .collect(Collectors.toSet());
   }
 
   private Set<String> getInputIds(Catalog catalog) {

@@ -20,6 +20,7 @@ public final class OutdatedDeclarations {
 
   private final Catalog catalog;
   private final Set<String> objectNames = new HashSet<>();
+  private final Set<String> unpublishedNames = new HashSet<>();
   private final Set<String> changedTableNames = new HashSet<>();
   private final Set<String> hiddenNames = new HashSet<>();
   private final Set<String> restoredNames = new HashSet<>();
@@ -78,10 +79,22 @@ public final class OutdatedDeclarations {
     return false;
   }
 
-  /** Returns the override without these declarations, so that the group's definitions apply. */
-  public SchemaOverride toCurrentOverride() {
+  /** Returns the objects that a reader has added or extended on its own device only. */
+  public Set<String> getUnpublishedNames() {
+    return unpublishedNames;
+  }
+
+  /**
+   * Returns the override without these declarations, so that the group's definitions apply.
+   *
+   * @param omitsUnpublished whether it also lacks those of {@link #getUnpublishedNames}
+   */
+  public SchemaOverride toCurrentOverride(boolean omitsUnpublished) {
     List<Definition> definitions = new ArrayList<>(catalog.getOverride().definitions().values());
     definitions.removeIf(definition -> objectNames.contains(Names.normalize(definition.name())));
+    definitions.removeIf(
+        definition ->
+            omitsUnpublished && unpublishedNames.contains(Names.normalize(definition.name())));
     definitions.replaceAll(catalog::toReplicatedNames);
     return SchemaOverride.fromDefinitions(definitions);
   }
@@ -90,6 +103,11 @@ public final class OutdatedDeclarations {
     Catalog replicated = catalog.getReplicated();
     CatalogTable table = catalog.findTable(name);
     CatalogTable shared = table == null ? null : replicated.findTableById(table.getId());
+    if (table != null
+        ? catalog.hasLocalColumns(table.getId())
+        : replicated.findDefinition(name) == null && !catalog.wasDropped(name)) {
+      unpublishedNames.add(name);
+    }
     if (table != null && shared != null) {
       compareTables(name, table, shared);
     } else if (table == null

@@ -122,6 +122,16 @@ final class SchemaHistory {
     if (ColumnConversion.parse(change) != null) {
       return;
     }
+    AbsentValues absentValues = AbsentValues.parse(change);
+    if (absentValues != null) {
+      objects
+          .getTables()
+          .computeIfPresent(
+              change.tableId(),
+              (id, table) ->
+                  table.withColumnHistory(table.getColumnHistory().withAbsentValues(absentValues)));
+      return;
+    }
     if (change.action().isMigration()
         && change.revision() < SchemaChange.MAX_REVISION
         && !migrations.add(change.withoutVersion())) {

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param sourceColumns the stored ids of the columns that are copied unchanged
  * @param convertedColumns those of the columns of which only the type or the NULLs change
  * @param literals the terms that are a string or a number
- * @param inputIds the stored ids of all columns of the source that a term reads
+ * @param inputs those of all columns that a term reads; an empty key stands for any column
  */
 public record TableCopy(
     ParsedStatement statement,
@@ -40,7 +40,7 @@ public record TableCopy(
     Map<String, String> sourceColumns,
     Map<String, String> convertedColumns,
     Map<String, String> literals,
-    Set<String> inputIds) {
+    Map<String, Set<String>> inputs) {
 
   /**
    * Returns null unless {@code statement} is a copy. The result does not depend on any row.
@@ -67,7 +67,7 @@ public record TableCopy(
       if (copy != null) {
         for (CopyQuery other : queries) {
           if (other.source() == query.source()) {
-            copy.addInputs(other, catalog);
+            other.terms().forEach(term -> copy.addInputs("", term.listInputIds(catalog)));
           }
         }
         return copy;
@@ -105,7 +105,9 @@ public record TableCopy(
         query.terms().size() == columnIds.size() && index < columnIds.size();
         index++) {
       CopyTerm term = query.terms().get(index);
-      copy.addTerm(source, target, target.resolveColumn(columnIds.get(index)), term);
+      Column column = target.resolveColumn(columnIds.get(index));
+      copy.addTerm(source, target, column, term);
+      copy.addInputs(target.getStoredId(column), term.listInputIds(catalog));
       movesKey |= source.getKeyColumns().contains(term.findConvertedColumn());
     }
     boolean omitsKey =
@@ -180,7 +182,7 @@ public record TableCopy(
         });
     later.convertedColumns.forEach(merged::addConvertedColumn);
     later.literals.forEach(merged.literals::putIfAbsent);
-    merged.inputIds.addAll(later.inputIds);
+    later.inputs.forEach(merged::addInputs);
     return merged;
   }
 
@@ -191,7 +193,8 @@ public record TableCopy(
     convertedColumns.forEach(
         (column, id) -> moved.convertedColumns.put(column, toStoredId.apply(id)));
     moved.literals.putAll(literals);
-    inputIds.forEach(id -> moved.inputIds.add(toStoredId.apply(id)));
+    inputs.forEach(
+        (column, ids) -> ids.forEach(id -> moved.addInputs(column, Set.of(toStoredId.apply(id)))));
     return moved;
   }
 
@@ -215,23 +218,30 @@ public record TableCopy(
     TableCopy updated = withSource(sourceId, UnaryOperator.identity());
     assignments.forEach(
         (names, valueSql) -> {
-          updated.addAssignment(catalog, target, names, "SELECT " + valueSql + " " + tailSql);
+          updated.addAssignment(catalog, target, names, true, "SELECT " + valueSql + " " + tailSql);
           for (TokenStream value = new TokenStream(valueSql); !value.isAtEnd(); value.next()) {
             if (value.startsWith("SELECT")) {
               int startIndex = value.getIndex();
               value.skipUntil(")");
               String querySql = value.getTextFrom(startIndex);
               boolean isWholeValue = startIndex == 1 && value.peek().end() == valueSql.length();
-              updated.addAssignment(catalog, target, isWholeValue ? names : List.of(), querySql);
+              updated.addAssignment(catalog, target, names, isWholeValue, querySql);
             }
           }
         });
     return updated;
   }
 
-  /** The results of {@code querySql} become the values of the columns {@code names}, if any. */
+  /**
+   * The results of {@code querySql} are the values of the columns {@code names}, or a part of
+   * those.
+   */
   private void addAssignment(
-      Catalog catalog, CatalogTable target, List<String> names, String querySql) {
+      Catalog catalog,
+      CatalogTable target,
+      List<String> names,
+      boolean isWholeValue,
+      String querySql) {
     CopyQuery query =
         CopyQueryParser.listQueries(querySql, 0, catalog).stream()
             .filter(candidate -> candidate.source().getId().equals(sourceId))
@@ -240,11 +250,16 @@ public record TableCopy(
     if (query == null) {
       return;
     }
-    addInputs(query, catalog);
     for (int index = 0; index < query.terms().size(); index++) {
       CopyTerm term = query.terms().get(index);
       Column converted = term.findConvertedColumn();
-      if (converted != null && names.size() == query.terms().size() && query.matchesKeyOf(target)) {
+      for (String name : names) {
+        addInputs(target.getStoredId(target.resolveColumn(name)), term.listInputIds(catalog));
+      }
+      if (converted != null
+          && isWholeValue
+          && names.size() == query.terms().size()
+          && query.matchesKeyOf(target)) {
         addConvertedColumn(
             target.getStoredId(target.resolveColumn(names.get(index))),
             query.source().getStoredId(converted));
@@ -252,10 +267,13 @@ public record TableCopy(
     }
   }
 
-  private void addInputs(CopyQuery query, Catalog catalog) {
-    for (CopyTerm term : query.terms()) {
-      term.listInputs(catalog).forEach(input -> inputIds.add(query.source().getStoredId(input)));
-    }
+  /** Returns whether a term reads the source's column {@code storedId}. */
+  public boolean readsColumn(String storedId) {
+    return inputs.values().stream().anyMatch(ids -> ids.contains(storedId));
+  }
+
+  private void addInputs(String targetColumn, Set<String> sourceIds) {
+    inputs.computeIfAbsent(targetColumn, unused -> new HashSet<>()).addAll(sourceIds);
   }
 
   private void addTerm(CatalogTable source, CatalogTable target, Column column, CopyTerm term) {
@@ -293,6 +311,6 @@ public record TableCopy(
         new HashMap<>(),
         new HashMap<>(),
         new HashMap<>(),
-        new HashSet<>());
+        new HashMap<>());
   }
 }

@@ -123,10 +123,11 @@ final class SchemaMigrator {
       // SQLite would show a number's source text in old rows, and its canonical text in new ones.
       TableRows rows =
           new TableRows(connection, ids, checksums, table.getId(), oldTable, DropMarks.NONE);
-      Object defaultValue = ShownValues.evaluateDefault(connection, column);
+      Object defaultValue =
+          ShownValues.evaluateConstant(connection, column.getConstantDefaultSql());
       if (!column.constantDefault()
           || !canCreate(table)
-          || !column.defaultSql().equals(table.getReplicatedColumn(column).defaultSql())
+          || !column.defaultSql().equals(table.getAbsentValueSql(column))
           || rows.hasValueWithoutColumn(table.getStoredId(column))
           || (defaultValue instanceof Number
               && (column.affinity() == Affinity.TEXT || column.affinity() == Affinity.BLOB))) {
@@ -179,7 +180,7 @@ final class SchemaMigrator {
               column.type(),
               column.isGenerated(),
               column.defaultSql(),
-              table.getReplicatedColumn(column).defaultSql(),
+              table.getAbsentValueSql(column),
               definition.keyIds().indexOf(column.id())));
     }
     return descriptions;

@@ -20,11 +20,9 @@ final class ShownValues {
     this.table = table;
   }
 
-  /** Returns what {@code column} shows in a row whose author did not know it. */
-  static @Nullable Object evaluateDefault(SqlConnection connection, Column column) {
-    return column.defaultSql().isEmpty() || !column.constantDefault()
-        ? null
-        : connection.queryValue("SELECT " + column.defaultSql());
+  /** Returns null for an empty {@code sql}. */
+  static @Nullable Object evaluateConstant(SqlConnection connection, String sql) {
+    return sql.isEmpty() ? null : connection.queryValue("SELECT " + sql);
   }
 
   /** {@code columnIndex} is an index into the value columns. */
@@ -41,7 +39,7 @@ final class ShownValues {
 
   private @Nullable Object getDefault(Column column) {
     if (!defaults.containsKey(column.id())) {
-      defaults.put(column.id(), evaluateDefault(connection, table.getReplicatedColumn(column)));
+      defaults.put(column.id(), evaluateConstant(connection, table.getAbsentValueSql(column)));
     }
     return defaults.get(column.id());
   }

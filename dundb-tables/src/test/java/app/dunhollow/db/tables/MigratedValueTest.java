@@ -1,0 +1,151 @@
+package app.dunhollow.db.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.tables.snapshot.TestSnapshot;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The values and conflicts of columns that a migration computes, drops, renames or redefines. */
+class MigratedValueTest extends TwoDeviceFixture {
+  private static final String CHORES_WITH_FLAGS =
+      "CREATE TABLE t (id INTEGER PRIMARY KEY, done, trashed); INSERT INTO t VALUES (1, 1, 0), (2, 0, 1)";
+
+  @ParameterizedTest
+  @CsvSource({"true, open", "false, open", "true, other", "false, other"})
+  void rebuildWithTheLaterInputWins(boolean isFirstEditor, String defaultStatus) {
+    executeSynced(CHORES_WITH_FLAGS);
+    (isFirstEditor ? first : second).execute("UPDATE t SET done = 0");
+    for (TestDevice device : List.of(first, second)) {
+      rebuildTable(
+          device, "status DEFAULT '" + defaultStatus + "'", "iif(done, 'done', 'open') FROM t");
+    }
+    assertSyncedRows("SELECT status FROM t", "[[open], [open]]");
+  }
+
+  @Test
+  void defaultThatAnotherRunOfAnUpdateReplacesIsListed() {
+    executeSynced(CHORES_WITH_FLAGS);
+    second.execute("UPDATE t SET done = 0");
+    for (TestDevice device : List.of(first, second)) {
+      executeScript(
+          device,
+          "ALTER TABLE t ADD status DEFAULT 'open'; UPDATE t SET status = 'done' WHERE done; ALTER TABLE t DROP done");
+    }
+    assertSyncedRows("SELECT status FROM t ORDER BY id", "[[done], [open]]");
+    assertThat(describeConflicts(second)).containsExactly("OVERWRITTEN t[1]{status=open}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE t SET id = 5 WHERE id = 1",
+        "UPDATE t SET id = 3 WHERE id = 1; UPDATE t SET id = 1 WHERE id = 2; UPDATE t SET id = 2 WHERE id = 3",
+        "REPLACE INTO t (id, name) VALUES (5, 'milk')",
+        "INSERT INTO t (name) VALUES ('milk') ON CONFLICT DO UPDATE SET id = 5"
+      })
+  void updateOfAKeyKeepsDroppedColumns(String script) {
+    String parent =
+        "CREATE TABLE t (id INTEGER PRIMARY KEY, name UNIQUE, note, uses INTEGER COUNTER DEFAULT 0)";
+    String child =
+        "CREATE TABLE tags (item REFERENCES t ON UPDATE CASCADE, tag, color, PRIMARY KEY (item, tag))";
+    executeSynced(
+        parent
+            + ";"
+            + child
+            + "; INSERT INTO t VALUES (1, 'milk', 'cold', 1), (2, 'tea', 'hot', 0); INSERT INTO tags VALUES (1, 'a', 'red')");
+    ensureSchema(second, parent, child);
+    executeSynced(
+        "UPDATE t SET uses = uses + 2; ALTER TABLE t DROP note; ALTER TABLE t DROP uses; ALTER TABLE tags DROP color");
+    executeSynced(script);
+    assertThat(
+            second.query(
+                "SELECT name, note, uses, color FROM t LEFT JOIN tags ON item = id ORDER BY name"))
+        .isEqualTo("[[milk, cold, 3, red], [tea, hot, 2, null]]");
+  }
+
+  @Test
+  void newRowUnderAReusedKeyGetsNoDroppedValue() {
+    String table = "CREATE TABLE t (id INTEGER PRIMARY KEY, name, note)";
+    executeSynced(table + "; INSERT INTO t VALUES (1, 'milk', 'cold')");
+    ensureSchema(second, table);
+    executeSynced(
+        "ALTER TABLE t DROP note; DELETE FROM t; INSERT INTO t VALUES (1, 'tea'); UPDATE t SET id = 2");
+    assertThat(second.query("SELECT * FROM t")).isEqualTo("[[2, tea, null]]");
+  }
+
+  @Test
+  void computedValueLosesToAnEditOfARowThatBothDevicesUpserted() {
+    String upsert =
+        "INSERT INTO t (id, %1$s) VALUES (1, '%2$s') ON CONFLICT DO UPDATE SET %1$s = excluded.%1$s";
+    executeSynced("CREATE TABLE t (id INTEGER PRIMARY KEY, lunch, dinner)");
+    second.execute(upsert.formatted("dinner", "Pizza"));
+    clock.wallMillis += 1000;
+    first.execute(upsert.formatted("lunch", "Soup"));
+    rebuildTable(first, "lunch, dinner NOT NULL", "lunch, coalesce(dinner, 'none') FROM t");
+    assertThat(first.query("SELECT dinner FROM t")).isEqualTo("[[none]]");
+    assertThat(TestSnapshot.build(first, 100).installInto(second)).isTrue();
+    assertSyncedRows("SELECT lunch, dinner FROM t", "[[Soup, Pizza]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NOT NULL DEFAULT 0, NOT NULL DEFAULT 1, 0",
+    "TEXT, TEXT DEFAULT 1, null",
+    "DEFAULT (-2), BLOB, -2",
+    "INTEGER COUNTER DEFAULT 3, INTEGER COUNTER DEFAULT 4, 3"
+  })
+  void changedDefaultChangesNoExistingRow(String formerSql, String newSql, String expected) {
+    executeSynced("CREATE TABLE t (id INTEGER PRIMARY KEY); INSERT INTO t VALUES (1)");
+    second.execute("INSERT INTO t VALUES (2)");
+    first.execute("ALTER TABLE t ADD flag " + formerSql);
+    String expectedRows = "[[%1$s], [%1$s]]".formatted(expected);
+    for (int round = 0; round < 2; round++) {
+      rebuildTable(first, "flag " + newSql, "flag FROM t");
+      assertThat(TestSnapshot.build(first, 100).installInto(second)).isTrue();
+      second = second.reopen();
+      assertSyncedRows("SELECT flag FROM t", expectedRows);
+    }
+    second.execute("INSERT INTO t (id) VALUES (3)");
+    assertSyncedRows("SELECT count(DISTINCT quote(flag)) FROM t", "[[2]]");
+  }
+
+  @Test
+  void rowWithoutAValueGetsTheDefaultOnceNullIsRefused() {
+    executeSynced("CREATE TABLE t (id INTEGER PRIMARY KEY)");
+    second.execute("INSERT INTO t VALUES (2)");
+    first.execute("ALTER TABLE t ADD flag");
+    rebuildTable(first, "flag DEFAULT 1", "flag FROM t");
+    rebuildTable(first, "flag NOT NULL DEFAULT 1", "flag FROM t");
+    assertSyncedRows("SELECT flag FROM t", "[[1]]");
+  }
+
+  private void executeSynced(String script) {
+    executeScript(first, script);
+    second.receiveFrom(first);
+    clock.wallMillis += 1000;
+  }
+
+  private static void rebuildTable(TestDevice device, String columnsSql, String querySql) {
+    device.execute(
+        "CREATE TABLE copy (id INTEGER PRIMARY KEY, " + columnsSql + ")",
+        "INSERT INTO copy SELECT id, " + querySql,
+        "DROP TABLE t",
+        "ALTER TABLE copy RENAME TO t");
+  }
+
+  private static List<String> describeConflicts(TestDevice device) {
+    return device.database.listConflicts().stream()
+        .map(
+            conflict ->
+                conflict.kind()
+                    + " "
+                    + conflict.table()
+                    + conflict.primaryKey()
+                    + conflict.lostValues())
+        .toList();
+  }
+}
