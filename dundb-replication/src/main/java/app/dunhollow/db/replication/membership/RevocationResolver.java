@@ -46,6 +46,7 @@ final class RevocationResolver {
   private final Resolution resolution;
   private final RevocationTargets targets;
   private final PriorEffects foundEffects = new PriorEffects();
+  private final AppliedRoleChanges roleChanges = new AppliedRoleChanges();
 
   /** The nodes that are excluded for any reason other than a role change. */
   private final Set<Node> excludedWithDevice = new HashSet<>();
@@ -243,6 +244,7 @@ final class RevocationResolver {
                     .anyMatch(role -> role.role == Role.ADMIN && resolution.isActive(role)))
         .forEach(adminResignations::add);
     remaining.forEach(this::applyRevocation);
+    roleChanges.restoreLowerRoles(resolution, pinnedNodes);
   }
 
   /** A member removes its own devices in any role, so the loss of a role does not prevent that. */
@@ -267,6 +269,9 @@ final class RevocationResolver {
     boolean isAuthorRemoved = resolution.rankedFormerGrants.contains(author.device());
     resolution.revokedGrants.addAll(devices);
     resolution.revokedGrants.addAll(roles);
+    if (!roles.isEmpty()) {
+      roleChanges.addChange(requireNonNull(graph.roleGrants.get(revocation.source().id)), roles);
+    }
     if (revocation.source().hasLegacyAction()) {
       legacyRevokedDevices.addAll(devices);
     } else {
@@ -342,8 +347,15 @@ final class RevocationResolver {
       }
       if (linksRemovedDevice) {
         excluded.add(grant);
-      } else {
-        requireConfirmation(grant, revocation, excluded);
+        continue;
+      }
+      boolean precedesPromotion =
+          !revocation.source().hasLegacyAction() && resolution.outranks(grant, revocation.author());
+      List<Node> records = new ArrayList<>();
+      requireConfirmation(grant, revocation, records);
+      excluded.addAll(records);
+      if (precedesPromotion) {
+        foundEffects.excludedNodes().addAll(records);
       }
     }
   }
@@ -378,13 +390,14 @@ final class RevocationResolver {
     }
   }
 
-  /** Counts only a member's first role, because {@code revocation} may precede any later one. */
+  /** Counts no role that {@code revocation} precedes. */
   private boolean isAppliedBySeniorAdmin(RecordNode record, Revocation revocation) {
     Authority author = record.authority;
     return author != null
         && !revocation.source().hasLegacyAction()
         && resolution.appliedRevocations.contains(record)
-        && author.role() == author.device().member.roles.get(0)
+        && (author.role() == author.device().member.roles.get(0)
+            || !targets.precedesRole(revocation, author))
         && resolution.seniority.isSeniorAdmin(author, revocation.author());
   }
 

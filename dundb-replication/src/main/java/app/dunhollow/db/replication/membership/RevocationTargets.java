@@ -65,11 +65,20 @@ final class RevocationTargets {
   }
 
   /**
-   * Returns whether a receipt may show that {@code revocation} preceded the rank of {@code grant}.
+   * Returns whether a receipt may show that {@code revocation} preceded a present or former rank of
+   * {@code grant}.
    */
   boolean dependsOnReceipts(Revocation revocation, DeviceGrant grant) {
-    return resolution.outranks(grant, revocation.author())
-        && !hasOnlyLegacyRecords(revocation, grant);
+    if (resolution.outranks(grant, revocation.author())) {
+      return !hasOnlyLegacyRecords(revocation, grant);
+    }
+    return !revocation.source().hasLegacyAction()
+        && grant.member.roles.stream()
+            .skip(1)
+            .anyMatch(
+                role ->
+                    resolution.seniority.isSeniorAdmin(
+                        new Authority(grant, role), revocation.author()));
   }
 
   /**
@@ -125,19 +134,22 @@ final class RevocationTargets {
                         new Authority(device, grant), change.author()));
   }
 
+  private boolean precedesPromotion(Revocation revocation, DeviceGrant grant) {
+    return !hasOnlyLegacyRecords(revocation, grant)
+        && precedesRole(revocation, new Authority(grant, getPresentRole(grant)));
+  }
+
   /**
    * A junior admin can backdate a removal, so that of another member's device needs the receipt of
    * a host or of a more senior admin, which stored it before the promotion.
    */
-  private boolean precedesPromotion(Revocation revocation, DeviceGrant grant) {
+  boolean precedesRole(Revocation revocation, Authority target) {
     Authority author = revocation.author();
-    if (hasOnlyLegacyRecords(revocation, grant)) {
-      return false;
-    }
-    if (grant == author.device() || getPresentRole(grant).source == revocation.source()) {
+    DeviceGrant grant = target.device();
+    if (grant == author.device() || target.role().source == revocation.source()) {
       return true;
     }
-    if (getPresentRole(grant) == grant.member.roles.get(0)
+    if (target.role() == grant.member.roles.get(0)
         || Recovery.ORDER.compare(grant.recovery, author.device().recovery) < 0) {
       return false;
     }

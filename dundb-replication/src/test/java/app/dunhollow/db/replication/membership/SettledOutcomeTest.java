@@ -2,14 +2,15 @@ package app.dunhollow.db.replication.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.invitation.IssuedInvitation;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A later operation does not change the outcome of earlier records. */
 class SettledOutcomeTest {
@@ -225,12 +226,72 @@ class SettledOutcomeTest {
   }
 
   @Test
-  @ExpectedToFail("A junior admin's revocation excludes a role change that has ended the old role")
   void roleChangeByAPromotedAdminsNewDeviceOutlastsAJuniorAdminsRemoval() {
     founder.changeRole(phone, Role.ADMIN);
     syncEverything();
 
     assertRoleChangeOutlastsRemoval(phone, group.addMember(phone, Role.ADMIN));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ADMIN", "READER"})
+  void roleChangeByTheJoinerOfARevokedLinkIsVoidDespiteAPromotion(Role newRole) {
+    Invitation link = phone.createLinkInvitation();
+    tablet.syncFrom(phone);
+    tablet.applyEdit(editor -> editor.createInvitationRevocation(Bytes.encodeText(link.getId())));
+    founder.changeRole(phone, Role.ADMIN);
+    ControlReplica member = group.addMember(founder, Role.WRITER);
+    phone.syncFrom(founder);
+    ControlReplica laptop = group.admitDevice(link, phone);
+    laptop.changeRole(member, newRole);
+
+    founder.syncFrom(laptop, tablet);
+
+    assertThat(founder.membership.isUnconfirmed(laptop.getId())).isTrue();
+    assertThat(founder.getRoleOf(member)).isEqualTo(Role.WRITER);
+    founder.changeRole(phone, Role.WRITER);
+    assertThat(founder.getRoleOf(member)).isEqualTo(Role.WRITER);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ADMIN, WRITER", "READER, READER"})
+  void roleChangeByAnAdminWithAVoidAdmissionEjectsNobody(Role newRole, Role expectedRole) {
+    ControlReplica inviter = group.addMember(junior, Role.ADMIN);
+    ControlReplica promoted = group.addMember(inviter, Role.WRITER);
+    junior.removeDevice(inviter);
+    founder.syncFrom(promoted);
+    founder.changeRole(promoted, Role.ADMIN);
+    promoted.syncFrom(founder);
+    promoted.changeRole(phone, newRole);
+    promoted.changeRole(promoted, Role.WRITER);
+
+    founder.syncFrom(promoted, junior);
+
+    assertThat(founder.getRoleOf(phone)).isEqualTo(expectedRole);
+    phone.syncFrom(founder);
+    ControlReplica linked = group.linkDevice(phone);
+    founder.syncFrom(linked);
+    founder.changeRole(phone, Role.ADMIN);
+    assertThat(founder.getRoleOf(linked)).isEqualTo(Role.ADMIN);
+  }
+
+  @Test
+  void appointmentByAnUnconfirmedDeviceStaysVoidUnderAConcurrentDemotion() {
+    Invitation link = phone.createLinkInvitation();
+    junior.syncFrom(phone);
+    junior.removeDevice(tablet);
+    group.syncThroughHosts(junior);
+    founder.changeRole(phone, Role.ADMIN);
+    ControlReplica member = group.addMember(founder, Role.WRITER);
+    phone.syncFrom(founder);
+    ControlReplica laptop = group.admitDevice(link, phone);
+    laptop.changeRole(member, Role.ADMIN);
+    founder.syncFrom(laptop);
+    founder.changeRole(phone, Role.WRITER);
+
+    founder.syncFrom(junior);
+
+    assertThat(founder.getRoleOf(member)).isEqualTo(Role.WRITER);
   }
 
   /** The removal revokes a link of {@code inviter}, whose member concurrently becomes a writer. */
