@@ -42,6 +42,29 @@ class JdbcTest {
   @RegisterExtension final TestDevices devices = new TestDevices(() -> directory);
 
   @Test
+  void namedKeysAreSeparateFromTheRowsOfAReturningClause() throws SQLException {
+    try (Connection connection = devices.foundGroup().getDataSource().getConnection()) {
+      String[] keyColumns = {"id"};
+      PreparedStatement insert =
+          connection.prepareStatement(
+              "INSERT INTO chores (id, title) VALUES ('a', 'Cook') RETURNING title; -- comment",
+              keyColumns);
+      assertSingleValue(insert.executeQuery(), "title", "Cook");
+      assertSingleValue(insert.getGeneratedKeys(), "id", "a");
+      assertSingleValue(
+          connection.prepareStatement(SELECT_TITLES, keyColumns).executeQuery(), "title", "Cook");
+    }
+  }
+
+  private static void assertSingleValue(ResultSet rows, String column, String expectedValue)
+      throws SQLException {
+    assertThat(rows.getMetaData().getColumnCount()).isOne();
+    assertThat(rows.next()).isTrue();
+    assertThat(rows.getString(column)).isEqualTo(expectedValue);
+    assertThat(rows.next()).isFalse();
+  }
+
+  @Test
   void everyMetadataMethodAnswers() throws Exception {
     Map<Class<?>, Object> arguments =
         Map.of(int.class, 0, boolean.class, false, String.class, "chores");

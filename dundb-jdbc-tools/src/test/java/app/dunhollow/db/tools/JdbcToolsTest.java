@@ -78,6 +78,32 @@ class JdbcToolsTest {
   }
 
   @Test
+  void liquibaseKeepsTheDefaultsOfAChangedTable() throws Exception {
+    founder.execute(
+        """
+        CREATE TABLE notes (id TEXT PRIMARY KEY DEFAULT (uuid()), title TEXT DEFAULT 'it''s',
+          created TEXT DEFAULT CURRENT_TIMESTAMP, day DATE DEFAULT CURRENT_DATE,
+          seconds INTEGER DEFAULT (unixepoch()), content BLOB DEFAULT x'01', rank INTEGER DEFAULT -1,
+          total INTEGER DEFAULT (1 + 2), memo TEXT DEFAULT NULL, code TEXT DEFAULT '007', tag TEXT DEFAULT '')
+        """);
+    updateWithLiquibase(
+        founder,
+        createChangelog(
+            "addColumn: {tableName: notes, columns: [column: {name: done, type: int}]}",
+            "dropColumn: {tableName: notes, columnName: done}"));
+    founder.execute("INSERT INTO notes DEFAULT VALUES");
+    assertThat(
+            founder
+                .query(
+                    "SELECT length(id), title, length(created), length(day), seconds > 0, quote(content), rank, total, memo, code, tag FROM notes")
+                .rows()
+                .get(0)
+                .getValues())
+        .containsExactly(36L, "it's", 19L, 10L, 1L, "X'01'", -1L, 3L, null, "007", "");
+    assertThat(founder.getSchema()).anyMatch(sql -> sql.contains("DEFAULT (uuid())"));
+  }
+
+  @Test
   void flywayContinuesTheHistoryOfAnotherDevice() throws Exception {
     Path scripts = Files.createDirectory(directory.resolve("scripts"));
     Files.writeString(

@@ -15,6 +15,8 @@ import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CounterTest extends TwoDeviceFixture {
   private static final String ADD_FIVE = "UPDATE scores SET points = points + 5";
@@ -28,6 +30,32 @@ class CounterTest extends TwoDeviceFixture {
         "ALTER TABLE scores ADD points INTEGER COUNTER DEFAULT 100");
     second.receiveFrom(first);
     clock.wallMillis += 1000;
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(points, week) = (0, 1)",
+        "(week, points) = (max(1, 0), 0)",
+        "week = 1, (points) = (0)",
+        "points = ((0))"
+      })
+  void concurrentResetsInParenthesesCancelOnce(String assignments) {
+    assertConcurrentAssignments(assignments, "[[0]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"(week, points) = (0, points - 100)", "points = (0) + points - 100"})
+  void concurrentDecrementsBesideALiteralZeroBothCount(String assignments) {
+    assertConcurrentAssignments(assignments, "[[-100]]");
+  }
+
+  private void assertConcurrentAssignments(String assignments, String expectedRows) {
+    first.execute("ALTER TABLE scores ADD week INTEGER");
+    second.receiveFrom(first);
+    first.execute("UPDATE scores SET " + assignments);
+    second.execute("UPDATE scores SET " + assignments);
+    assertSyncedRows(POINTS, expectedRows);
   }
 
   @Test

@@ -138,7 +138,8 @@ class DecimalParameterTest extends TwoDeviceFixture {
         "UPDATE t SET digits = (SELECT p || '' FROM (SELECT DISTINCT coalesce(amount, ?) AS p FROM t))"
       })
   void storesEveryDigitOfADecimalThatIsExactAsAReal(String sql) {
-    for (String decimal : List.of("12345678901234.56", "0.30000000000000004")) {
+    for (String decimal :
+        List.of("12345678901234.56", "0.30000000000000004", "0.00001", "1000000000000000.0")) {
       executeWrite(sql, decimal);
       assertThat(query("SELECT digits FROM t WHERE id = 1")).isEqualTo("[[" + decimal + "]]");
     }

@@ -9,10 +9,8 @@ import app.dunhollow.db.internal.engine.CommitReceipt;
 import app.dunhollow.db.internal.engine.EngineTransaction;
 import app.dunhollow.db.internal.engine.GroupEngine;
 import app.dunhollow.db.internal.engine.ReadTransaction;
-import app.dunhollow.db.internal.jdbc.JdbcStatement.KeySource;
 import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.tables.schema.Catalog;
-import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.Token;
 import app.dunhollow.db.tables.sql.Tokenizer;
 import java.sql.Connection;
@@ -32,7 +30,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +73,7 @@ final class JdbcConnection extends JdbcObject<Connection> {
   }
 
   public PreparedStatement prepareStatement(String sql) {
-    return registerStatement(new JdbcPreparedStatement(this, sql, KeySource.PRIMARY_KEY));
+    return registerStatement(new JdbcPreparedStatement(this, sql, List.of()));
   }
 
   public PreparedStatement prepareStatement(String sql, int resultSetType, int concurrency)
@@ -91,10 +88,9 @@ final class JdbcConnection extends JdbcObject<Connection> {
   }
 
   public PreparedStatement prepareStatement(String sql, String[] keyColumns) {
-    String columns = Arrays.stream(keyColumns).map(Names::quote).collect(Collectors.joining(", "));
-    String returningSql = sql.replaceFirst(";\\s*$", "") + "\nRETURNING " + columns;
-    return registerStatement(
-        new JdbcPreparedStatement(this, returningSql, KeySource.RETURNING_CLAUSE));
+    return engine.getReader().isQuery(sql)
+        ? prepareStatement(sql)
+        : registerStatement(new JdbcPreparedStatement(this, sql, Arrays.asList(keyColumns)));
   }
 
   public boolean getAutoCommit() {

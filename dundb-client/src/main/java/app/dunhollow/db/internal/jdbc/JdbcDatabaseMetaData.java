@@ -270,7 +270,7 @@ final class JdbcDatabaseMetaData extends JdbcObject<DatabaseMetaData> {
     return expectedName == null || Names.normalize(name).equals(Names.normalize(expectedName));
   }
 
-  private static void addColumn(MetadataRows rows, DeclaredSchema.TableColumn column) {
+  private void addColumn(MetadataRows rows, DeclaredSchema.TableColumn column) {
     Matcher size = TYPE_SIZE.matcher(column.type());
     boolean hasSize = size.find();
     boolean isNullable = !column.notNull() && column.keyPosition() == 0;
@@ -287,7 +287,7 @@ final class JdbcDatabaseMetaData extends JdbcObject<DatabaseMetaData> {
         10,
         isNullable ? DatabaseMetaData.columnNullable : DatabaseMetaData.columnNoNulls,
         null,
-        column.defaultSql(),
+        connection.getMigrationTool().formatDefault(column.defaultSql()),
         null,
         null,
         null,

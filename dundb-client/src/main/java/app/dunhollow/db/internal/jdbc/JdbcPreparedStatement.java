@@ -1,8 +1,10 @@
 package app.dunhollow.db.internal.jdbc;
 
 import app.dunhollow.db.SqlStatement;
+import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.Parameters;
 import app.dunhollow.db.tables.sql.TimeValues;
+import app.dunhollow.db.tables.sql.TokenStream;
 import java.math.BigDecimal;
 import java.sql.Date;
 import java.sql.PreparedStatement;
@@ -21,11 +23,27 @@ final class JdbcPreparedStatement extends JdbcStatement<PreparedStatement> {
   private static final Object UNSET = new Object();
 
   private final String sql;
+  private final boolean returnsOnlyKeys;
   private final List<@Nullable Object> parameters = new ArrayList<>();
 
-  JdbcPreparedStatement(JdbcConnection connection, String sql, KeySource keySource) {
-    super(PreparedStatement.class, connection, keySource);
-    this.sql = sql;
+  JdbcPreparedStatement(JdbcConnection connection, String sql, List<String> keyColumns) {
+    super(PreparedStatement.class, connection, keyColumns.size());
+    if (keyColumns.isEmpty()) {
+      returnsOnlyKeys = false;
+      this.sql = sql;
+    } else {
+      TokenStream tokens = new TokenStream(sql);
+      returnsOnlyKeys = !tokens.containsKeyword("RETURNING");
+      this.sql =
+          tokens.readRemainingText()
+              + (returnsOnlyKeys ? " RETURNING " : ", ")
+              + Names.quoteAll(keyColumns);
+    }
+  }
+
+  @Override
+  boolean returnsRows(SqlStatement statement) {
+    return !returnsOnlyKeys && super.returnsRows(statement);
   }
 
   public boolean execute() throws SQLException {

@@ -22,16 +22,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A JDBC statement, which has at most one result. */
 class JdbcStatement<T extends Statement> extends JdbcObject<T> {
-  /** The origin of the generated keys. */
-  enum KeySource {
-    PRIMARY_KEY,
-    /** A clause that the connection appended, whose rows are therefore not the result. */
-    RETURNING_CLAUSE
-  }
-
   private final JdbcConnection connection;
   private final List<SqlStatement> batch = new ArrayList<>();
-  private final KeySource keySource;
+
+  /**
+   * The trailing RETURNING columns that are the generated keys; 0 if those are the primary keys.
+   */
+  private final int keyColumnCount;
+
   private QueryResult generatedKeys = JdbcConnection.EMPTY_RESULT;
   private @Nullable JdbcResultSet resultSet;
   private long updateCount = -1;
@@ -39,13 +37,13 @@ class JdbcStatement<T extends Statement> extends JdbcObject<T> {
   private int fetchSize;
 
   JdbcStatement(Class<T> type, JdbcConnection connection) {
-    this(type, connection, KeySource.PRIMARY_KEY);
+    this(type, connection, 0);
   }
 
-  JdbcStatement(Class<T> type, JdbcConnection connection, KeySource keySource) {
+  JdbcStatement(Class<T> type, JdbcConnection connection, int keyColumnCount) {
     super(type);
     this.connection = connection;
-    this.keySource = keySource;
+    this.keyColumnCount = keyColumnCount;
   }
 
   public boolean execute(String sql) throws SQLException {
@@ -187,7 +185,7 @@ class JdbcStatement<T extends Statement> extends JdbcObject<T> {
     connection.getMigrationTool().recordStatement(original.sql());
     SqlStatement statement =
         connection.translateStatement(SchemaQuery.translateStatement(original, connection));
-    boolean hasResultSet = keySource == KeySource.PRIMARY_KEY && connection.returnsRows(statement);
+    boolean hasResultSet = returnsRows(statement);
     if (expectsRows && !hasResultSet) {
       throw new InvalidRequestException("executeQuery needs a statement that returns rows");
     }
@@ -196,7 +194,10 @@ class JdbcStatement<T extends Statement> extends JdbcObject<T> {
     if (cursor == null) {
       QueryResult result = executeStatements(List.of(statement)).get(0).result();
       changedRowCount = result.changedRowCount();
-      cursor = hasResultSet ? new ListCursor(result) : null;
+      cursor =
+          hasResultSet
+              ? new ListCursor(selectColumns(result, 0, result.columns().size() - keyColumnCount))
+              : null;
     }
     resultSet = cursor == null ? null : new JdbcResultSet(getProxy(), cursor, maxRowCount);
     updateCount = changedRowCount;
@@ -208,8 +209,12 @@ class JdbcStatement<T extends Statement> extends JdbcObject<T> {
     List<String> columns = List.of();
     List<Row> rows = new ArrayList<>();
     for (Execution execution : executions) {
+      int columnCount = execution.result().columns().size();
       QueryResult keys =
-          keySource == KeySource.PRIMARY_KEY ? execution.insertedKeys() : execution.result();
+          keyColumnCount == 0
+              ? execution.insertedKeys()
+              : selectColumns(
+                  execution.result(), Math.max(0, columnCount - keyColumnCount), columnCount);
       columns = columns.isEmpty() ? keys.columns() : columns;
       if (keys.columns().equals(columns)) {
         rows.addAll(keys.rows());
@@ -217,6 +222,23 @@ class JdbcStatement<T extends Statement> extends JdbcObject<T> {
     }
     generatedKeys = new QueryResult(columns, rows, 0);
     return executions;
+  }
+
+  /** Returns whether the application expects a result set from {@code statement}. */
+  boolean returnsRows(SqlStatement statement) {
+    return connection.returnsRows(statement);
+  }
+
+  private static QueryResult selectColumns(QueryResult result, int fromIndex, int toIndex) {
+    if (toIndex - fromIndex == result.columns().size()) {
+      return result;
+    }
+    List<String> columns = List.copyOf(result.columns().subList(fromIndex, toIndex));
+    List<Row> rows = new ArrayList<>();
+    for (Row row : result.rows()) {
+      rows.add(new Row(columns, row.getValues().subList(fromIndex, toIndex).toArray()));
+    }
+    return new QueryResult(columns, rows, result.changedRowCount());
   }
 
   private void clearResult() {

@@ -3,6 +3,7 @@ package app.dunhollow.db.internal.jdbc;
 import app.dunhollow.db.internal.engine.EngineTransaction;
 import app.dunhollow.db.tables.schema.Catalog;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a connection's writes use the group's names or the declared ones. Flyway and
@@ -22,6 +23,15 @@ final class MigrationToolState {
 
   void recordColumnListing(Catalog catalog) {
     hasListedDeclaredColumns |= !catalog.getOutdatedDeclarations().getObjectNames().isEmpty();
+  }
+
+  /**
+   * Returns the COLUMN_DEF of {@code defaultSql}. Liquibase copies a default verbatim only if it is
+   * in parentheses, which it removes. Without the spaces it would remove two pairs and quote the
+   * rest.
+   */
+  @Nullable String formatDefault(@Nullable String defaultSql) {
+    return hasUsedHistoryTable && defaultSql != null ? "( " + defaultSql + " )" : defaultSql;
   }
 
   /** Call before each write. */

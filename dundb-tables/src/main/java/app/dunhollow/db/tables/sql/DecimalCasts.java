@@ -157,6 +157,12 @@ final class DecimalCasts {
       return value.unscaledValue().bitLength() < Long.SIZE;
     }
     double real = value.doubleValue();
+    // SQLite's text of a REAL outside this range has an exponent.
+    if (isConvertedToText(index)
+        && value.signum() != 0
+        && (Math.abs(real) < 1e-4 || Math.abs(real) >= 1e15)) {
+      return false;
+    }
     return Double.isFinite(real)
         && (value.stripTrailingZeros().precision() <= REAL_PRECISION
             || (!isConvertedToText(index) && value.compareTo(BigDecimal.valueOf(real)) == 0));

@@ -3,6 +3,7 @@ package app.dunhollow.db.tables.sql;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.error.InvalidSqlException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -67,18 +68,46 @@ public record ParsedStatement(
     TokenStream tokens = new TokenStream(sql);
     for (tokens.skipUntil("SET"); tokens.accept("SET"); tokens.skipUntil("SET")) {
       do {
-        String name = Names.normalize(tokens.peek().value());
-        int startIndex = tokens.getIndex();
+        List<String> names = readAssignmentTargets(tokens);
+        tokens.accept("=");
+        if (names.size() == 1) {
+          if (skipsLiteralZero(tokens, ASSIGNMENT_ENDS)) {
+            columns.addAll(names);
+          }
+          continue;
+        }
+        TokenStream values = tokens.copyStream();
         tokens.skipUntil(ASSIGNMENT_ENDS);
-        List<Token> assignment = tokens.getTokensFrom(startIndex);
-        if (assignment.size() == 3
-            && assignment.get(2).type() == Token.Type.LITERAL
-            && assignment.get(2).value().equals("0")) {
-          columns.add(name);
+        if (values.accept("(") && !values.peek().matchesAny("SELECT", "VALUES", "WITH")) {
+          for (String name : names) {
+            if (skipsLiteralZero(values, ",", ")")) {
+              columns.add(name);
+            }
+            values.accept(",");
+          }
         }
       } while (tokens.accept(","));
     }
     return columns;
+  }
+
+  /**
+   * Skips to the next of {@code terminators}, and returns whether that expression is the literal 0.
+   */
+  private static boolean skipsLiteralZero(TokenStream tokens, String... terminators) {
+    int startIndex = tokens.getIndex();
+    tokens.skipUntil(terminators);
+    List<Token> expression = new ArrayList<>(tokens.getTokensFrom(startIndex));
+    expression.removeIf(token -> token.matchesAny("(", ")"));
+    return expression.size() == 1
+        && expression.get(0).type() == Token.Type.LITERAL
+        && expression.get(0).value().equals("0");
+  }
+
+  private static List<String> readAssignmentTargets(TokenStream tokens) {
+    return tokens.peek().matches("(")
+        ? tokens.readNameList()
+        : List.of(Names.normalize(tokens.readName()));
   }
 
   /** Returns whether this is a REPLACE with a column list, which updates an existing row. */
@@ -320,10 +349,7 @@ public record ParsedStatement(
     Set<String> columns = new HashSet<>();
     tokens.skipUntil("SET");
     for (boolean hasNext = tokens.accept("SET"); hasNext; hasNext = tokens.accept(",")) {
-      columns.addAll(
-          tokens.peek().matches("(")
-              ? tokens.readNameList()
-              : List.of(Names.normalize(tokens.readName())));
+      columns.addAll(readAssignmentTargets(tokens));
       tokens.skipUntil(ASSIGNMENT_ENDS);
     }
     return columns;
