@@ -26,6 +26,23 @@ class MigratedValueTest extends TwoDeviceFixture {
     assertSyncedRows("SELECT status FROM t", "[[open], [open]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rowThatAnotherRunFiltersOutIsListed(boolean usesSnapshot) {
+    executeSynced(CHORES_WITH_FLAGS);
+    second.execute("UPDATE t SET trashed = 0");
+    List.of(first, second)
+        .forEach(device -> rebuildTable(device, "done", "done FROM t WHERE NOT trashed"));
+    if (usesSnapshot) {
+      first.receiveFrom(second);
+      assertThat(TestSnapshot.build(first, 100).installInto(second)).isTrue();
+    } else {
+      second.receiveFrom(first);
+    }
+    assertThat(describeConflicts(second)).containsExactly("DELETED t[2]{trashed=0}");
+    assertThat(describeConflicts(first)).isEmpty();
+  }
+
   @Test
   void defaultThatAnotherRunOfAnUpdateReplacesIsListed() {
     executeSynced(CHORES_WITH_FLAGS);
@@ -75,6 +92,20 @@ class MigratedValueTest extends TwoDeviceFixture {
     executeSynced(
         "ALTER TABLE t DROP note; DELETE FROM t; INSERT INTO t VALUES (1, 'tea'); UPDATE t SET id = 2");
     assertThat(second.query("SELECT * FROM t")).isEqualTo("[[2, tea, null]]");
+  }
+
+  @Test
+  void storedConflictFollowsMigrations() {
+    executeSynced(CHORES_WITH_FLAGS);
+    second.execute("UPDATE t SET done = 5, trashed = 6 WHERE id = 1");
+    clock.wallMillis += 1000;
+    executeSynced("UPDATE t SET done = 7, trashed = 7");
+    executeSynced(
+        "ALTER TABLE t RENAME done TO state; ALTER TABLE t RENAME trashed TO done; ALTER TABLE t RENAME TO u");
+    assertThat(describeConflicts(second)).containsExactly("OVERWRITTEN u[1]{state=5, done=6}");
+    executeSynced("ALTER TABLE u DROP done; ALTER TABLE u RENAME state TO done");
+    second = second.reopen();
+    assertThat(describeConflicts(second)).containsExactly("OVERWRITTEN u[1]{done=5, done$1=6}");
   }
 
   @Test

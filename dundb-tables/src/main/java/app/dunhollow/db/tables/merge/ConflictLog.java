@@ -229,11 +229,6 @@ public final class ConflictLog {
     return values;
   }
 
-  static Map<String, @Nullable Object> nameValues(
-      CatalogTable table, Map<String, @Nullable Object> valuesById) {
-    return nameValues(listNames(table, valuesById.keySet()), valuesById);
-  }
-
   private void addCondition(
       List<TableConflict> conflicts,
       TableConflict.Kind kind,

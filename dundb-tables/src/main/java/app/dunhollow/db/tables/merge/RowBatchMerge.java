@@ -163,10 +163,10 @@ final class RowBatchMerge {
 
   private void recordConflict(
       CatalogTable definition, KeyedRow merged, Map<String, @Nullable Object> values) {
-    conflicts.recordConflict(
+    conflicts.recordLostValues(
         merged.state().isVisible() ? TableConflict.Kind.OVERWRITTEN : TableConflict.Kind.DELETED,
-        definition.getName(),
+        definition,
         merged.key(),
-        ConflictLog.nameValues(definition, values));
+        values);
   }
 }

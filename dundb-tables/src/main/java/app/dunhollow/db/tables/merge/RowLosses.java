@@ -58,6 +58,15 @@ final class RowLosses {
     Map<String, Set<Version>> equal = new HashMap<>(storedEqual);
     List<String> columnIds = new ArrayList<>(List.of(EqualWrites.ROW_COLUMN_ID));
     table.getStoredColumns().forEach(column -> columnIds.add(column.id()));
+    if (!after.isVisible()) {
+      // A migration can have deleted the row for an outdated value of a column that it drops.
+      table.getDroppedColumns().stream()
+          .filter(
+              column ->
+                  before.cells().containsKey(column.id())
+                      || incoming.cells().containsKey(column.id()))
+          .forEach(column -> columnIds.add(column.id()));
+    }
     for (String columnId : columnIds) {
       if (incoming.writesColumn(columnId)) {
         Set<Version> versions =
