@@ -44,6 +44,9 @@ public final class TestGroup {
   private int machineCount;
   private boolean relayed;
 
+  /** The hosts of the latest {@link #startSecondFleet}. */
+  public List<TestMachine> secondFleetHosts = List.of();
+
   /** The size of all sync messages that the machines have received. */
   long messageBytes;
 
@@ -154,6 +157,7 @@ public final class TestGroup {
       machines.add(createMachine(Identity.generate(random), true));
       fleetHosts.add(new FleetHost("host-" + index, machines.get(index).transport.getEndpoint()));
     }
+    secondFleetHosts = machines;
     Identity operator = Identity.generate(random);
     HostList list = HostList.create(operator, 1, fleetHosts, List.of());
     for (TestMachine machine : machines) {

@@ -9,6 +9,6 @@ import java.util.List;
  * The control record that chose a fleet.
  *
  * @param recordId a prefix of the hash of its entry
- * @param replacedHosts the hosts of the earlier fleets, or those of a void change itself
+ * @param replacedHosts the hosts of one earlier fleet, or those of a void change itself
  */
 public record FleetChange(MachineId author, ByteString recordId, List<Endpoint> replacedHosts) {}

@@ -253,20 +253,18 @@ public final class Membership {
     return fleet == null ? null : fleet.hosting;
   }
 
-  /** Returns null unless the present fleet replaced another. */
-  public @Nullable FleetChange findFleetChange() {
+  /** Returns the change to the present fleet once for each other fleet, with that fleet's hosts. */
+  public List<FleetChange> listReplacedFleets() {
     FleetChoice present = findFleet();
-    if (present == null || graph.fleets.size() == 1) {
-      return null;
+    List<FleetChange> changes = new ArrayList<>();
+    for (FleetChoice fleet : graph.fleets.values()) {
+      if (present != null && !fleet.equals(present)) {
+        List<Endpoint> hosts = new ArrayList<>(fleet.getHosts());
+        hosts.removeIf(host -> !hasBeenHost(host.id()) || isHost(host.id()));
+        changes.add(new FleetChange(present.source.author, present.source.id, hosts));
+      }
     }
-    return new FleetChange(
-        present.source.author,
-        present.source.id,
-        graph.fleets.values().stream()
-            .flatMap(fleet -> fleet.getHosts().stream())
-            .filter(host -> hasBeenHost(host.id()) && !isHost(host.id()))
-            .distinct()
-            .collect(toList()));
+    return changes;
   }
 
   /** Returns the fleet changes that a revocation has made void. */

@@ -1,5 +1,7 @@
 package app.dunhollow.db.replication.topology;
 
+import static java.util.stream.Collectors.toCollection;
+
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.DialPriority;
 import app.dunhollow.db.core.net.Endpoint;
@@ -44,7 +46,11 @@ final class FleetHandover {
 
   /** Returns the hosts that have not confirmed their part of the log. The log must be durable. */
   List<Candidate> listUninformedHosts() {
-    List<Candidate> hosts = new ArrayList<>(listReplacedHosts());
+    List<Candidate> hosts =
+        state.getMembership().listReplacedFleets().stream()
+            .flatMap(change -> listReplacedHosts(change).stream())
+            .distinct()
+            .collect(toCollection(ArrayList::new));
     Map<MachineId, Long> deliveryPositions = new HashMap<>();
     for (FleetChange change : state.getMembership().listVoidFleetChanges()) {
       long position =
@@ -74,11 +80,7 @@ final class FleetHandover {
   /**
    * The author informs each host. Any other device needs one, which informs the rest of its fleet.
    */
-  private List<Candidate> listReplacedHosts() {
-    FleetChange change = state.getMembership().findFleetChange();
-    if (change == null) {
-      return List.of();
-    }
+  private List<Candidate> listReplacedHosts(FleetChange change) {
     long position =
         positionsByRecord.computeIfAbsent(
             change.recordId(), id -> findItem(id).getPosition().getPosition());

@@ -119,6 +119,29 @@ class HostingTest {
   }
 
   @Test
+  void memberInformsEachReplacedFleetWhileTheAuthorIsOffline() {
+    group = new TestGroup(3, 50);
+    List<TestMachine> members = group.addMembers(2);
+    FleetCredential secondFleet = group.startSecondFleet();
+    group.founder.applyEdit(editor -> editor.createFleetChange(secondFleet));
+    group.waitUntilQuiet();
+    List<TestMachine> absent = new ArrayList<>(group.secondFleetHosts);
+    absent.add(members.get(1));
+    absent.forEach(TestMachine::powerOff);
+    FleetCredential thirdFleet = group.startSecondFleet();
+    group.founder.applyEdit(editor -> editor.createFleetChange(thirdFleet));
+    group.scheduler.advanceTime(30_000);
+    group.founder.powerOff();
+    group.partition(members.subList(0, 1), members.subList(1, 2));
+
+    absent.forEach(TestMachine::start);
+    members.get(0).writeRow("on the third fleet");
+    members.get(1).writeRow("on the second fleet");
+
+    group.assertConvergence(10_000, members);
+  }
+
+  @Test
   void hostStoresNoRowKeyOrInvitation() {
     group = new TestGroup(1, 50);
     Invitation invitation = group.founder.createInvitation();

@@ -90,7 +90,7 @@ final class GroupCopies {
     Membership membership = state.getMembership();
     checkInput(membership.hasBeenHost(source), "The source is not a host of the group");
     checkInput(
-        membership.findFleetChange() == null && !membership.isDeleted(),
+        membership.listReplacedFleets().isEmpty() && !membership.isDeleted(),
         "The group has changed its fleet or is deleted");
     if (!copy.getManifest().isEmpty()) {
       storeSnapshot(state, source, copy);
