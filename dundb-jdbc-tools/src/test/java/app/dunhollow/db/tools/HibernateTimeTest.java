@@ -9,7 +9,10 @@ import jakarta.persistence.Id;
 import jakarta.persistence.OptimisticLockException;
 import jakarta.persistence.Version;
 import java.nio.file.Path;
+import java.sql.Types;
 import java.time.Instant;
+import java.time.LocalTime;
+import org.hibernate.annotations.JdbcTypeCode;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.List;
@@ -38,6 +41,10 @@ class HibernateTimeTest {
     @Id Long id = 1L;
     LocalDateTime start = LocalDateTime.of(2027, 3, 1, 9, 0);
     LocalDate due = LocalDate.of(2999, 1, 1);
+
+    @JdbcTypeCode(Types.TIME)
+    LocalTime alarm = LocalTime.of(8, 0);
+
     @Version Instant version;
   }
 
@@ -97,6 +104,41 @@ class HibernateTimeTest {
       assertThat(sessions.fromTransaction(countOverdue)).isOne();
       device.getGroups().get(0).execute("UPDATE meetings SET due = date(due / 1000, 'unixepoch')");
       assertThat(sessions.fromTransaction(countOverdue)).isZero();
+    }
+  }
+
+  @Test
+  void directBindingNeedsTextParametersInNativeQueries() {
+    try (SessionFactory sessions = buildSessionFactory(dataSource, DIRECT_BINDING)) {
+      sessions.inTransaction(session -> session.persist(new Meeting()));
+      Function<Object, Long> countLater =
+          day ->
+              sessions.fromTransaction(
+                  session ->
+                      session
+                          .createNativeQuery(
+                              "select count(*) from meetings where due > :day", Long.class)
+                          .setParameter("day", day)
+                          .getSingleResult());
+      LocalDate laterDay = LocalDate.of(3000, 1, 1);
+
+      assertThat(countLater.apply(laterDay)).isOne();
+      assertThat(countLater.apply(laterDay.toString())).isZero();
+    }
+  }
+
+  @Test
+  void localTimeWithAJdbcTypeEqualsItsParameter() {
+    try (SessionFactory sessions = buildSessionFactory(dataSource, DIRECT_BINDING)) {
+      sessions.inTransaction(session -> session.persist(new Meeting()));
+      long count =
+          sessions.fromTransaction(
+              session ->
+                  session
+                      .createQuery("select count(*) from meetings where alarm = :time", Long.class)
+                      .setParameter("time", LocalTime.of(8, 0))
+                      .getSingleResult());
+      assertThat(count).isOne();
     }
   }
 
