@@ -4,11 +4,13 @@ import static app.dunhollow.db.TestDevices.INSERT_CHORE;
 import static app.dunhollow.db.TestDevices.SELECT_TITLES;
 import static app.dunhollow.db.TestDevices.queryColumn;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import app.dunhollow.db.core.files.Directories;
 import app.dunhollow.db.error.StorageException;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -24,6 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Starts of a device whose files are incomplete, or whose disk is full. */
 class GroupOpeningTest {
+  private static final int USER_VERSION_OFFSET = 60;
+
   @TempDir Path directory;
   @RegisterExtension final TestDevices devices = new TestDevices(() -> directory);
 
@@ -93,6 +97,43 @@ class GroupOpeningTest {
 
     assertThat(queryColumn(devices.joinGroup("copy", founder.createInvitation()), SELECT_TITLES))
         .containsExactly("Cook");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void groupWhoseDatabaseFileIsLostAfterACleanStopIsListed(boolean truncated) throws Exception {
+    Group founder = devices.foundGroup();
+    founder.execute(INSERT_CHORE, "Cook");
+    devices.joinGroup("copy", founder.createInvitation());
+    devices.getDevice("copy").close();
+    Path database = findCopiedFile(".db");
+    Files.delete(database);
+    if (truncated) {
+      Files.createFile(database);
+    }
+
+    assertThat(devices.openDevice("copy").getUnreadableGroupIds()).containsExactly(founder.getId());
+    assertThat(devices.openDevice("copy").getUnreadableGroupIds()).containsExactly(founder.getId());
+
+    assertThat(queryColumn(devices.joinGroup("copy", founder.createInvitation()), SELECT_TITLES))
+        .containsExactly("Cook");
+  }
+
+  @Test
+  void rebuildRefusesAFileOfALaterFormat() throws Exception {
+    String groupId = devices.foundGroup().getId();
+    devices.getDevice("founder").close();
+    Directories.copyTree(devices.getDirectory("founder"), devices.getDirectory("copy"));
+    Path database = findCopiedFile(".db");
+    byte[] content = Files.readAllBytes(database);
+    ByteBuffer.wrap(content).putInt(USER_VERSION_OFFSET, 99);
+    Files.write(database, content);
+    Files.createFile(Path.of(database + "-rebuild-due"));
+
+    assertThatThrownBy(() -> devices.openDevice("copy").getGroup(groupId))
+        .hasMessageContaining("format version 99");
+
+    assertThat(database).hasBinaryContent(content);
   }
 
   @Test

@@ -13,10 +13,12 @@ import app.dunhollow.db.replication.state.TableRebuild;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.tables.DatabaseSalvage;
 import app.dunhollow.db.tables.GroupDatabase;
+import app.dunhollow.db.tables.storage.DatabaseFormat;
 import app.dunhollow.db.tables.storage.ScannedRecords;
 import app.dunhollow.db.tables.storage.SchemaRecovery;
 import app.dunhollow.db.tables.storage.SectorInput;
 import app.dunhollow.db.tables.storage.SqlConnection;
+import app.dunhollow.db.tables.storage.SqlErrors;
 import app.dunhollow.db.tables.storage.WalRecovery;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -215,6 +217,7 @@ record GroupFileRebuilder(Machine machine, GroupId groupId, Path file, GroupFile
     deleteDatabase(newFile);
     List<Long> unreadableOffsets = copyFile(copier, copy);
     boolean acceptsLoss = unreadableOffsets.isEmpty() || areBadSectors(unreadableOffsets);
+    checkFormatVersion(copy);
     boolean hasRestoredSchema = SchemaRecovery.restoreSchema(copy, environment);
     try (GroupDatabase target =
             new GroupDatabase(
@@ -231,6 +234,16 @@ record GroupFileRebuilder(Machine machine, GroupId groupId, Path file, GroupFile
       }
     }
     throw createReadFailure(unreadableOffsets);
+  }
+
+  /** A rebuild would drop what a later format has added. A damaged header states no version. */
+  private void checkFormatVersion(Path copy) {
+    SqlErrors.runUntilDamage(
+        () -> {
+          try (SqlConnection reader = new SqlConnection(copy, true, machine.environment())) {
+            DatabaseFormat.readKnownVersion(reader);
+          }
+        });
   }
 
   private Completeness salvageFile(

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.bouncycastle.util.encoders.Hex;
 
 /**
@@ -31,6 +32,7 @@ public final class GroupFiles {
 
   private static final String MARKER = ".incomplete";
   private static final String WAL = ".db-wal";
+  private static final String GATE = ".db-gate";
 
   private interface FileOperation {
     void run() throws IOException;
@@ -64,7 +66,7 @@ public final class GroupFiles {
     List<GroupId> groupIds = new ArrayList<>();
     for (GroupId groupId : candidates) {
       if (Files.exists(getFile(groupId, MARKER))
-          || (isEmpty(getDatabaseFile(groupId)) && isEmpty(getFile(groupId, WAL)))) {
+          || Stream.of(DATABASE, WAL, GATE).allMatch(suffix -> isEmpty(getFile(groupId, suffix)))) {
         deleteGroup(groupId);
       } else {
         groupIds.add(groupId);

@@ -40,7 +40,7 @@ public final class DatabaseFormat {
 
   /** Prepares the file of {@code connection} for use. */
   public static void initialize(SqlConnection connection) {
-    long version = (Long) requireNonNull(connection.queryValue("PRAGMA user_version"));
+    long version = readKnownVersion(connection);
     if (version == 0) {
       TABLES.forEach(table -> connection.execute("CREATE TABLE " + table));
       ADDED_TABLES.forEach(table -> connection.execute("CREATE TABLE IF NOT EXISTS " + table));
@@ -52,7 +52,13 @@ public final class DatabaseFormat {
       connection.commit();
     } else if (version == VERSION_WITHOUT_CHECKSUMS) {
       throw StorageException.forDamage("The rows of format version 2 have no checksums", null);
-    } else if (version != VERSION) {
+    }
+  }
+
+  /** Returns the file's format version, or 0 for a new file. Throws for an unknown version. */
+  public static long readKnownVersion(SqlConnection connection) {
+    long version = (Long) requireNonNull(connection.queryValue("PRAGMA user_version"));
+    if (version != 0 && (version < VERSION_WITHOUT_CHECKSUMS || version > VERSION)) {
       throw StorageException.forFailure(
           "The group's file has format version "
               + version
@@ -60,5 +66,6 @@ public final class DatabaseFormat {
               + VERSION,
           null);
     }
+    return version;
   }
 }
