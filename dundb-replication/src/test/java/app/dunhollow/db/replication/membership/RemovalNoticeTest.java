@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.membership;
 
+import app.dunhollow.db.replication.TestDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.id.Bytes;
@@ -35,6 +36,32 @@ class RemovalNoticeTest {
     target.start();
 
     group.assertWithin(10_000, () -> target.getStatus().state() == JoinState.REMOVED);
+  }
+
+  @Test
+  void deviceThatWasRestoredToBeforeItsReadmissionResumesAfterAnOutdatedNotice() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine device = group.addMember();
+    TestMachine outdated = group.addMember();
+    TestDisk backup = device.disk.copy();
+    group.founder.removeDevice(device);
+    group.waitUntilQuiet();
+    group.network.isolateMachine(outdated.transport);
+    group.founder.writeRow("row");
+    device.replica.join(group.founder.createInvitation());
+    group.assertWithin(10_000, device::isWritable);
+
+    device.powerOff();
+    group.network.isolateMachine(group.founder.transport);
+    group.network.healLinks(device.transport, outdated.transport);
+    device.disk = backup;
+    device.start();
+    group.assertWithin(10_000, () -> device.getStatus().state() == JoinState.REMOVED);
+    group.network.healAllLinks();
+
+    group.assertWithin(10_000, device::isWritable);
+    device.writeRow("own");
+    group.assertConvergence(10_000, List.of(group.founder, device, outdated));
   }
 
   @Test

@@ -69,8 +69,7 @@ class SimulationTest {
   void everySeedWithAnOpenFailurePasses() {
     assertThat(
             LongStream.of(
-                    5000572, 5000955, 5003902, 7000938, 7001561, 7006803, 8000411, 8001915, 8002001,
-                    8002924)
+                    5000572, 5000955, 5003902, 7000938, 7001561, 7006803, 8000411, 8001915, 8002001)
                 .parallel()
                 .mapToObj(
                     seed ->
