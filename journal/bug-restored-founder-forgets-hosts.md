@@ -1,8 +1,11 @@
-# A founder that is restored to before its hosts never syncs
+# A founder that was restored to before its hosts never synced
 
 - **Found by:** a model that tested the known limits independently.
-- **Symptom:** The founder does not regain its replicated writes, and its new ones reach nobody. Neither side reports an error.
-- **Cause:** The backup names no host or member, hosts dial no devices, and a hosted member with a relay dials no member.
-- **Fix:** None; the bug is open. Adding the fleet to the group again on the founder resumes sync.
-- **Test:** `MemberSearchTest#founderRestoredToBeforeItsHostsAndMembersConverges`, which is expected to fail.
-- **Cost:** None.
+- **Symptom:** The founder did not regain its replicated writes, and its new ones reached nobody. Neither side reported an error.
+  A member that had been offline since then fared the same.
+- **Cause:** The backup names no host or member, hosts dial no devices, and a hosted member with a relay dialed no member.
+- **Fix:** A hosted device dials each absent member that joined before both itself and the first fleet (`HostlessDevices`).
+- **Test:** `MemberSearchTest`: `founderRestoredToBeforeItsHostsAndMembersConverges`, `memberFromBeforeTheHostsIsFoundAtTheSharedRelay`.
+- **Cost:** None in a group that was founded with hosts. In any other, such a member is dialed while it is absent, as it was before the
+  group had hosts: in the foreground, once a second at each address.
+- **Alternative:** A listing at the relay would cost the members no packet, but needs a founder that uses their relay.

@@ -35,7 +35,6 @@ class LateHealTest {
   }
 
   @Test
-  @ExpectedToFail("A device with a relay dials no member while it reaches all hosts")
   void hostedDeviceWithARelayDialsAMemberThatCannotDialIt() {
     TestGroup group = new TestGroup(3, 50);
     TestMachine member = group.addMember();

@@ -1,5 +1,9 @@
 package app.dunhollow.db.replication;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import app.dunhollow.db.transport.virtual.VirtualLink;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import java.util.Collections;
 import java.util.Comparator;
@@ -31,7 +35,6 @@ class MemberSearchTest {
   }
 
   @Test
-  @ExpectedToFail("The founder knows no peer, and a hosted member with a relay dials no member")
   void founderRestoredToBeforeItsHostsAndMembersConverges() {
     assertRestoredFounderConverges(false);
   }
@@ -59,6 +62,58 @@ class MemberSearchTest {
     }
 
     machines.assertConvergence(10_000, List.of(machines.founder, member));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {50, 900})
+  void memberFromBeforeTheHostsIsFoundAtTheSharedRelay(long delayMillis) {
+    TestGroup machines = new TestGroup(0, delayMillis);
+    FleetCredential fleet = machines.startSecondFleet();
+    machines.useRelay();
+    TestMachine earlier = machines.addMember();
+    earlier.powerOff();
+    machines.founder.applyEdit(editor -> editor.createFleetChange(fleet));
+    TestMachine later = machines.addMember();
+    machines.founder.powerOff();
+    later.writeRow("later");
+    machines.scheduler.advanceTime(180_000);
+
+    earlier.start();
+    earlier.writeRow("earlier");
+
+    machines.assertConvergence(10_000, List.of(earlier, later));
+  }
+
+  @Test
+  void hostedDeviceDoesNotDialAnAbsentMemberThatUsesOnlyItsRelay() {
+    group.useRelay();
+    List<TestMachine> members = List.of(group.addMember(), group.addMember());
+    members.get(0).powerOff();
+    group.waitUntilQuiet();
+    VirtualLink link = group.getLink(members.get(1), members.get(0));
+    long initialPacketCount = link.getPacketCount();
+
+    // A process without the group would answer any dial.
+    members.get(0).transport.startProcess(members.get(0).identity, group.environment);
+    group.waitUntilQuiet();
+
+    assertThat(link.getPacketCount()).isEqualTo(initialPacketCount);
+  }
+
+  @Test
+  void hostedDeviceFindsEachOfManyAbsentMembersInTime() {
+    List<TestMachine> members = group.addMembers(36);
+    members.forEach(TestMachine::powerOff);
+    group.partition(members, group.hosts);
+    founder.transport.setDirectlyReachable(false);
+    group.waitUntilQuiet();
+
+    for (TestMachine member : members.subList(0, 6)) {
+      founder.writeRow("row for " + member.identity.getId());
+      member.start();
+      group.assertConvergence(10_000, List.of(founder, member));
+      member.powerOff();
+    }
   }
 
   @Test

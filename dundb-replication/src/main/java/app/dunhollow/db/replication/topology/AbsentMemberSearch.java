@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.topology;
 
+import app.dunhollow.db.replication.membership.HostlessDevices;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.DialPriority;
@@ -12,28 +13,32 @@ import app.dunhollow.db.replication.session.Session;
 import app.dunhollow.db.replication.session.SessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 
 /**
- * Chooses the members that a device dials although its host reaches all other hosts. A member that
- * reaches no host dials the other members, but without a relay a NAT may prevent that. So a device
- * without a relayed address asks its host for the connected members, and dials the others.
+ * Chooses the members that a device dials although its host reaches all other hosts: those that
+ * have no session with that host, and may be unable to dial this device.
+ *
+ * <p>A member that is registered at a relay of this device can dial it there, provided that it knows
+ * of it. So a group that was founded with hosts, and whose devices only share relays, needs no dial.
  */
 final class AbsentMemberSearch {
   /** A short run of the app needs only its host. */
   private static final long START_DELAY_MILLIS = 3_000;
 
-  private static final int SAMPLE_COUNT = DialTable.MAX_MESH_DEVICE_COUNT - 1;
+  /** After an outage, the members reconnect to a host within this time of each other. */
+  private static final long RECONNECT_SPREAD_MILLIS = 2_000;
 
-  /** Two attempts and a connection at 900 ms. */
-  private static final long SAMPLE_DURATION_MILLIS = 5_000;
+  private static final int MAX_EARLY_DIAL_COUNT = DialTable.MAX_MESH_DEVICE_COUNT - 1;
 
   private final ReplicaState state;
   private final EventLoop loop;
   private final SessionTable sessions;
   private final long startMillis;
+  private List<Endpoint> watchedMembers = List.of();
+  private List<Address> relays = List.of();
+  private long membershipVersion = -1;
 
   AbsentMemberSearch(ReplicaState state, EventLoop loop, SessionTable sessions) {
     this.state = state;
@@ -44,33 +49,53 @@ final class AbsentMemberSearch {
 
   /** Returns whether this device needs {@code Route.connected_peers} from its host. */
   boolean needsConnectedPeers() {
-    Membership membership = state.getMembership();
-    return state.getMachine().network().getLocalAddresses().stream().noneMatch(Address::isRelayed)
-        && membership.getDevices().size() <= MemberTree.MAX_DEVICE_COUNT
-        && !membership.listDialableDevices(state.getSelf()).isEmpty()
-        && loop.isDue(startMillis);
+    return !listWatchedMembers().isEmpty() && loop.isDue(startMillis);
   }
 
-  /** Returns the members that have an address, and no session with the host {@code upstream}. */
+  /** Returns the watched members that have no session with the host {@code upstream}. */
   List<Candidate> selectMembers(Session upstream) {
     List<Integer> prefixes = upstream.getPeerRoute().getConnectedPeersList();
     if (prefixes.isEmpty()) {
       return List.of();
     }
+
     Set<MachineId> connected = sessions.findResponsivePeers();
     List<Endpoint> selected = new ArrayList<>();
-    List<Endpoint> unconnected = new ArrayList<>();
-    for (Endpoint member : state.getMembership().listDialableDevices(state.getSelf())) {
-      if (!prefixes.contains(MemberTree.getPrefix(member.id()))) {
-        (connected.contains(member.id()) ? selected : unconnected).add(member);
+    int dialCount = 0;
+    for (Endpoint member : listWatchedMembers()) {
+      if (!prefixes.contains(MemberTree.getPrefix(member.id()))
+          && (connected.contains(member.id())
+              || dialCount++ < MAX_EARLY_DIAL_COUNT
+              || loop.isDue(upstream.getStartMillis() + RECONNECT_SPREAD_MILLIS))) {
+        selected.add(member);
       }
     }
-    if (unconnected.size() > SAMPLE_COUNT) {
-      long sampleIndex = (loop.getNowMillis() - startMillis) / SAMPLE_DURATION_MILLIS;
-      Collections.rotate(unconnected, (int) (sampleIndex * SAMPLE_COUNT % unconnected.size()));
-      loop.runAgainBy(startMillis + (sampleIndex + 1) * SAMPLE_DURATION_MILLIS);
-    }
-    selected.addAll(unconnected.subList(0, Math.min(unconnected.size(), SAMPLE_COUNT)));
     return Candidate.listOf(selected, DialPriority.LOW);
+  }
+
+  /** Returns each member with the addresses at which only this device might start a connection. */
+  private List<Endpoint> listWatchedMembers() {
+    List<Address> presentRelays = new ArrayList<>(state.getMachine().network().getLocalAddresses());
+    presentRelays.removeIf(address -> !address.isRelayed());
+    if (membershipVersion == state.getMembershipVersion() && presentRelays.equals(relays)) {
+      return watchedMembers;
+    }
+    membershipVersion = state.getMembershipVersion();
+    relays = presentRelays;
+
+    Membership membership = state.getMembership();
+    watchedMembers = new ArrayList<>(0);
+    if (membership.getDevices().size() <= MemberTree.MAX_DEVICE_COUNT) {
+      for (Endpoint member : membership.listDialableDevices(state.getSelf())) {
+        List<Address> addresses = new ArrayList<>(member.addresses());
+        if (!HostlessDevices.precedesHostsAndDevice(membership, member.id(), state.getSelf())) {
+          addresses.removeAll(relays);
+        }
+        if (!addresses.isEmpty()) {
+          watchedMembers.add(new Endpoint(member.id(), List.copyOf(addresses)));
+        }
+      }
+    }
+    return watchedMembers;
   }
 }

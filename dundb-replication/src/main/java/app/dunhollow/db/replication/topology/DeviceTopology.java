@@ -147,19 +147,23 @@ public final class DeviceTopology {
     if (settled && isQuotaExceeded()) {
       recorded.addAll(memberSelector.selectMembers(upstream));
     }
-    if (upstream != null && upstream.isPeerHost()) {
-      recorded.addAll(absentMembers.selectMembers(upstream));
-    }
     recorded.addAll(uninformedHosts);
-    List<Candidate> candidates = hints.extendCandidates(recorded);
+    List<Candidate> candidates = new ArrayList<>(hints.extendCandidates(recorded));
+    Set<MachineId> candidateIds = new HashSet<>();
+    candidates.forEach(candidate -> candidateIds.add(candidate.id()));
+    if (upstream != null && upstream.isPeerHost()) {
+      for (Candidate member : absentMembers.selectMembers(upstream)) {
+        if (candidateIds.add(member.id())) {
+          candidates.add(member);
+        }
+      }
+    }
     dialer.updateDials(
         candidates,
         sessions.findResponsivePeers(),
         peer ->
             (peer.equals(candidates.get(0)) || isExpectedHost(peer.endpoint()))
                 && outranks(peer.id(), getHub().id()));
-    Set<MachineId> candidateIds = new HashSet<>();
-    candidates.forEach(candidate -> candidateIds.add(candidate.id()));
     bridgeDeadlines.keySet().removeIf(session -> session.getChannel().isClosed());
     for (Session session : sessions) {
       if (session.getChannel().isStalled() || session.getChannel().isPeerBlocked()) {

@@ -58,7 +58,8 @@ final class PeerSessions {
   }
 
   void openStream(MultiplexedStream stream, List<Address> addresses, DialPriority priority) {
-    if (!addresses.equals(latestAddresses)) {
+    // A low-priority stream may name only some addresses, and other streams still need the rest.
+    if (priority == DialPriority.LOW ? !latestAddresses.containsAll(addresses) : !addresses.equals(latestAddresses)) {
       latestAddresses = addresses;
       updateAddresses(false);
     }
