@@ -1,5 +1,9 @@
 package app.dunhollow.db.replication;
 
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.membership.Role;
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.replication.invitation.Invitation;
@@ -67,6 +71,23 @@ class SlowMemberTest {
     group.network.healAllLinks();
 
     group.assertConvergence(timeoutMillis, List.of(founder, slowMember));
+  }
+
+  @Test
+  void snapshotUploadDoesNotDelayAWriteOnASlowUplink() {
+    TestGroup hosted = new TestGroup(1, 50);
+    TestMachine reader = hosted.addMember(hosted.founder, Role.READER);
+    AtomicBoolean uploading = new AtomicBoolean();
+    hosted.hosts.get(0).onMessage =
+        message -> uploading.compareAndSet(false, RefusedInputException.parseInput(SyncMessage.parser(), message).hasSnapshotOffer());
+    hosted.founder.transport.getUplink().setBytesPerSecond(20_000);
+    hosted.founder.writeRows("row", 200, 5_000);
+    hosted.assertWithin(300_000, uploading::get);
+    hosted.scheduler.advanceTime(1_000);
+
+    hosted.founder.writeRow("small");
+
+    hosted.assertWithin(10_000, () -> reader.disk.getRows().contains("small"));
   }
 
   @Test

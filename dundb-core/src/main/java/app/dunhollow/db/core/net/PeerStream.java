@@ -20,6 +20,9 @@ public interface PeerStream {
   /** Returns false while bulk data should wait; {@link StreamListener#onWritable} follows. */
   boolean isWritable();
 
+  /** Like {@link #isWritable}, for data that must not delay later messages by a long queue. */
+  boolean isWritableAtLowPriority();
+
   /** Returns whether data of this stream, or of its session, still waits on this machine. */
   boolean hasUnsentData();
 

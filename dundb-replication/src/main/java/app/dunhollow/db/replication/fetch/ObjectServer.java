@@ -125,7 +125,7 @@ public final class ObjectServer {
 
   private void sendTransfer(TransferKey key) {
     Transfer transfer = requireNonNull(transfers.get(key));
-    if (transfer.requested.isEmpty() || !peer.getStream().isWritable()) {
+    if (transfer.requested.isEmpty() || !isWritable(key)) {
       return;
     }
     if (transfer.objects.isDeleted()) {
@@ -136,7 +136,7 @@ public final class ObjectServer {
     BitSet unavailable = transfer.objects.listMissing();
     BitSet available = Bitmaps.subtract(transfer.requested, unavailable);
     for (int index = available.nextSetBit(0);
-        index >= 0 && peer.getStream().isWritable();
+        index >= 0 && isWritable(key);
         index = available.nextSetBit(index + 1)) {
       try {
         sendReply(
@@ -157,6 +157,13 @@ public final class ObjectServer {
       transfer.reportedUnavailable.or(unavailable);
       sendReply(key, ObjectReply.newBuilder().setUnavailable(Bitmaps.encode(unavailable)));
     }
+  }
+
+  /** New entries queue behind an object, and nothing waits as urgently for an optional snapshot. */
+  private boolean isWritable(TransferKey key) {
+    return key.purpose() == ObjectPurpose.OPTIONAL_SNAPSHOT
+        ? peer.getStream().isWritableAtLowPriority()
+        : peer.getStream().isWritable();
   }
 
   private void sendReply(TransferKey key, ObjectReply.Builder reply) {

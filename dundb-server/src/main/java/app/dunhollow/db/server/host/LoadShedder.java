@@ -184,6 +184,11 @@ final class LoadShedder implements PeerNetwork.StreamAcceptor, MeterBinder {
     }
 
     @Override
+    public boolean isWritableAtLowPriority() {
+      return stream.isWritableAtLowPriority();
+    }
+
+    @Override
     public boolean isCongested() {
       return stream.isCongested();
     }

@@ -41,6 +41,7 @@ public final class MultiplexedStream implements PeerStream {
   private boolean openFrameDue;
   private boolean closeRequested;
   private boolean writableEventDue;
+  private boolean lowPriorityEventDue;
 
   /** Accessed only by callbacks. Null until an incoming stream is accepted, and after the close. */
   private @Nullable StreamListener listener;
@@ -98,6 +99,15 @@ public final class MultiplexedStream implements PeerStream {
     synchronized (peer) {
       boolean writable = hasSpace(0);
       writableEventDue |= !writable;
+      return writable;
+    }
+  }
+
+  @Override
+  public boolean isWritableAtLowPriority() {
+    synchronized (peer) {
+      boolean writable = hasShortQueue();
+      lowPriorityEventDue |= !writable;
       return writable;
     }
   }
@@ -292,9 +302,17 @@ public final class MultiplexedStream implements PeerStream {
             WRITABLE_BYTES + requireNonNull(multiplexer).getLookaheadBytes() - byteCount);
   }
 
+  /** Returns whether the session sends all queued bytes within half a round trip. */
+  private boolean hasShortQueue() {
+    return hasSpace(0) && sendQueue.getQueuedBytes() <= requireNonNull(multiplexer).getLookaheadBytes() / 4;
+  }
+
   private void notifyIfWritable() {
-    if (writableEventDue && hasSpace(WRITABLE_STEP_BYTES)) {
-      writableEventDue = false;
+    boolean writable = writableEventDue && hasSpace(WRITABLE_STEP_BYTES);
+    boolean writableAtLowPriority = lowPriorityEventDue && hasShortQueue();
+    if (writable || writableAtLowPriority) {
+      writableEventDue &= !writable;
+      lowPriorityEventDue &= !writableAtLowPriority;
       notifyListener(StreamListener::onWritable);
     }
   }
