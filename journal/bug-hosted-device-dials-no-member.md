@@ -7,9 +7,9 @@
   (`AbsentMemberSearch`). A member at one of those relays can dial the device itself.
 - **Test:** `MemberSearchTest`: `deviceBelowAHostDialsAMemberThatCanDialNobody`, `hostedDeviceFindsEachOfManyAbsentMembersInTime`;
   `LateHealTest.hostedDeviceWithARelayDialsAMemberThatCannotDialIt`.
-- **Cost:** None where devices have only shared relays, or all are connected. Otherwise, in the foreground, one probe a second for each
-  such address of an absent member, so 3,600 an hour beyond the idle target of 6,000; over 14 members share that rate. A slower probe
-  would not help much: the 10-second limit needs over 360 an hour. The host sends 4 bytes per connected member when that list changes.
+- **Cost:** None where devices have only shared relays, or all are connected. Otherwise, in the foreground, a datagram every 3 s and a TCP attempt
+  every 6 s for each such address of an absent member. That is 1,800 attempts an hour, which exceeds the idle target's spare 700. The host sends 4 bytes per connected member when that list changes.
 - **Failed attempts:** The first fix exempted every device with a relay, although the member may not reach that relay. It also dialed
-  only eight members per 5 s, which took up to 25 s with 40 devices.
+  only eight members per 5 s, which takes up to 25 s with 40 devices. Dialing all once a second sent too many bytes in a heal
+  (`TopologyTest`).
 - **Still open:** A group of over 64 devices does not search, because each join would send the list to every member.

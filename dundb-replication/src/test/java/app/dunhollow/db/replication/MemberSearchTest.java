@@ -1,14 +1,15 @@
 package app.dunhollow.db.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import app.dunhollow.db.transport.virtual.VirtualLink;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
+
 import app.dunhollow.db.replication.fleet.FleetCredential;
+import app.dunhollow.db.transport.virtual.VirtualLink;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A device finds the machines that connect it to the rest of its group. */
@@ -100,8 +101,10 @@ class MemberSearchTest {
     assertThat(link.getPacketCount()).isEqualTo(initialPacketCount);
   }
 
-  @Test
-  void hostedDeviceFindsEachOfManyAbsentMembersInTime() {
+  @ParameterizedTest
+  @ValueSource(longs = {50, 900})
+  void hostedDeviceFindsEachOfManyAbsentMembersInTime(long delayMillis) {
+    group.network.setDefaultDelayMillis(delayMillis);
     List<TestMachine> members = group.addMembers(36);
     members.forEach(TestMachine::powerOff);
     group.partition(members, group.hosts);

@@ -1,14 +1,14 @@
 package app.dunhollow.db.replication;
 
-import app.dunhollow.db.replication.proto.SyncMessage;
-import app.dunhollow.db.replication.log.RefusedInputException;
-import app.dunhollow.db.replication.membership.Role;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.transport.virtual.Bottleneck;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -79,7 +79,10 @@ class SlowMemberTest {
     TestMachine reader = hosted.addMember(hosted.founder, Role.READER);
     AtomicBoolean uploading = new AtomicBoolean();
     hosted.hosts.get(0).onMessage =
-        message -> uploading.compareAndSet(false, RefusedInputException.parseInput(SyncMessage.parser(), message).hasSnapshotOffer());
+        message ->
+            uploading.compareAndSet(
+                false,
+                RefusedInputException.parseInput(SyncMessage.parser(), message).hasSnapshotOffer());
     hosted.founder.transport.getUplink().setBytesPerSecond(20_000);
     hosted.founder.writeRows("row", 200, 5_000);
     hosted.assertWithin(300_000, uploading::get);

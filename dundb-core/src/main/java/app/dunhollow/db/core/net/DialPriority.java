@@ -12,5 +12,12 @@ public enum DialPriority {
   /** About one attempt a second. The first allows an answer of 14 KB. */
   NORMAL,
   /** Like {@link #NORMAL} for a few peers. Many such peers share one rate of attempts. */
-  LOW
+  LOW,
+  /** Like {@link #LOW}, with an attempt every 3 s, for a peer that is probably offline. */
+  IDLE;
+
+  /** Returns whether this is {@link #LOW} or less. */
+  public boolean isLow() {
+    return compareTo(LOW) >= 0;
+  }
 }

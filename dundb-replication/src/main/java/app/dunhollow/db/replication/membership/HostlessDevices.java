@@ -10,7 +10,8 @@ public final class HostlessDevices {
    * Returns whether {@code device} joined before {@code other} and before the first fleet. After a
    * restore or a long absence, it then knows neither.
    */
-  public static boolean precedesHostsAndDevice(Membership membership, MachineId device, MachineId other) {
+  public static boolean precedesHostsAndDevice(
+      Membership membership, MachineId device, MachineId other) {
     if (membership.getFounding().getHosting() != null) {
       return false;
     }

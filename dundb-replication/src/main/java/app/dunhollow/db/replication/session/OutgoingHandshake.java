@@ -86,6 +86,10 @@ public final class OutgoingHandshake implements ChannelHandler {
     return peer;
   }
 
+  public DialPriority getPriority() {
+    return priority;
+  }
+
   public boolean isActive() {
     return route.getActive();
   }
@@ -183,7 +187,7 @@ public final class OutgoingHandshake implements ChannelHandler {
 
   /** After a heal, a host normally answers first, and ends the search for members. */
   private boolean isFallbackMember() {
-    return priority == DialPriority.LOW
+    return priority.isLow()
         && route.getUpstream().isEmpty()
         && !state.getMembership().getHosts().isEmpty();
   }
@@ -199,7 +203,7 @@ public final class OutgoingHandshake implements ChannelHandler {
       opening.setFounding(state.getMembership().getFounding().toByteString());
     }
     // A root that finds another tree would otherwise receive its backlog from every member.
-    if (priority == DialPriority.LOW && state.getMembership().getHosts().isEmpty()) {
+    if (priority.isLow() && state.getMembership().getHosts().isEmpty()) {
       opening.setReceiveLimit(0);
     }
     return SyncMessage.newBuilder().setState(opening).build();

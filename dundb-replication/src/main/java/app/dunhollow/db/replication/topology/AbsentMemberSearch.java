@@ -1,12 +1,12 @@
 package app.dunhollow.db.replication.topology;
 
-import app.dunhollow.db.replication.membership.HostlessDevices;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.DialPriority;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.channel.Candidate;
 import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.membership.HostlessDevices;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.session.DialTable;
 import app.dunhollow.db.replication.session.Session;
@@ -20,8 +20,9 @@ import java.util.Set;
  * Chooses the members that a device dials although its host reaches all other hosts: those that
  * have no session with that host, and may be unable to dial this device.
  *
- * <p>A member that is registered at a relay of this device can dial it there, provided that it knows
- * of it. So a group that was founded with hosts, and whose devices only share relays, needs no dial.
+ * <p>A member that is registered at a relay of this device can dial it there, provided that it
+ * knows of it. So a group that was founded with hosts, and whose devices only share relays, needs
+ * no dial.
  */
 final class AbsentMemberSearch {
   /** A short run of the app needs only its host. */
@@ -70,7 +71,7 @@ final class AbsentMemberSearch {
         selected.add(member);
       }
     }
-    return Candidate.listOf(selected, DialPriority.LOW);
+    return Candidate.listOf(selected, DialPriority.IDLE);
   }
 
   /** Returns each member with the addresses at which only this device might start a connection. */

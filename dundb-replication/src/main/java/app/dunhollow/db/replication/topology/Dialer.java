@@ -1,6 +1,7 @@
 package app.dunhollow.db.replication.topology;
 
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.DialPriority;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.channel.Candidate;
 import app.dunhollow.db.replication.channel.ChannelTable;
@@ -13,8 +14,9 @@ import app.dunhollow.db.replication.session.Progress;
 import app.dunhollow.db.replication.session.SessionFactory;
 import app.dunhollow.db.replication.session.SessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -57,13 +59,17 @@ public final class Dialer {
   /** Dials the {@code candidates} that are not {@code connected}, and ends all other dials. */
   void updateDials(
       List<Candidate> candidates, Set<MachineId> connected, Predicate<Candidate> startsActive) {
-    Set<Endpoint> endpoints = new HashSet<>();
-    candidates.forEach(candidate -> endpoints.add(candidate.endpoint()));
+    Map<Endpoint, DialPriority> priorities = new HashMap<>();
+    candidates.forEach(
+        candidate -> priorities.putIfAbsent(candidate.endpoint(), candidate.priority()));
     for (OutgoingHandshake dial : List.copyOf(dials.getHandshakes())) {
+      DialPriority priority = priorities.get(dial.getPeer());
+      boolean obsolete =
+          priority == null
+              || (priority == DialPriority.IDLE) != (dial.getPriority() == DialPriority.IDLE);
       // If two machines dial each other, and each ended its dial for the other's, neither would
       // connect.
-      if (dial.getChannel().isStalled()
-          || (!endpoints.contains(dial.getPeer()) && !connected.contains(dial.getPeer().id()))) {
+      if (dial.getChannel().isStalled() || (obsolete && !connected.contains(dial.getPeer().id()))) {
         dial.getChannel().close();
       }
     }

@@ -1,10 +1,10 @@
 package app.dunhollow.db.replication.membership;
 
-import app.dunhollow.db.replication.TestDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.replication.JoinState;
+import app.dunhollow.db.replication.TestDisk;
 import app.dunhollow.db.replication.TestGroup;
 import app.dunhollow.db.replication.TestMachine;
 import app.dunhollow.db.replication.invitation.Invitation;

@@ -289,7 +289,7 @@ public final class ChannelSearch implements PacketListener {
       }
       // A closed UDP port is no failure at an address that forwards only TCP.
       boolean mayAcceptStreams =
-          priority != DialPriority.LOW
+          !hasLowPriority()
               && !addressesWithoutStreams.contains(attempt.address)
               && !policy.hasWorkingDatagrams(attempt.address);
       if (!mayAcceptStreams
@@ -305,7 +305,7 @@ public final class ChannelSearch implements PacketListener {
 
   private void runRound() {
     boolean first = roundCount == 0;
-    if ((!first || priority == DialPriority.LOW) && policy.suspendRounds(getNowMicros())) {
+    if ((!first || hasLowPriority()) && policy.suspendRounds(getNowMicros())) {
       return;
     }
     probeAddresses(addresses);
@@ -317,7 +317,7 @@ public final class ChannelSearch implements PacketListener {
             || (owner.isDial()
                 && roundCount % 2 == 1
                 && roundCount < RACING_ROUND_COUNT
-                && priority != DialPriority.LOW);
+                && !hasLowPriority());
     if (races && policy.allowsStreamRace(priority)) {
       streamTimer.runAt(policy.getStreamRaceMicros(roundMicros));
     }
@@ -331,7 +331,10 @@ public final class ChannelSearch implements PacketListener {
   private void probeAddresses(List<Address> targets) {
     roundMicros = getNowMicros();
     pool.closeExpiredChannels(roundMicros);
-    boolean full = roundCount % ROUNDS_PER_FULL_ROUND == FIRST_FULL_ROUND;
+    boolean full =
+        priority == DialPriority.IDLE
+            ? roundCount % 2 == 1
+            : roundCount % ROUNDS_PER_FULL_ROUND == FIRST_FULL_ROUND;
     targets.forEach(address -> probeAddress(address, full));
     roundCount++;
   }
@@ -380,6 +383,10 @@ public final class ChannelSearch implements PacketListener {
     }
   }
 
+  private boolean hasLowPriority() {
+    return priority != null && priority.isLow();
+  }
+
   private boolean isStale(Attempt attempt) {
     return attempt.replacementMicros <= roundMicros
         || policy.precedesNetworkChange(attempt.startMicros);
@@ -405,7 +412,7 @@ public final class ChannelSearch implements PacketListener {
     if (protocol == Protocol.STREAM
         && address.isRelayed()
         && owner.isDial()
-        && (priority == DialPriority.NORMAL || priority == DialPriority.LOW)
+        && (priority == DialPriority.NORMAL || hasLowPriority())
         && policy.postponesConnection(address, getNowMicros())) {
       return;
     }

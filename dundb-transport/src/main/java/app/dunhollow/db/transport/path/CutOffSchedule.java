@@ -1,5 +1,7 @@
 package app.dunhollow.db.transport.path;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.DialPriority;
 import java.util.ArrayList;
@@ -29,7 +31,8 @@ final class CutOffSchedule {
         listTargets(searches.keySet().stream().filter(ChannelSearch::isRegistration));
     List<ChannelSearch> upstreams =
         searches.keySet().stream()
-            .filter(search -> !search.isRegistration() && searches.get(search) != DialPriority.LOW)
+            .filter(
+                search -> !search.isRegistration() && !requireNonNull(searches.get(search)).isLow())
             .sorted(Comparator.comparing(searches::get))
             .limit(MAX_UPSTREAM_COUNT)
             .collect(Collectors.toCollection(ArrayList::new));

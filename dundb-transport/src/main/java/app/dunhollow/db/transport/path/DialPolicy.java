@@ -43,6 +43,7 @@ public final class DialPolicy {
   /** The owner usually ends the other searches at the first answer, if those are still pending. */
   private static final long LOW_PRIORITY_START_GAP_MICROS = 25_000;
 
+  private static final long IDLE_ROUND_MICROS = 3_000_000;
   private static final int MAX_RACING_SEARCH_COUNT = 20;
   private static final int MAX_REMEMBERED_ADDRESSES = 1_024;
 
@@ -174,8 +175,8 @@ public final class DialPolicy {
 
   /** A large sweep of low-priority searches would open too many connections. */
   synchronized boolean allowsStreamRace(DialPriority priority) {
-    return priority != DialPriority.LOW
-        || Collections.frequency(searches.values(), DialPriority.LOW) <= MAX_RACING_SEARCH_COUNT;
+    return !priority.isLow()
+        || Collections.frequency(searches.values(), priority) <= MAX_RACING_SEARCH_COUNT;
   }
 
   /** Records that a connection has reached its server without a proxy, and has slow start. */
@@ -210,7 +211,7 @@ public final class DialPolicy {
    * Returns when the first round of a search with {@code priority} starts, at most a round late.
    */
   synchronized long reserveStartMicros(DialPriority priority, long nowMicros) {
-    if (priority != DialPriority.LOW) {
+    if (!priority.isLow()) {
       return nowMicros;
     }
     long nextMicros = Math.max(nowMicros, lowPriorityStartMicros + LOW_PRIORITY_START_GAP_MICROS);
@@ -232,6 +233,14 @@ public final class DialPolicy {
     if (mayBeCutOff && checkedSilenceMicros != silenceMicros) {
       checkedSilenceMicros = silenceMicros;
       environment.scheduler().execute(relayCheck);
+    }
+    if (searches.get(search) == DialPriority.IDLE) {
+      // With random phases, a heal does not connect all such peers at once.
+      return nowMicros
+          + IDLE_ROUND_MICROS
+          - (roundCount == 1
+              ? environment.random().nextInt((int) (IDLE_ROUND_MICROS - TICK_MICROS))
+              : 0);
     }
     if (searches.get(search) != DialPriority.LOW) {
       // Probes that leave together are answered together, so the owner can choose the best peer.

@@ -183,7 +183,7 @@ final class Dial implements ChannelSearch.Owner {
     return switch (getPriority()) {
       case BULK, HIGH -> 14; // 48 KB even if one packet is lost
       case NORMAL -> 4; // The peer's frontier and a few commits
-      case LOW -> 2;
+      case LOW, IDLE -> 2;
     };
   }
 

@@ -58,8 +58,11 @@ final class PeerSessions {
   }
 
   void openStream(MultiplexedStream stream, List<Address> addresses, DialPriority priority) {
-    // A low-priority stream may name only some addresses, and other streams still need the rest.
-    if (priority == DialPriority.LOW ? !latestAddresses.containsAll(addresses) : !addresses.equals(latestAddresses)) {
+    // A stream with priority IDLE may name only some addresses, and other streams still need the
+    // rest.
+    if (priority == DialPriority.IDLE
+        ? !latestAddresses.containsAll(addresses)
+        : !addresses.equals(latestAddresses)) {
       latestAddresses = addresses;
       updateAddresses(false);
     }

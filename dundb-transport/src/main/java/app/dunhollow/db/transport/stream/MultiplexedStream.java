@@ -304,7 +304,8 @@ public final class MultiplexedStream implements PeerStream {
 
   /** Returns whether the session sends all queued bytes within half a round trip. */
   private boolean hasShortQueue() {
-    return hasSpace(0) && sendQueue.getQueuedBytes() <= requireNonNull(multiplexer).getLookaheadBytes() / 4;
+    return hasSpace(0)
+        && sendQueue.getQueuedBytes() <= requireNonNull(multiplexer).getLookaheadBytes() / 4;
   }
 
   private void notifyIfWritable() {
