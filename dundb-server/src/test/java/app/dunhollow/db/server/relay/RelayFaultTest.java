@@ -18,7 +18,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sessions through a relay, with restarts, cuts, new addresses, clones and stalled readers. */
 class RelayFaultTest extends VirtualRelay {
@@ -165,11 +164,32 @@ class RelayFaultTest extends VirtualRelay {
   }
 
   @Test
-  @ExpectedToFail("With several relays, an idle registration sends a keepalive only every 20 s")
   void idleMachineIsReachableInTimeAfterAllOfItsRelaysRestart() {
     target.registerAtRelay(ADDRESS);
     target.registerAtRelay(Address.parse("relay+tcp://relay:2"));
     scheduler.advanceTime(2_000);
+
+    transport.powerOff();
+    startRelay();
+
+    waitUntil(dialer.dial(target)::isConnected, 10_000);
+  }
+
+  @Test
+  void secondIdleRegistrationSendsAKeepaliveEvery20Seconds() {
+    target.registerAtRelay(ADDRESS);
+    target.registerAtRelay(Address.parse("relay+tcp://relay:2"));
+
+    scheduler.advanceTime(600_000);
+
+    assertThat(network.getLink(target.sockets, transport).getPacketCount()).isBetween(144L, 156L);
+  }
+
+  @Test
+  void lossOfTheFirstRegistrationRenewsTheOthers() {
+    target.registerAtRelay(Address.parse("relay+tcp://first:1"));
+    target.registerAtRelay(ADDRESS);
+    scheduler.advanceTime(42_000);
 
     transport.powerOff();
     startRelay();

@@ -23,7 +23,7 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntSupplier;
+import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +40,7 @@ final class RelayRegistration implements ChannelSearch.Owner {
 
   private static final long IDLE_KEEPALIVE_MICROS = 5_000_000;
 
-  /** Peers dial all relays of a machine, so they do not wait for one that has restarted. */
+  /** For all but the first working relay. Peers dial every relay, so one registration suffices. */
   private static final long REDUNDANT_KEEPALIVE_MICROS = 20_000_000;
 
   /** Forwarded packets do not show that the relay hears this machine. */
@@ -56,7 +56,8 @@ final class RelayRegistration implements ChannelSearch.Owner {
       ChannelDialer dialer,
       DialPolicy policy,
       PacketListener listener,
-      IntSupplier registrationCount) {}
+      NavigableSet<String> workingRelays,
+      Runnable checkRelays) {}
 
   /** A dialer's channel as this machine sees it. It survives a change of the local leg. */
   private record AcceptedChannel(
@@ -153,6 +154,7 @@ final class RelayRegistration implements ChannelSearch.Owner {
           .sendPacket(Requests.createRequest().setUnregister(ticket).build().toByteArray());
     }
     searching = true;
+    reportLoss();
     search.close();
     timer.cancel();
   }
@@ -247,6 +249,9 @@ final class RelayRegistration implements ChannelSearch.Owner {
       provingChannel = source;
       proofMicros = nowMicros;
       sendProbe(source);
+      if (!searching && source.equals(channel)) {
+        checkOtherRelays();
+      }
     }
   }
 
@@ -271,6 +276,7 @@ final class RelayRegistration implements ChannelSearch.Owner {
       registeredMicros = nowMicros;
       channel = source;
       searching = false;
+      context.workingRelays().add(relay.uri());
       failureLogged = false;
       search.stop();
       search.getPool().recordSuccess(source);
@@ -336,14 +342,26 @@ final class RelayRegistration implements ChannelSearch.Owner {
     if (lastForwardedMicros > nowMicros - BUSY_MICROS) {
       return BUSY_KEEPALIVE_MICROS;
     }
-    return context.registrationCount().getAsInt() > 1
+    return context.workingRelays().lower(relay.uri()) != null
         ? REDUNDANT_KEEPALIVE_MICROS
         : IDLE_KEEPALIVE_MICROS;
   }
 
   private void startSearch() {
     searching = true;
+    reportLoss();
     search.start(DialPriority.NORMAL);
+  }
+
+  /** Another registration takes over the frequent keepalives, unless it is lost too. */
+  private void reportLoss() {
+    if (context.workingRelays().remove(relay.uri())) {
+      checkOtherRelays();
+    }
+  }
+
+  private void checkOtherRelays() {
+    context.policy().getEnvironment().scheduler().execute(context.checkRelays());
   }
 
   private void setTicket(ByteString newTicket) throws ProtocolException {

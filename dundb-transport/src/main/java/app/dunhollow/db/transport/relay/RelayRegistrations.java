@@ -1,5 +1,6 @@
 package app.dunhollow.db.transport.relay;
 
+import java.util.concurrent.ConcurrentSkipListSet;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.Identity;
@@ -28,10 +29,11 @@ public final class RelayRegistrations implements RelayDirectory {
   public RelayRegistrations(
       Identity identity, ChannelDialer dialer, DialPolicy policy, PacketListener listener) {
     int instance = policy.getEnvironment().random().nextInt() | 1;
+    Runnable checkRelays = () -> registrations.values().forEach(RelayRegistration::requestAnswer);
     context =
         new RelayRegistration.Context(
-            identity, instance, dialer, policy, listener, registrations::size);
-    policy.setRelayCheck(() -> registrations.values().forEach(RelayRegistration::requestAnswer));
+            identity, instance, dialer, policy, listener, new ConcurrentSkipListSet<>(), checkRelays);
+    policy.setRelayCheck(checkRelays);
   }
 
   /** Stays registered at {@code relay} until every request for it is cancelled. */
@@ -77,6 +79,7 @@ public final class RelayRegistrations implements RelayDirectory {
 
   public synchronized void close() {
     closed = true;
+    context.workingRelays().clear();
     registrations.values().forEach(RelayRegistration::close);
     registrations.clear();
   }
