@@ -47,7 +47,6 @@ class LateHealTest {
   }
 
   @Test
-  @ExpectedToFail("An idle device with a relay postpones its search for 45 s")
   void idleDeviceThatLostTheFounderDialsAMemberThatCannotDialIt() {
     TestGroup group = new TestGroup(0, 50);
     List<TestMachine> members = addRankedMembers(group, 12);
@@ -61,7 +60,6 @@ class LateHealTest {
   }
 
   @Test
-  @ExpectedToFail("A device that is cut off probes all but its two likeliest peers in turn")
   void isolatedDeviceFindsItsOnlyReachablePeer() {
     TestGroup group = new TestGroup(0, 50);
     List<TestMachine> members = addRankedMembers(group, 40);

@@ -10,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A device finds the machines that connect it to the rest of its group. */
 class MemberSearchTest {
@@ -153,7 +152,6 @@ class MemberSearchTest {
   }
 
   @Test
-  @ExpectedToFail("An idle device below another member dials a sample of two members per 30 s")
   void soleLinkBetweenTwoIdleTreesIsFoundInTime() {
     TestGroup hostless = new TestGroup(0, 50);
     List<TestMachine> members = hostless.addMembers(20);

@@ -12,7 +12,7 @@ public final class HostlessDevices {
    */
   public static boolean precedesHostsAndDevice(
       Membership membership, MachineId device, MachineId other) {
-    if (membership.getFounding().getHosting() != null) {
+    if (membership.getFounding().getHosting() != null || membership.getHosting() == null) {
       return false;
     }
     long sequence = findFirstSequence(membership, device);

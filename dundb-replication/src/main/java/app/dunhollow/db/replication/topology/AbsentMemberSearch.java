@@ -17,8 +17,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Chooses the members that a device dials although its host reaches all other hosts: those that
- * have no session with that host, and may be unable to dial this device.
+ * Chooses the members that have no session with a device's upstream, and that possibly only this
+ * device can connect to the group.
  *
  * <p>A member that is registered at a relay of this device can dial it there, provided that it
  * knows of it. So a group that was founded with hosts, and whose devices only share relays, needs
@@ -72,6 +72,21 @@ final class AbsentMemberSearch {
       }
     }
     return Candidate.listOf(selected, DialPriority.IDLE);
+  }
+
+  /**
+   * Returns the watched members outside {@code tree}, which is empty below a host. The searches of
+   * {@link MemberSelector} find most of them first.
+   */
+  List<Candidate> selectMembersOutside(MemberTree tree, long upstreamChangeMillis) {
+    if (!tree.containsMember(state.getSelf())) {
+      return List.of();
+    }
+    List<Endpoint> absent = new ArrayList<>(listWatchedMembers());
+    absent.removeIf(member -> tree.containsMember(member.id()));
+    return absent.isEmpty() || !loop.isDue(upstreamChangeMillis + RECONNECT_SPREAD_MILLIS)
+        ? List.of()
+        : Candidate.listOf(absent, DialPriority.IDLE);
   }
 
   /** Returns each member with the addresses at which only this device might start a connection. */

@@ -151,11 +151,12 @@ public final class DeviceTopology {
     List<Candidate> candidates = new ArrayList<>(hints.extendCandidates(recorded));
     Set<MachineId> candidateIds = new HashSet<>();
     candidates.forEach(candidate -> candidateIds.add(candidate.id()));
-    if (upstream != null && upstream.isPeerHost()) {
-      for (Candidate member : absentMembers.selectMembers(upstream)) {
-        if (candidateIds.add(member.id())) {
-          candidates.add(member);
-        }
+    for (Candidate member :
+        upstream != null && upstream.isPeerHost()
+            ? absentMembers.selectMembers(upstream)
+            : absentMembers.selectMembersOutside(tree, history.getChangeMillis())) {
+      if (candidateIds.add(member.id())) {
+        candidates.add(member);
       }
     }
     dialer.updateDials(

@@ -26,7 +26,8 @@ final class UpstreamHistory {
   UpstreamHistory(ReplicaState state, EventLoop loop) {
     this.state = state;
     this.loop = loop;
-    primaryTreeExpiryMillis = loop.getNowMillis();
+    sinceMillis = loop.getNowMillis();
+    primaryTreeExpiryMillis = sinceMillis;
   }
 
   /** Records the present {@code upstream}, which must have worked in both directions. */
@@ -44,6 +45,10 @@ final class UpstreamHistory {
         upstream != null && upstream.isCaughtUp() && isPrimaryRoot(upstream)
             ? Long.MAX_VALUE
             : Math.min(primaryTreeExpiryMillis, nowMillis + PRIMARY_TREE_MEMORY_MILLIS);
+  }
+
+  long getChangeMillis() {
+    return sinceMillis;
   }
 
   @Nullable MachineId getPreviousUpstream() {

@@ -13,13 +13,19 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Chooses the two addresses that a cut-off machine probes in each tick, however many searches it
- * has. One leads to a likely upstream. The other is a relay in every second tick, and any other
- * address in every fourth. See journal/transport-idle-cost.md.
+ * Chooses the addresses that a cut-off machine probes: a likely upstream in each tick, a relay in
+ * every second, and each other address once per sweep. Peers behind one relay share its address.
+ * See journal/transport-idle-cost.md.
  */
 final class CutOffSchedule {
   /** The oldest searches of the best priority lead to the likely upstreams. */
   private static final int MAX_UPSTREAM_COUNT = 2;
+
+  /** Leaves 6 s of the 10-second budget after the probe of any address. */
+  private static final int TICKS_PER_SWEEP = 8;
+
+  private static final int MIN_PROBES_PER_SWEEP = 2;
+  private static final int MAX_PROBES_PER_SWEEP = 128;
 
   record Target(ChannelSearch search, Address address) {}
 
@@ -51,12 +57,18 @@ final class CutOffSchedule {
       ChannelSearch upstream = upstreams.get((int) (tickIndex % upstreams.size()));
       addTarget(selected, listTargets(Stream.of(upstream)), tickIndex / upstreams.size());
     }
-    if (relays.isEmpty()) {
-      addTarget(selected, others, tickIndex);
-    } else if (tickIndex % 2 == 0) {
+    if (tickIndex % 2 == 0) {
       addTarget(selected, relays, tickIndex / 2);
-    } else if (tickIndex % 4 == 1) {
-      addTarget(selected, others, tickIndex / 4);
+    }
+    long probesPerSweep =
+        Math.max(
+            relays.isEmpty() ? TICKS_PER_SWEEP : MIN_PROBES_PER_SWEEP,
+            others.stream().map(Target::address).distinct().limit(MAX_PROBES_PER_SWEEP).count());
+    // The offset keeps the minimum number of probes out of the relays' ticks.
+    for (long turnIndex = (tickIndex + 2) * probesPerSweep / TICKS_PER_SWEEP;
+        turnIndex < (tickIndex + 3) * probesPerSweep / TICKS_PER_SWEEP;
+        turnIndex++) {
+      addTarget(selected, others, turnIndex);
     }
     return selected;
   }

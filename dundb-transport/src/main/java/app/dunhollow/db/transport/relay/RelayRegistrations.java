@@ -1,6 +1,5 @@
 package app.dunhollow.db.transport.relay;
 
-import java.util.concurrent.ConcurrentSkipListSet;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.Identity;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 
 /** The relays at which one machine keeps itself registered. Thread-safe. */
@@ -32,7 +32,13 @@ public final class RelayRegistrations implements RelayDirectory {
     Runnable checkRelays = () -> registrations.values().forEach(RelayRegistration::requestAnswer);
     context =
         new RelayRegistration.Context(
-            identity, instance, dialer, policy, listener, new ConcurrentSkipListSet<>(), checkRelays);
+            identity,
+            instance,
+            dialer,
+            policy,
+            listener,
+            new ConcurrentSkipListSet<>(),
+            checkRelays);
     policy.setRelayCheck(checkRelays);
   }
 
