@@ -1,12 +1,13 @@
-# An old app version's dropped trigger failed its writes
+# An old app version's dropped trigger failed its writes, or ran beside its replacement
 
 - **Found by:** a model that tested the clients and migrations independently.
 - **Symptom:** After a migration dropped a trigger and the table that it wrote, writes of the old version failed with
-  "no such table".
-- **Cause:** A declared trigger stays on its device, but a dropped table does not.
-- **Fix:** Such a trigger does not run.
-- **Test:** `AppVersionTest#triggerThatWasDroppedWithItsTargetBlocksNoOldVersion`.
-- **Cost:** Its other statements do not run either, as on newer versions.
-- **Unchanged:** An old version runs its own trigger beside a replacement with another name
-  (`#oldVersionRunsItsOwnTriggersAndTheUndeclaredOnes`). The manual promises both: a dropped one "exists on this
-  device", and a new one "runs in other members' writes". Only the name tells a replacement from an unrelated trigger.
+  "no such table". After one that replaced a trigger under another name, the old version awarded points twice.
+- **Cause:** A declared trigger stays on its device, but a dropped table does not. Every trigger of the group ran there
+  too.
+- **Fix:** A trigger whose table is gone does not run. Otherwise a declared, dropped trigger runs in place of the newer,
+  undeclared ones with its table and event that write one of its target tables.
+- **Test:** `AppVersionTest#triggerThatWasDroppedWithItsTargetBlocksNoOldVersion` and
+  `#oldVersionRunsItsTriggerInPlaceOfTheReplacement`.
+- **Cost:** An unrelated trigger of that form is skipped too, as it is while the old version is offline. A replacement
+  on another table or event needs the old name.

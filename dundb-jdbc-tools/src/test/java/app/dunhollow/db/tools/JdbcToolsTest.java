@@ -78,6 +78,34 @@ class JdbcToolsTest {
   }
 
   @Test
+  void flywayWithALocalHistoryTableMigratesTheLocalTablesOfEachDevice() throws Exception {
+    Path scripts = Files.createDirectory(directory.resolve("scripts"));
+    Files.writeString(
+        scripts.resolve("V1__create.sql"),
+        "CREATE LOCAL TABLE drafts (id TEXT PRIMARY KEY, text TEXT);");
+    Files.writeString(scripts.resolve("V2__rename.sql"), "ALTER TABLE drafts RENAME text TO body;");
+    founder.execute(CREATE_TASKS);
+    for (Group group : List.of(founder, joiner)) {
+      group.execute(
+          """
+          CREATE LOCAL TABLE IF NOT EXISTS local_history (installed_rank INT PRIMARY KEY, version TEXT, description, type,
+            script, checksum, installed_by, installed_on DEFAULT CURRENT_TIMESTAMP, execution_time, success)
+          """);
+      var configuration =
+          Flyway.configure()
+              .dataSource(group.getDataSource())
+              .table("local_history")
+              .locations("filesystem:" + scripts);
+      configuration.target("1").load().migrate();
+      group.execute("INSERT INTO drafts VALUES ('letter', 'Dear Tom')");
+      configuration.target("2").load().migrate();
+      waitForRow(group, "drafts", "body = 'Dear Tom'");
+      founder.execute("INSERT OR IGNORE INTO tasks (title) VALUES ('Cook')");
+      waitForRow(joiner, "tasks", "title = 'Cook'");
+    }
+  }
+
+  @Test
   void liquibaseKeepsTheDefaultsOfAChangedTable() throws Exception {
     founder.execute(
         """

@@ -295,14 +295,36 @@ class AppVersionTest extends TwoDeviceFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"logged, [[old]]", "renamed, '[[new], [old]]'"})
-  void oldVersionRunsItsOwnTriggersAndTheUndeclaredOnes(String newName, String expectedRows) {
+  @CsvSource({
+    "DROP TRIGGER logged; %s, logged",
+    "DROP TRIGGER logged; %s, renamed",
+    "%s; DROP TRIGGER logged, renamed"
+  })
+  void oldVersionRunsItsTriggerInPlaceOfTheReplacement(String migration, String newName) {
     String trigger =
         "CREATE TRIGGER %s AFTER DELETE ON tasks BEGIN INSERT INTO log VALUES ('%s'); END";
     declareOnBoth(TASKS, "CREATE TABLE log (entry)", trigger.formatted("logged", "old"));
-    migrateFirst("DROP TRIGGER logged;" + trigger.formatted(newName, "new"));
+    migrateFirst(migration.formatted(trigger.formatted(newName, "new")));
     second.execute("DELETE FROM tasks");
-    assertSyncedRows("SELECT entry FROM log ORDER BY 1", expectedRows);
+    assertSyncedRows("SELECT entry FROM log", "[[old]]");
+  }
+
+  @Test
+  void oldVersionRunsUndeclaredTriggersThatReplaceNothing() {
+    String trigger =
+        "CREATE TRIGGER %1$s AFTER DELETE ON tasks BEGIN INSERT INTO %2$s VALUES ('%1$s'); END;";
+    first.execute(TASKS, "CREATE TABLE log (entry)", trigger.formatted("older", "log"));
+    second.receiveFrom(first);
+    declareOnBoth(
+        TASKS,
+        "CREATE TABLE audit (entry)",
+        trigger.formatted("dropped", "log"),
+        trigger.formatted("kept", "audit"));
+    migrateFirst("DROP TRIGGER dropped;" + trigger.formatted("newer", "audit"));
+    second.execute("DELETE FROM tasks");
+    assertSyncedRows(
+        "SELECT * FROM log UNION ALL SELECT * FROM audit ORDER BY 1",
+        "[[dropped], [kept], [newer], [older]]");
   }
 
   @Test

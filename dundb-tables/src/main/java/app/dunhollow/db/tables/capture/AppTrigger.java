@@ -13,6 +13,7 @@ import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.schema.Definition;
 import app.dunhollow.db.tables.schema.InsertPlan;
 import app.dunhollow.db.tables.schema.InsertRewriter;
+import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.sql.InsertSource;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
@@ -21,8 +22,11 @@ import app.dunhollow.db.tables.sql.TokenStream;
 import app.dunhollow.db.tables.storage.SearchIndexes;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +83,9 @@ final class AppTrigger {
             + "();";
     String view = Names.APP_TRIGGER_PREFIX + number;
     try {
+      if (replacesDeclaredTrigger()) {
+        return "";
+      }
       new SqlGuard(catalog).checkDefinition(definition);
       List<String> statements = new ArrayList<>();
       String triggerSql =
@@ -115,6 +122,51 @@ final class AppTrigger {
           + ")"
           + condition;
     }
+  }
+
+  /**
+   * Returns whether this undeclared trigger would repeat the effect of an older one that the group
+   * has dropped, and that this device's app version still runs.
+   */
+  private boolean replacesDeclaredTrigger() {
+    Set<String> declaredNames = catalog.getOverride().definitions().keySet();
+    if (catalog.isLocal(definition.name())
+        || declaredNames.contains(Names.normalize(definition.name()))) {
+      return false;
+    }
+    return catalog.getTriggers().stream()
+        .anyMatch(
+            other ->
+                declaredNames.contains(Names.normalize(other.name()))
+                    && catalog.getReplicated().findDefinition(other.name()) == null
+                    && other.table().equals(definition.table())
+                    && other.event() == definition.event()
+                    && !Collections.disjoint(
+                        listWrittenTables(other), listWrittenTables(definition))
+                    && findCreationIndex(other) < findCreationIndex(definition));
+  }
+
+  private static Set<String> listWrittenTables(Definition.Trigger trigger) {
+    return trigger.statements().stream()
+        .map(ParsedStatement::parse)
+        .filter(statement -> !statement.isQuery())
+        .map(ParsedStatement::table)
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Returns the index of the first schema change of {@code trigger}, or the change count without
+   * one.
+   */
+  private int findCreationIndex(Definition.Trigger trigger) {
+    List<SchemaChange> changes = catalog.getChanges();
+    int index = 0;
+    while (index < changes.size()
+        && !Names.normalize(changes.get(index).definition().name())
+            .equals(Names.normalize(trigger.name()))) {
+      index++;
+    }
+    return index;
   }
 
   /**

@@ -176,6 +176,7 @@ public final class ConflictLog {
     Map<String, Set<Version>> equal =
         new EqualWrites(connection).readVersions(table.getId(), row.key());
     Map<String, @Nullable Object> values = new HashMap<>();
+    Map<String, @Nullable Object> updatedValues = new HashMap<>();
     for (Column column : table.getStoredColumns()) {
       Cell cell = table.getAliases().mergeValues(state).findVisibleCell(column.id());
       // A mark does not name equal writes, which may have been seen if their winner was.
@@ -186,6 +187,9 @@ public final class ConflictLog {
                   .map(Version::author)
                   .anyMatch(ownAuthors))) {
         values.put(column.id(), cell.value());
+        if (state.cells().containsKey(column.id())) {
+          updatedValues.put(column.id(), Increments.addSum(state, column.id(), cell.value()));
+        }
       }
     }
     List<Increments.SessionTotal> totals =
@@ -200,6 +204,7 @@ public final class ConflictLog {
                 + (values.get(total.columnId()) instanceof Long lost ? lost : 0));
       }
     }
+    values.putAll(updatedValues);
     if (!values.isEmpty()) {
       recordLostValues(TableConflict.Kind.DELETED, table, row.key(), values);
     }

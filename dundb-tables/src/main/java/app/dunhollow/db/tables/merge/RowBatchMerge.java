@@ -127,7 +127,7 @@ final class RowBatchMerge {
             isOwnAuthor,
             records);
     Map<String, Set<Version>> storedEqual = equalWrites.readVersions(tableId, row.key());
-    Map<String, Set<Version>> equal = losses.findLosses(definition, storedEqual);
+    Map<String, Set<Version>> equal = losses.findLosses(table, storedEqual);
     if (!equal.equals(storedEqual)) {
       equalWrites.writeVersions(tableId, row.key(), equal);
     }

@@ -1,5 +1,7 @@
 package app.dunhollow.db.tables.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.Increments;
@@ -7,6 +9,8 @@ import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.schema.Column;
+import app.dunhollow.db.tables.storage.TableRows;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +33,9 @@ final class RowLosses {
   private final SealedLosses losses;
   private final Map<String, Set<Version>> incomingEqual;
   private final Map<String, @Nullable Object> ownValues = new HashMap<>();
+
+  /** The lost updates of columns with increments. These values include the lost increments. */
+  private final Map<String, @Nullable Object> ownAssignedCounts = new HashMap<>();
 
   /** Adds every lost value to {@code losses}. */
   RowLosses(
@@ -53,10 +60,11 @@ final class RowLosses {
   }
 
   /** Takes the row's {@link EqualWrites} before the merge, and returns those after it. */
-  Map<String, Set<Version>> findLosses(CatalogTable table, Map<String, Set<Version>> storedEqual) {
+  Map<String, Set<Version>> findLosses(TableRows rows, Map<String, Set<Version>> storedEqual) {
 
     Map<String, Set<Version>> equal = new HashMap<>(storedEqual);
     List<String> columnIds = new ArrayList<>(List.of(EqualWrites.ROW_COLUMN_ID));
+    CatalogTable table = requireNonNull(rows.getTable());
     table.getStoredColumns().forEach(column -> columnIds.add(column.id()));
     if (!after.isVisible()) {
       // A migration can have deleted the row for an outdated value of a column that it drops.
@@ -67,13 +75,15 @@ final class RowLosses {
                       || incoming.cells().containsKey(column.id()))
           .forEach(column -> columnIds.add(column.id()));
     }
+    RowState storedWrites = removeDefaults(rows, before);
+    RowState incomingWrites = removeDefaults(rows, incoming);
     for (String columnId : columnIds) {
       if (incoming.writesColumn(columnId)) {
         Set<Version> versions =
             mergeColumn(
                 columnId,
-                listVersions(before, columnId, storedEqual),
-                listVersions(incoming, columnId, incomingEqual));
+                listVersions(storedWrites, columnId, storedEqual),
+                listVersions(incomingWrites, columnId, incomingEqual));
         equal.compute(columnId, (id, unused) -> versions.isEmpty() ? null : versions);
       }
     }
@@ -81,7 +91,26 @@ final class RowLosses {
       findStoredIncrements();
     }
     findIncomingIncrements();
+    ownValues.putAll(ownAssignedCounts);
     return equal;
+  }
+
+  /**
+   * Returns {@code state} without the defaults that an insert-if-absent has for omitted columns.
+   */
+  private RowState removeDefaults(TableRows rows, RowState state) {
+    if (state.base().kind() != Base.Kind.INSERT_IF_ABSENT) {
+      return state;
+    }
+    Map<String, @Nullable Object> values = new HashMap<>(state.base().values());
+    for (Column column : requireNonNull(rows.getTable()).getStoredColumns()) {
+      if (incoming.writesColumn(column.id())
+          && values.containsKey(column.id())
+          && rows.isInsertDefault(column, values.get(column.id()))) {
+        values.remove(column.id());
+      }
+    }
+    return new RowState(state.base().withValues(values), state.cells());
   }
 
   /** Returns the versions that the winner replaces without a change of the value. */
@@ -89,7 +118,11 @@ final class RowLosses {
       String columnId, Set<Version> storedVersions, Set<Version> incomingVersions) {
     Cell winner = findCell(after, columnId);
     Set<Version> equal = new HashSet<>();
-    boolean isNamed = !columnId.equals(EqualWrites.ROW_COLUMN_ID) || causality.namesReplacedRow();
+    // A change that has seen a base with values names it as their version.
+    boolean isNamed =
+        !columnId.equals(EqualWrites.ROW_COLUMN_ID)
+            || !before.base().values().isEmpty()
+            || causality.namesReplacedRow();
     for (Version version : storedVersions) {
       boolean isOwn = ownAuthors.test(version.author());
       if (isNamed
@@ -124,6 +157,10 @@ final class RowLosses {
     losses.addCell(columnId, version, cell.value());
     if (isOwn) {
       ownValues.put(columnId, cell.value());
+      if (cell.equals(before.cells().get(columnId))
+          && Increments.findSum(before, columnId) != null) {
+        ownAssignedCounts.put(columnId, Increments.addSum(before, columnId, cell.value()));
+      }
     }
   }
 

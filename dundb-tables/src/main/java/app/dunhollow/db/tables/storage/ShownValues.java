@@ -37,6 +37,21 @@ final class ShownValues {
         cell != null ? cell.value() : getDefault(table.getValueColumns().get(columnIndex)));
   }
 
+  /** Returns whether an INSERT that omits {@code column} always stores {@code value}. */
+  boolean isInsertDefault(Column column, @Nullable Object value) {
+    String sql = column.defaultSql();
+    if (sql.isEmpty() || !column.constantDefault()) {
+      return sql.isEmpty() && value == null;
+    }
+    // The CAST gives the comparison the affinity of the column.
+    return connection.queryValue(
+            String.format(
+                "SELECT 1 WHERE ?1 IS %1$s OR (CAST(?1 AS %2$s) = ?1 AND CAST(?1 AS %2$s) = %1$s)",
+                sql, column.affinity()),
+            value)
+        != null;
+  }
+
   private @Nullable Object getDefault(Column column) {
     if (!defaults.containsKey(column.id())) {
       defaults.put(column.id(), evaluateConstant(connection, table.getAbsentValueSql(column)));

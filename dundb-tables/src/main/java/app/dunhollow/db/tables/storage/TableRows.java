@@ -191,6 +191,11 @@ public final class TableRows {
     return requireNonNull(shownValues).getValue(state, columnIndex);
   }
 
+  /** Returns whether an INSERT that omits {@code column} always stores {@code value}. */
+  public boolean isInsertDefault(Column column, @Nullable Object value) {
+    return requireNonNull(shownValues).isInsertDefault(column, value);
+  }
+
   public int computeChecksum(ByteString key, RowState state) {
     return RowChecksums.computeChecksum(tableHash, key, state);
   }
