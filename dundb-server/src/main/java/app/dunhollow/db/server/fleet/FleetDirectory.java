@@ -70,18 +70,30 @@ public record FleetDirectory(Path path) {
   }
 
   /**
-   * Latest first. A restored directory with a host's newer list lacks the versions between them.
+   * Latest first. In a restored directory with a host's newer list, only the credential has the
+   * list of the backup, and the versions between them are missing.
    */
   private List<HostList> listArchivedLists() {
     List<HostList> lists = new ArrayList<>();
+    HostList credentialList =
+        Files.exists(getCredentialFile())
+            ? FleetFiles.readCredential(getCredentialFile()).getHostList()
+            : null;
     for (long version = FleetFiles.readHostList(getHostListFile()).getVersion() - 1;
         version >= FIRST_LIST_VERSION;
         version--) {
       if (Files.exists(getArchivedListFile(version))) {
         lists.add(FleetFiles.readHostList(getArchivedListFile(version)));
+      } else if (credentialList != null && credentialList.getVersion() == version) {
+        lists.add(credentialList);
       }
     }
     return lists;
+  }
+
+  void archiveList(HostList list) throws IOException {
+    PrivateFiles.createDirectories(path.resolve("history"));
+    FleetFiles.writeHostList(getArchivedListFile(list.getVersion()), list);
   }
 
   Path getArchivedListFile(long version) {

@@ -1,9 +1,7 @@
 package app.dunhollow.db.server.fleet;
 
-import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.Identity;
-import app.dunhollow.db.core.files.PrivateFiles;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.error.InvalidRequestException;
@@ -107,9 +105,8 @@ public final class FleetEditor {
 
   private void writeList(FleetCredential credential) throws IOException {
     HostList next = HostList.create(operator, current.getVersion() + 1, hosts, current.getRelays());
-    Path archivedFile = directory.getArchivedListFile(current.getVersion());
-    PrivateFiles.createDirectories(requireNonNull(archivedFile.getParent()));
-    FleetFiles.writeHostList(archivedFile, current);
+    directory.archiveList(credential.getHostList());
+    directory.archiveList(current);
     FleetFiles.writeHostList(directory.getHostListFile(), next);
     FleetFiles.writeCredential(directory.getCredentialFile(), credential.withHostList(next));
   }

@@ -76,6 +76,19 @@ class FleetDirectoryTest {
     assertThat(addHosts(7405)).containsExactly(fleet.getHostKeyFile("host-4"));
   }
 
+  @Test
+  void restoredDirectoryKnowsTheHostsOfItsBackup() throws IOException {
+    List<FleetHost> backupHosts = fleet.listKnownHosts();
+    byte[] backupCredential = Files.readAllBytes(fleet.getCredentialFile());
+    new FleetEditor(fleet).replaceHost("host-0", Address.parse("127.0.0.1:7403"), random);
+    deleteArchivedLists();
+    Files.write(fleet.getCredentialFile(), backupCredential);
+
+    assertThat(fleet.listKnownHosts()).containsAll(backupHosts);
+    addHosts(7404);
+    assertThat(fleet.listKnownHosts()).containsAll(backupHosts);
+  }
+
   private List<Path> addHosts(int... ports) throws IOException {
     List<Path> keyFiles = new ArrayList<>();
     for (int port : ports) {
