@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import app.dunhollow.db.core.files.Directories;
+import app.dunhollow.db.core.files.RestoreDetector;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.NotFoundException;
 import app.dunhollow.db.error.PermissionDeniedException;
@@ -135,6 +136,28 @@ class MemberManagementTest {
         .isEqualTo("INVITATION_EXPIRED");
     assertThat(devices.joinGroup("second", founder.createInvitation(singleUse)).getStatus().state())
         .isEqualTo(GroupState.WRITABLE);
+  }
+
+  @Test
+  void memberThatMissedARestoreReachesTheFoundersFixedPort() throws Exception {
+    String invitation = devices.foundGroup().createInvitation().text();
+    String oldDeviceId = devices.getDevice("founder").getId();
+    try (Device member = Device.builder(devices.getDirectory("member")).open()) {
+      member.joinGroup(invitation).awaitWritable(TIMEOUT);
+    }
+    devices.getDevice("founder").close();
+    RestoreDetector.recordLoss(devices.getDirectory("founder"));
+    devices.restartDevice("founder").removeDevice(oldDeviceId);
+    Group founder = devices.restartDevice("founder");
+    founder.execute(INSERT_CHORE, "Cook");
+
+    try (Device device = Device.builder(devices.getDirectory("member")).open()) {
+      Group member = device.getGroups().get(0);
+      member.execute(INSERT_CHORE, "Sweep");
+
+      waitForTitles(member, "Cook", "Sweep");
+      waitForTitles(founder, "Cook", "Sweep");
+    }
   }
 
   @Test

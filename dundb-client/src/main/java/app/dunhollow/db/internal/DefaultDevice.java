@@ -78,7 +78,10 @@ public final class DefaultDevice implements Device {
       }
       network =
           new DeviceNetworks(
-              options, keys, (key, address) -> new DeviceNetwork(options, address, key));
+              options,
+              keys,
+              (key, address) ->
+                  new DeviceNetwork(options, address, key, keys.listFormerListeners(key)));
       resources.addResource(network::close);
       machine = network.createMachine(environment).withDiskCreatedAt(restoredAtMillis);
       NativeLibraries.loadLibraries(directory.getPath().resolve("native"));

@@ -4,15 +4,22 @@ import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.PeerNetwork;
 import app.dunhollow.db.transport.NettyTransport;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The sockets of one key of a device. */
 final class DeviceNetwork {
   private final NettyTransport transport;
 
-  DeviceNetwork(DeviceOptions options, @Nullable Address listenAddress, Identity identity) {
+  DeviceNetwork(
+      DeviceOptions options,
+      @Nullable Address listenAddress,
+      Identity identity,
+      List<Identity> formerIdentities) {
     NettyTransport.Builder builder =
-        NettyTransport.builder(identity).localSharing(options.localSharing);
+        NettyTransport.builder(identity)
+            .formerIdentities(formerIdentities)
+            .localSharing(options.localSharing);
     options.relays.forEach(builder::relay);
     options.advertisedAddresses.forEach(builder::advertise);
     if (listenAddress != null) {

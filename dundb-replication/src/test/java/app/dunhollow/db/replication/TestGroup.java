@@ -145,6 +145,7 @@ public final class TestGroup {
     TestMachine restored = createMachine(original.identity, false);
     restored.restoredKey = createMachine(Identity.generate(random), false);
     restored.disk = backup.copy();
+    restored.restoredAtMillis = scheduler.getWallMillis();
     restored.start();
     return restored;
   }

@@ -47,6 +47,8 @@ public final class TestMachine {
   /** On a restored device: its new key, with a transport of its own. */
   public TestMachine restoredKey;
 
+  long restoredAtMillis = Long.MIN_VALUE;
+
   Consumer<ByteString> onMessage = message -> {};
 
   private final TestGroup group;
@@ -71,6 +73,7 @@ public final class TestMachine {
       machine = machine.withDiskCreatedAt(disk.createdAtMillis);
     }
     if (restoredKey != null) {
+      machine = machine.withDiskCreatedAt(restoredAtMillis);
       restoredKey.network =
           restoredKey.transport.startProcess(restoredKey.identity, group.environment);
       restoredKey.network.acceptStreams(new ReplicaRouter(groupId -> replica));

@@ -16,6 +16,7 @@ import app.dunhollow.db.transport.socket.ServerLocation;
 import app.dunhollow.db.transport.socket.SocketLimit;
 import app.dunhollow.db.transport.socket.SocketServer;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntSupplier;
@@ -43,7 +44,8 @@ public final class NettyTransport implements AutoCloseable {
     sockets = new SocketNetwork(builder, threads, policy);
     sessions =
         new SessionNetwork(
-            new NoiseHandshaker(builder.identity, policy.getEnvironment().random()),
+            new NoiseHandshaker(
+                builder.identity, builder.formerIdentities, policy.getEnvironment().random()),
             builder.decorator.apply(sockets),
             policy,
             threads.getHandshakeQueue());
@@ -118,6 +120,7 @@ public final class NettyTransport implements AutoCloseable {
     boolean localSharing;
     @Nullable Proxy proxy;
     @Nullable SSLContext sslContext;
+    private List<Identity> formerIdentities = List.of();
     private UnaryOperator<PacketNetwork> decorator = UnaryOperator.identity();
 
     private Builder(Identity identity) {
@@ -129,6 +132,12 @@ public final class NettyTransport implements AutoCloseable {
      */
     public Builder listen(Address address) {
       listenAddress = address;
+      return this;
+    }
+
+    /** Also accepts the sessions that peers open with one of {@code identities}. */
+    public Builder formerIdentities(List<Identity> identities) {
+      formerIdentities = List.copyOf(identities);
       return this;
     }
 

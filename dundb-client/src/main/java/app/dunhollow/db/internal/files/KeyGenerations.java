@@ -71,6 +71,15 @@ public final class KeyGenerations {
     return Math.min(listeningIndex, salts.size());
   }
 
+  /**
+   * Returns the keys that had the configured port before {@code key}; none unless it has that port.
+   */
+  public List<Identity> listFormerListeners(Identity key) {
+    List<Identity> keys = listKeys();
+    int index = getListeningIndex();
+    return keys.get(index).getId().equals(key.getId()) ? keys.subList(0, index) : List.of();
+  }
+
   /** Assigns the configured port to the oldest of {@code usedKeys}, else to the newest key. */
   public void selectListeningKey(Set<MachineId> usedKeys) {
     List<Identity> keys = listKeys();

@@ -60,8 +60,9 @@ public final class LimitedAdmissions {
     PendingJoin pending = pendingJoins.get(channel);
     AdmissionRequest request = pending == null ? newRequest : pending.request();
     LimitedUse use = request.findLimitedUse();
-    if (use != null && use.hasSoleAdmitter() && state.getRollbacks().hasLostCount(use)) {
-      long lossMillis = state.getMachine().diskCreatedAtMillis();
+    long lossMillis = state.getMachine().diskCreatedAtMillis();
+    if ((use != null && use.hasSoleAdmitter() && state.getRollbacks().hasLostCount(use))
+        || request.awaitsSoleAdmitter(state.getMachine()::hasKey, lossMillis)) {
       long wallMillis = state.getMachine().environment().clock().getWallMillis();
       return lossMillis > wallMillis
           ? AdmissionDecision.Reject.forFutureLoss(lossMillis - wallMillis)

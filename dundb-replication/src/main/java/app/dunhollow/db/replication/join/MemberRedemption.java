@@ -37,6 +37,11 @@ public final class MemberRedemption {
     if (refusal != null) {
       throw new InvalidRequestException(refusal);
     }
+    if (invitation.isRecordedIn(state.getMembership())
+        && state.getGate().findDeferredInvitation() != null) {
+      // Only the deferred invitation can be newer than a removal that this device has missed.
+      return;
+    }
     earlyInvitation = invitation.isRecordedIn(state.getMembership()) ? null : invitation;
     state.getGate().setDeferredInvitation(earlyInvitation);
     if (earlyInvitation != null

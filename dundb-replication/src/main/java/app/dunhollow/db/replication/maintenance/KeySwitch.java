@@ -97,6 +97,7 @@ public final class KeySwitch {
     return membership.getRole(newId) != null
         && progress.isStoredByPeer(linkPosition)
         && (newKey.isReachable() || !membership.getHosts().isEmpty())
-        && links.canTakeOverInvitations(state.getSelf(), newId);
+        && links.canTakeOverInvitations(
+            state.getSelf(), newId, state.getMachine().diskCreatedAtMillis());
   }
 }

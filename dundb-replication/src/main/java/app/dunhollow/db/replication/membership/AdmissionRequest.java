@@ -11,6 +11,7 @@ import app.dunhollow.db.replication.membership.wire.KeyRequestRecord;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One join request at one donor. Each call evaluates it against the present membership. */
@@ -87,6 +88,19 @@ public final class AdmissionRequest {
             membership.getGraph().limitedInvitations.lastIndexOf(invitation),
             invitation.getAdmitters().size() == 1)
         : null;
+  }
+
+  /**
+   * Returns whether the request awaits a sole admitter that satisfies {@code isAdmitter}, with an
+   * invitation from before {@code cutoffMillis}.
+   */
+  public boolean awaitsSoleAdmitter(Predicate<MachineId> isAdmitter, long cutoffMillis) {
+    InvitationGrant invitation = findInvitation();
+    return invitation != null
+        && invitation.isLimited()
+        && invitation.getCreatedAtMillis() < cutoffMillis
+        && invitation.getAdmitters().stream().allMatch(isAdmitter)
+        && checkPreconditions() instanceof AdmissionDecision.Park;
   }
 
   /** Returns the generation with which a joiner must present a recovery key again, or 0. */
@@ -237,7 +251,8 @@ public final class AdmissionRequest {
     return authority != null
         && membership.getResolution().isConfirmed(authority)
         && (authority.role().role.canWrite() || invitation.terms.getLinkDevice())
-        && invitation.allowsDonor(donor, false);
+        && (invitation.allowsDonor(donor, false)
+            || KeyLinks.inheritsInvitation(membership.getGraph(), authority.device(), invitation));
   }
 
   private int getGeneration(InvitationGrant invitation) {

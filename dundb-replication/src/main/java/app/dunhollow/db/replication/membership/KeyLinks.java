@@ -93,17 +93,36 @@ public final class KeyLinks {
 
   /**
    * Returns whether {@code newKey} can admit with each open invitation that needs {@code oldKey}.
+   * The restore at {@code restoredAtMillis} has ended the older limited ones.
    */
-  public boolean canTakeOverInvitations(MachineId oldKey, MachineId newKey) {
+  public boolean canTakeOverInvitations(MachineId oldKey, MachineId newKey, long restoredAtMillis) {
     boolean hasHosts = !membership.getHosts().isEmpty();
     return new InvitationClosures(membership)
         .listOpenInvitations().stream()
             .filter(open -> !open.exhausted())
             .map(open -> requireNonNull(graph.invitationsByRecord.get(open.recordId())))
+            .filter(
+                invitation ->
+                    !invitation.isLimited() || invitation.getCreatedAtMillis() >= restoredAtMillis)
             .allMatch(
                 invitation ->
                     invitation.allowsDonor(newKey, hasHosts)
+                        || graph.getGrants(newKey).stream()
+                            .anyMatch(grant -> inheritsInvitation(graph, grant, invitation))
                         || !invitation.allowsDonor(oldKey, false));
+  }
+
+  /**
+   * Returns whether {@code donor} may admit with {@code invitation} because one of its old keys
+   * may. Two copies of a device cannot share the count of a limited invitation.
+   */
+  static boolean inheritsInvitation(
+      AuthorityGraph graph, DeviceGrant donor, InvitationGrant invitation) {
+    DeviceGrant oldGrant = graph.oldGrantsByLinkedGrant.get(donor);
+    while (oldGrant != null && !invitation.allowsDonor(oldGrant.device, false)) {
+      oldGrant = graph.oldGrantsByLinkedGrant.get(oldGrant);
+    }
+    return oldGrant != null && !invitation.isLimited();
   }
 
   @Nullable DeviceGrant findUnconfirmedGrant(MachineId device) {

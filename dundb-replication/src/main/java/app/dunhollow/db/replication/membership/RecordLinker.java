@@ -221,7 +221,12 @@ final class RecordLinker {
     MachineId device = new MachineId(admission.getDevice());
     int generation = admission.getGeneration();
     boolean donorIsHost = record.content.getDeviceGrant().isEmpty();
-    checkRule(invitation.allowsDonor(record.author, donorIsHost), "author may not admit");
+    checkRule(
+        invitation.allowsDonor(record.author, donorIsHost)
+            || (!donorIsHost
+                && KeyLinks.inheritsInvitation(
+                    graph, findAuthority(record, Role.READER).device(), invitation)),
+        "author may not admit");
     checkRule(generation == 0 || (generation > 0 && invitation.isRecovery()), "invalid generation");
 
     // An admission by the recovery key does not depend on its donor, whom a thief could remove.

@@ -443,10 +443,16 @@ final class RevocationResolver {
       pinnedNodes.add(author.role());
     }
     for (DeviceGrant grant : graph.deviceGrants.values()) {
-      if (resolution.isProtected(grant, author)
-          && !(omitsOwnMember && grant.member == author.device().member)) {
+      if (!resolution.isProtected(grant, author)) {
+        continue;
+      }
+      if (!omitsOwnMember || grant.member != author.device().member) {
         pinnedNodes.add(grant);
         pinnedNodes.add(requireNonNull(resolution.findAuthority(grant)).role());
+      } else if (!confirmationIds.contains(grant.id)
+          && grant.dependencies.stream().anyMatch(resolution::isValid)) {
+        // An earlier step may have pinned it without need.
+        pinnedNodes.remove(grant);
       }
     }
   }

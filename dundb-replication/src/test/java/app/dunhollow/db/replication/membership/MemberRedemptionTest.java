@@ -44,6 +44,22 @@ class MemberRedemptionTest {
   }
 
   @Test
+  void repeatingTheOriginalJoinKeepsADeferredInvitation() {
+    Invitation original = group.founder.createInvitation();
+    TestMachine member = group.startJoin(original);
+    group.waitUntilQuiet();
+    group.network.isolateMachine(member.transport);
+    group.founder.removeDevice(member);
+    member.replica.join(group.founder.createInvitation());
+
+    member.replica.join(original);
+    group.healAfterQuietPeriod();
+
+    assertThat(member.getStatus().state()).isEqualTo(JoinState.WRITABLE);
+    assertThat(group.founder.replica.getMembership().isWriter(member.identity.getId())).isTrue();
+  }
+
+  @Test
   void readerIsToldToAskForARoleChange() {
     TestMachine reader = group.addMember(group.founder, Role.READER);
     Invitation invitation = group.founder.createInvitation();

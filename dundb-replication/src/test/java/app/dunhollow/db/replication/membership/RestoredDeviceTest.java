@@ -9,6 +9,8 @@ import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.TestDisk;
 import app.dunhollow.db.replication.TestGroup;
 import app.dunhollow.db.replication.TestMachine;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.keys.KeyRing;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -191,6 +193,27 @@ class RestoredDeviceTest {
     assertThat(restored.replica.getId()).isNotEqualTo(lost.identity.getId());
     assertThat(restored.getStatus().replicated()).isFalse();
     assertThat(restored.getStatus().connectedPeerCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, WRITABLE", "1, REJECTED"})
+  void openAdminInvitationDoesNotKeepTheOldKey(int maxUses, JoinState expectedJoinerState) {
+    group = new TestGroup(0, 50);
+    group.useRelay();
+    group.addMember();
+    Invitation invitation =
+        group.founder.createInvitation(
+            new InvitationOptions(Role.ADMIN, 86_400_000, maxUses, false));
+    group.waitUntilQuiet();
+    group.founder.powerOff();
+
+    TestMachine restored = group.startRestored(group.founder, group.founder.disk);
+    group.waitUntilQuiet();
+
+    assertThat(restored.replica.getId()).isEqualTo(restored.restoredKey.identity.getId());
+    TestMachine joiner = group.startJoin(invitation);
+    group.waitUntilQuiet();
+    assertThat(joiner.getStatus().state()).isEqualTo(expectedJoinerState);
   }
 
   private void createGroup(int hostCount, Role role) {

@@ -294,6 +294,23 @@ class SettledOutcomeTest {
     assertThat(founder.getRoleOf(member)).isEqualTo(Role.WRITER);
   }
 
+  @Test
+  void ignoredResignationStaysVoidAfterItsAuthorsReplacement() {
+    resignConcurrently(() -> junior.applyEdit(MembershipEditor::createLeave));
+    ControlReplica member = group.addMember(junior, Role.WRITER);
+    ControlReplica laptop = group.linkDevice(junior);
+    laptop.removeDevice(junior);
+    group.syncThroughHosts(laptop);
+    laptop.removeDevice(tablet);
+    tablet.createLinkInvitation();
+
+    laptop.syncFrom(tablet);
+
+    assertThat(laptop.getRoleOf(member)).isEqualTo(Role.WRITER);
+    assertThat(laptop.getRoleOf(laptop)).isEqualTo(Role.ADMIN);
+    assertThat(laptop.getRoleOf(junior)).isNull();
+  }
+
   /** The removal revokes a link of {@code inviter}, whose member concurrently becomes a writer. */
   private void assertRoleChangeOutlastsRemoval(ControlReplica inviter, ControlReplica remover) {
     ControlReplica member = group.addMember(inviter, Role.WRITER);

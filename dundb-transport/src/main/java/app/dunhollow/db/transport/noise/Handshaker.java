@@ -25,6 +25,11 @@ public interface Handshaker {
 
     SymmetricKey getEarlyKey();
 
+    /** Returns whether the initiator has dialed this machine under a former identity. */
+    default boolean isForFormerIdentity() {
+      return false;
+    }
+
     /** Returns the second message, which starts with at least 8 random bytes. Call it once. */
     ByteString createResponse(long lastStreamId) throws IOException;
 

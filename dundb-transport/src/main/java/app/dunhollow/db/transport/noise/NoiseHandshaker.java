@@ -17,7 +17,9 @@ import com.southernstorm.noise.protocol.HandshakeState;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.security.GeneralSecurityException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import javax.crypto.ShortBufferException;
@@ -34,10 +36,17 @@ public final class NoiseHandshaker implements Handshaker {
   private final MachineId localId;
   private final X25519KeyPair staticKey;
   private final Random random;
+  private final List<NoiseHandshaker> formerHandshakers = new ArrayList<>(0);
 
   /** {@code random} yields the ephemeral keys, so it must be secure outside of tests. */
   public NoiseHandshaker(Identity identity, Random random) {
+    this(identity, List.of(), random);
+  }
+
+  /** Also accepts the handshakes that are addressed to one of {@code formerIdentities}. */
+  public NoiseHandshaker(Identity identity, List<Identity> formerIdentities, Random random) {
     this.random = random;
+    formerIdentities.forEach(former -> formerHandshakers.add(new NoiseHandshaker(former, random)));
     localId = identity.getId();
     staticKey = new X25519KeyPair(random::nextBytes);
     staticKey.setPrivateKey(AgreementKeys.derivePrivateKey(identity), 0);
@@ -56,6 +65,22 @@ public final class NoiseHandshaker implements Handshaker {
 
   @Override
   public Acceptance acceptHandshake(ByteString message) throws IOException {
+    try {
+      return readInitiation(message, false);
+    } catch (ProtocolException e) {
+      for (NoiseHandshaker former : formerHandshakers) {
+        try {
+          return former.readInitiation(message, true);
+        } catch (ProtocolException formerFailure) {
+          e.addSuppressed(formerFailure);
+        }
+      }
+      throw e;
+    }
+  }
+
+  private Acceptance readInitiation(ByteString message, boolean forFormerIdentity)
+      throws IOException {
     HandshakeState handshake =
         createHandshake(HandshakeState.RESPONDER, localId, random::nextBytes);
     handshake.start();
@@ -69,7 +94,8 @@ public final class NoiseHandshaker implements Handshaker {
               + " bytes, expected "
               + SymmetricKey.LENGTH);
     }
-    return new NoiseAcceptance(handshake, peer, new SymmetricKey(payload.getEarlyKey()));
+    return new NoiseAcceptance(
+        handshake, peer, new SymmetricKey(payload.getEarlyKey()), forFormerIdentity);
   }
 
   /** The prologue names the responder, because two Ed25519 keys share each X25519 key. */
@@ -159,11 +185,22 @@ public final class NoiseHandshaker implements Handshaker {
     private final HandshakeState handshake;
     private final MachineId peer;
     private final SymmetricKey earlyKey;
+    private final boolean forFormerIdentity;
 
-    NoiseAcceptance(HandshakeState handshake, MachineId peer, SymmetricKey earlyKey) {
+    NoiseAcceptance(
+        HandshakeState handshake,
+        MachineId peer,
+        SymmetricKey earlyKey,
+        boolean forFormerIdentity) {
       this.handshake = handshake;
       this.peer = peer;
       this.earlyKey = earlyKey;
+      this.forFormerIdentity = forFormerIdentity;
+    }
+
+    @Override
+    public boolean isForFormerIdentity() {
+      return forFormerIdentity;
     }
 
     @Override

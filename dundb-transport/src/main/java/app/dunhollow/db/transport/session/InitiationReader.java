@@ -31,7 +31,12 @@ final class InitiationReader {
 
   /** An authenticated first flight. The network can replay it. */
   record Accepted(
-      long dialId, MachineId peer, PacketCodec codec, Segment earlyData, boolean parallel) {}
+      long dialId,
+      MachineId peer,
+      PacketCodec codec,
+      Segment earlyData,
+      boolean parallel,
+      boolean forFormerIdentity) {}
 
   /** Any dialed address learns the dial id, so the parts of different channels stay apart. */
   private record FlightKey(long dialId, PacketChannel channel) {}
@@ -166,7 +171,8 @@ final class InitiationReader {
         acceptance.getPeer(),
         new PacketCodec(acceptance.createCipher(), response, false),
         earlyData,
-        lastPart.getParallel());
+        lastPart.getParallel(),
+        acceptance.isForFormerIdentity());
   }
 
   /** The queue is shared with other readers, and calls this with its lock held. */

@@ -36,6 +36,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +51,10 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
   /** The most that an unauthorized session occupies besides its part of the shared quota. */
   static final int UNAUTHORIZED_SESSION_BYTES = 100 * 1024;
 
-  private final ConcurrentHashMap<MachineId, PeerSessions> peers = new ConcurrentHashMap<>();
+  /** This machine opens no stream on a session in which it has a former identity. */
+  private record PeerKey(MachineId peer, boolean forFormerIdentity) {}
+
+  private final ConcurrentHashMap<PeerKey, PeerSessions> peers = new ConcurrentHashMap<>();
   private final SessionContext context;
   private final InitiationReader initiations;
   private final BufferBudget unauthorizedSessions;
@@ -97,7 +101,7 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
       StreamListener listener) {
     List<PeerStream> opened = new ArrayList<>(1);
     updatePeer(
-        peer.id(),
+        new PeerKey(peer.id(), false),
         sessions -> {
           MultiplexedStream stream =
               new MultiplexedStream(sessions.getPeer(), openingMessage, listener);
@@ -161,7 +165,7 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
 
   /** Returns the peers that have a stream or a session. */
   public Set<MachineId> getPeerIds() {
-    return Set.copyOf(Collections.list(peers.keys()));
+    return Collections.list(peers.keys()).stream().map(PeerKey::peer).collect(Collectors.toSet());
   }
 
   /** Returns whether this machine is in the foreground, and a peer has yet to answer its dial. */
@@ -178,7 +182,7 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
    * Adds {@code address} to those of {@code peer}, for as long as that has a stream or a session.
    */
   public void addDiscoveredAddress(MachineId peer, Address address) {
-    updatePeer(peer, sessions -> sessions.addDiscoveredAddress(address));
+    updatePeer(new PeerKey(peer, false), sessions -> sessions.addDiscoveredAddress(address));
   }
 
   /** Closes every stream and session, but not the packet network. */
@@ -191,7 +195,7 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
   private void acceptSession(InitiationReader.Accepted accepted) {
     context.policy().recordPacket(context.getNowMicros());
     updatePeer(
-        accepted.peer(),
+        new PeerKey(accepted.peer(), accepted.forFormerIdentity()),
         sessions -> {
           Session session =
               new Session(
@@ -231,11 +235,11 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
     account.addBytes(UNAUTHORIZED_SESSION_BYTES);
   }
 
-  private void updatePeer(MachineId id, Consumer<PeerSessions> update) {
+  private void updatePeer(PeerKey key, Consumer<PeerSessions> update) {
     while (true) {
-      PeerSessions sessions = peers.computeIfAbsent(id, this::createPeer);
+      PeerSessions sessions = peers.computeIfAbsent(key, this::createPeer);
       synchronized (sessions.getPeer()) {
-        if (sessions.equals(peers.get(id))) {
+        if (sessions.equals(peers.get(key))) {
           update.accept(sessions);
           if (closed) {
             sessions.close(CLOSE_REASON);
@@ -247,11 +251,11 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
     }
   }
 
-  private PeerSessions createPeer(MachineId id) {
+  private PeerSessions createPeer(PeerKey key) {
     PeerContext peer =
         new PeerContext(
-            id, new SerialExecutor(context.getEnvironment().scheduler()), () -> acceptor);
-    return new PeerSessions(context, peer, unused -> peers.remove(id, unused));
+            key.peer(), new SerialExecutor(context.getEnvironment().scheduler()), () -> acceptor);
+    return new PeerSessions(context, peer, unused -> peers.remove(key, unused));
   }
 
   private void forEachPeer(Consumer<PeerSessions> action) {
