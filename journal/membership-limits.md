@@ -28,7 +28,6 @@ promise.
 | An invitation is a bearer secret, by default for 7 days and any number of devices. A closure ends its access to keys but refuses no admission; a device that is still admitted gets its keys from a member. | The same |
 | A limited invitation needs a majority of its hosts. | The same |
 | Erasure of a deleted group waits for receipts and a second clock, and a host's files keep ciphertext until a compaction. | membership.md, Deletion |
-| A restored device's fixed port serves its new key only after a restart. | membership.md, Restored devices |
 | The control records' limit bounds the number of key rotations. | membership.md, Hosting |
 | A group has no recovery key unless the app creates one. | membership.md, Recovery |
 | Rows on a device are unencrypted, and later members receive deleted keys and dropped tables. Local sharing and the writer lookup reveal addresses and keys. A modified host can ignore expiry and removal, and a modified writer can sign any rows, define triggers or withhold a key. There was no external audit. | threat-model.md |

@@ -28,6 +28,6 @@ until its next probe.
 
 ## What remains
 
-A socket answers for one key, so a fixed port moves to the new key only at a restart. A transport that accepts several
-static keys on one port would remove `DeviceKey.isReachable` and the listening index. A change of ownership counts as a restore, so
+A fixed port [answers for every key](bug-restore-strands-offline-member.md), but its sessions carry outgoing streams for only one.
+A change of ownership counts as a restore, so
 a deployment that runs `chown -R` at each start adds a device id each time.

@@ -27,6 +27,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MemberManagementTest {
   @TempDir Path directory;
@@ -138,17 +140,24 @@ class MemberManagementTest {
         .isEqualTo(GroupState.WRITABLE);
   }
 
-  @Test
-  void memberThatMissedARestoreReachesTheFoundersFixedPort() throws Exception {
-    String invitation = devices.foundGroup().createInvitation().text();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void memberThatMissedARestoreReachesTheFoundersFixedPort(boolean otherGroupKeepsOldKey)
+      throws Exception {
+    Group original = devices.foundGroup();
+    String groupId = original.getId();
+    String invitation = original.createInvitation().text();
+    if (otherGroupKeepsOldKey) {
+      devices.getDevice("founder").createGroup("Other", SCHEMA);
+    }
     String oldDeviceId = devices.getDevice("founder").getId();
     try (Device member = Device.builder(devices.getDirectory("member")).open()) {
       member.joinGroup(invitation).awaitWritable(TIMEOUT);
     }
     devices.getDevice("founder").close();
     RestoreDetector.recordLoss(devices.getDirectory("founder"));
-    devices.restartDevice("founder").removeDevice(oldDeviceId);
-    Group founder = devices.restartDevice("founder");
+    devices.openDevice("founder").getGroup(groupId).removeDevice(oldDeviceId);
+    Group founder = devices.openDevice("founder").getGroup(groupId);
     founder.execute(INSERT_CHORE, "Cook");
 
     try (Device device = Device.builder(devices.getDirectory("member")).open()) {

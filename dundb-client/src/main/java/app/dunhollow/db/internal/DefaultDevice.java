@@ -80,8 +80,7 @@ public final class DefaultDevice implements Device {
           new DeviceNetworks(
               options,
               keys,
-              (key, address) ->
-                  new DeviceNetwork(options, address, key, keys.listFormerListeners(key)));
+              (key, address) -> new DeviceNetwork(options, address, key, keys.listAliases(key)));
       resources.addResource(network::close);
       machine = network.createMachine(environment).withDiskCreatedAt(restoredAtMillis);
       NativeLibraries.loadLibraries(directory.getPath().resolve("native"));

@@ -15,11 +15,9 @@ final class DeviceNetwork {
       DeviceOptions options,
       @Nullable Address listenAddress,
       Identity identity,
-      List<Identity> formerIdentities) {
+      List<Identity> aliases) {
     NettyTransport.Builder builder =
-        NettyTransport.builder(identity)
-            .formerIdentities(formerIdentities)
-            .localSharing(options.localSharing);
+        NettyTransport.builder(identity).aliases(aliases).localSharing(options.localSharing);
     options.relays.forEach(builder::relay);
     options.advertisedAddresses.forEach(builder::advertise);
     if (listenAddress != null) {

@@ -19,7 +19,7 @@ public interface DeviceKey {
     return List.of();
   }
 
-  /** Returns false if peers depend on a fixed port, at which another key answers. */
+  /** Returns false if peers depend on a fixed port, which belongs to another key. */
   default boolean isReachable() {
     return true;
   }

@@ -45,7 +45,7 @@ public final class NettyTransport implements AutoCloseable {
     sessions =
         new SessionNetwork(
             new NoiseHandshaker(
-                builder.identity, builder.formerIdentities, policy.getEnvironment().random()),
+                builder.identity, builder.aliases, policy.getEnvironment().random()),
             builder.decorator.apply(sockets),
             policy,
             threads.getHandshakeQueue());
@@ -120,7 +120,7 @@ public final class NettyTransport implements AutoCloseable {
     boolean localSharing;
     @Nullable Proxy proxy;
     @Nullable SSLContext sslContext;
-    private List<Identity> formerIdentities = List.of();
+    private List<Identity> aliases = List.of();
     private UnaryOperator<PacketNetwork> decorator = UnaryOperator.identity();
 
     private Builder(Identity identity) {
@@ -136,8 +136,8 @@ public final class NettyTransport implements AutoCloseable {
     }
 
     /** Also accepts the sessions that peers open with one of {@code identities}. */
-    public Builder formerIdentities(List<Identity> identities) {
-      formerIdentities = List.copyOf(identities);
+    public Builder aliases(List<Identity> identities) {
+      aliases = List.copyOf(identities);
       return this;
     }
 

@@ -71,13 +71,11 @@ public final class KeyGenerations {
     return Math.min(listeningIndex, salts.size());
   }
 
-  /**
-   * Returns the keys that had the configured port before {@code key}; none unless it has that port.
-   */
-  public List<Identity> listFormerListeners(Identity key) {
+  /** Returns the other keys if {@code key} has the configured port, which answers for all. */
+  public List<Identity> listAliases(Identity key) {
     List<Identity> keys = listKeys();
-    int index = getListeningIndex();
-    return keys.get(index).getId().equals(key.getId()) ? keys.subList(0, index) : List.of();
+    Identity listeningKey = keys.remove(getListeningIndex());
+    return listeningKey.getId().equals(key.getId()) ? keys : List.of();
   }
 
   /** Assigns the configured port to the oldest of {@code usedKeys}, else to the newest key. */

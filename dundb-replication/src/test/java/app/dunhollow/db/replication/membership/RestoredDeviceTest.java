@@ -200,14 +200,13 @@ class RestoredDeviceTest {
   void openAdminInvitationDoesNotKeepTheOldKey(int maxUses, JoinState expectedJoinerState) {
     group = new TestGroup(0, 50);
     group.useRelay();
-    group.addMember();
+    lost = group.addMember(group.founder, Role.ADMIN);
     Invitation invitation =
-        group.founder.createInvitation(
-            new InvitationOptions(Role.ADMIN, 86_400_000, maxUses, false));
+        lost.createInvitation(new InvitationOptions(Role.ADMIN, 86_400_000, maxUses, false));
     group.waitUntilQuiet();
-    group.founder.powerOff();
+    lost.powerOff();
 
-    TestMachine restored = group.startRestored(group.founder, group.founder.disk);
+    TestMachine restored = group.startRestored(lost, lost.disk);
     group.waitUntilQuiet();
 
     assertThat(restored.replica.getId()).isEqualTo(restored.restoredKey.identity.getId());

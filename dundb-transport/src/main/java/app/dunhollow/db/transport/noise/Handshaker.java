@@ -25,8 +25,8 @@ public interface Handshaker {
 
     SymmetricKey getEarlyKey();
 
-    /** Returns whether the initiator has dialed this machine under a former identity. */
-    default boolean isForFormerIdentity() {
+    /** Returns whether the initiator has dialed this machine under one of its other identities. */
+    default boolean isForAlias() {
       return false;
     }
 

@@ -36,17 +36,17 @@ public final class NoiseHandshaker implements Handshaker {
   private final MachineId localId;
   private final X25519KeyPair staticKey;
   private final Random random;
-  private final List<NoiseHandshaker> formerHandshakers = new ArrayList<>(0);
+  private final List<NoiseHandshaker> aliasHandshakers = new ArrayList<>(0);
 
   /** {@code random} yields the ephemeral keys, so it must be secure outside of tests. */
   public NoiseHandshaker(Identity identity, Random random) {
     this(identity, List.of(), random);
   }
 
-  /** Also accepts the handshakes that are addressed to one of {@code formerIdentities}. */
-  public NoiseHandshaker(Identity identity, List<Identity> formerIdentities, Random random) {
+  /** Also accepts the handshakes that are addressed to one of {@code aliases}. */
+  public NoiseHandshaker(Identity identity, List<Identity> aliases, Random random) {
     this.random = random;
-    formerIdentities.forEach(former -> formerHandshakers.add(new NoiseHandshaker(former, random)));
+    aliases.forEach(alias -> aliasHandshakers.add(new NoiseHandshaker(alias, random)));
     localId = identity.getId();
     staticKey = new X25519KeyPair(random::nextBytes);
     staticKey.setPrivateKey(AgreementKeys.derivePrivateKey(identity), 0);
@@ -68,19 +68,18 @@ public final class NoiseHandshaker implements Handshaker {
     try {
       return readInitiation(message, false);
     } catch (ProtocolException e) {
-      for (NoiseHandshaker former : formerHandshakers) {
+      for (NoiseHandshaker alias : aliasHandshakers) {
         try {
-          return former.readInitiation(message, true);
-        } catch (ProtocolException formerFailure) {
-          e.addSuppressed(formerFailure);
+          return alias.readInitiation(message, true);
+        } catch (ProtocolException aliasFailure) {
+          e.addSuppressed(aliasFailure);
         }
       }
       throw e;
     }
   }
 
-  private Acceptance readInitiation(ByteString message, boolean forFormerIdentity)
-      throws IOException {
+  private Acceptance readInitiation(ByteString message, boolean forAlias) throws IOException {
     HandshakeState handshake =
         createHandshake(HandshakeState.RESPONDER, localId, random::nextBytes);
     handshake.start();
@@ -94,8 +93,7 @@ public final class NoiseHandshaker implements Handshaker {
               + " bytes, expected "
               + SymmetricKey.LENGTH);
     }
-    return new NoiseAcceptance(
-        handshake, peer, new SymmetricKey(payload.getEarlyKey()), forFormerIdentity);
+    return new NoiseAcceptance(handshake, peer, new SymmetricKey(payload.getEarlyKey()), forAlias);
   }
 
   /** The prologue names the responder, because two Ed25519 keys share each X25519 key. */
@@ -185,22 +183,19 @@ public final class NoiseHandshaker implements Handshaker {
     private final HandshakeState handshake;
     private final MachineId peer;
     private final SymmetricKey earlyKey;
-    private final boolean forFormerIdentity;
+    private final boolean forAlias;
 
     NoiseAcceptance(
-        HandshakeState handshake,
-        MachineId peer,
-        SymmetricKey earlyKey,
-        boolean forFormerIdentity) {
+        HandshakeState handshake, MachineId peer, SymmetricKey earlyKey, boolean forAlias) {
       this.handshake = handshake;
       this.peer = peer;
       this.earlyKey = earlyKey;
-      this.forFormerIdentity = forFormerIdentity;
+      this.forAlias = forAlias;
     }
 
     @Override
-    public boolean isForFormerIdentity() {
-      return forFormerIdentity;
+    public boolean isForAlias() {
+      return forAlias;
     }
 
     @Override

@@ -36,7 +36,7 @@ final class InitiationReader {
       PacketCodec codec,
       Segment earlyData,
       boolean parallel,
-      boolean forFormerIdentity) {}
+      boolean forAlias) {}
 
   /** Any dialed address learns the dial id, so the parts of different channels stay apart. */
   private record FlightKey(long dialId, PacketChannel channel) {}
@@ -172,7 +172,7 @@ final class InitiationReader {
         new PacketCodec(acceptance.createCipher(), response, false),
         earlyData,
         lastPart.getParallel(),
-        acceptance.isForFormerIdentity());
+        acceptance.isForAlias());
   }
 
   /** The queue is shared with other readers, and calls this with its lock held. */

@@ -51,8 +51,10 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
   /** The most that an unauthorized session occupies besides its part of the shared quota. */
   static final int UNAUTHORIZED_SESSION_BYTES = 100 * 1024;
 
-  /** This machine opens no stream on a session in which it has a former identity. */
-  private record PeerKey(MachineId peer, boolean forFormerIdentity) {}
+  /**
+   * This machine opens no stream on a session in which it answers for another of its identities.
+   */
+  private record PeerKey(MachineId peer, boolean forAlias) {}
 
   private final ConcurrentHashMap<PeerKey, PeerSessions> peers = new ConcurrentHashMap<>();
   private final SessionContext context;
@@ -195,7 +197,7 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
   private void acceptSession(InitiationReader.Accepted accepted) {
     context.policy().recordPacket(context.getNowMicros());
     updatePeer(
-        new PeerKey(accepted.peer(), accepted.forFormerIdentity()),
+        new PeerKey(accepted.peer(), accepted.forAlias()),
         sessions -> {
           Session session =
               new Session(
