@@ -1,5 +1,10 @@
 package app.dunhollow.db.replication;
 
+import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.state.ReplicaState;
+import app.dunhollow.db.replication.state.DetachedItems;
+import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.replication.log.EntryLog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -54,7 +59,37 @@ class LogRecoveryTest {
   }
 
   @Test
-  void clonesOfOneDiskBothKeepTheirWrites() {
+  void detachedOwnCommitsThatASnapshotContainsAreReplicated() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine member = group.addMember();
+    group.founder.writeRow("corrupted");
+    group.waitUntilQuiet();
+    long position = new EntryLog(new RecordStore(member.disk)).getEnd();
+    member.writeRows("own", 3, 0);
+    group.waitUntilQuiet();
+    group.founder.changeRole(member, Role.READER);
+    group.founder.writeRows("later", 30, 2_000);
+    group.waitUntilQuiet();
+    TestMachine snapshotJoiner = group.addMember();
+    group.waitUntilQuiet();
+    group.founder.powerOff();
+    TestDisk disk = member.disk.copy();
+    disk.corruptRecord(RecordType.LOG.createKey(position));
+    disk.corruptRecord(RecordType.LOG.createKey(position + 1));
+    Machine machine = member.replica.getMachine();
+    DetachedItems detached = new ReplicaState(machine, group.groupId, disk, disk).getDetachedItems();
+    detached.requestTruncation(position);
+    detached.truncateLog();
+
+    member.restartWith(disk);
+    group.scheduler.advanceTime(60_000);
+
+    assertThat(member.disk.getRows()).isEqualTo(snapshotJoiner.disk.getRows());
+    assertThat(member.getStatus().unreplicatedCommitCount()).isZero();
+    assertThat(member.getStatus().replicated()).isTrue();
+  }
+
+  @Test void clonesOfOneDiskBothKeepTheirWrites() {
     TestGroup group = new TestGroup(3, 50);
     TestMachine original = group.addMember();
     TestMachine clone = group.startClone(original);

@@ -61,7 +61,7 @@ public final class DatabaseSalvage implements AutoCloseable {
   private ByteString localSchema = ByteString.EMPTY;
   private boolean hasAllProperties;
   private long copiedRowCount;
-  private boolean hasWithheldChanges;
+  private boolean hasWithheldChanges; private boolean hasAddedRows;
 
   /** The methods that copy need an empty {@code target}. */
   public DatabaseSalvage(Path sourceFile, GroupDatabase target, Environment environment) {
@@ -95,10 +95,13 @@ public final class DatabaseSalvage implements AutoCloseable {
 
   /** Like {@link #mergeIntactRows}, but returns whether the target has changed. */
   public boolean addMissingRows() {
-    ChecksumTotals checksums = target.getTableStore().getChecksums();
-    long initialSum = checksums.getCombinedSum();
     mergeRows(/* listsConflicts= */ true);
-    return checksums.getCombinedSum() != initialSum;
+    return hasAddedRows;
+  }
+
+  /** Returns whether a merge has changed the target's rows or schema. */
+  public boolean hasAddedRows() {
+    return hasAddedRows;
   }
 
   /** Runs {@code merge}, which applies this device's commits, and lists their values that lose. */
@@ -142,7 +145,7 @@ public final class DatabaseSalvage implements AutoCloseable {
   }
 
   private boolean mergeRows(boolean listsConflicts) {
-    AtomicBoolean hasSkipped = new AtomicBoolean();
+    ChecksumTotals checksums = target.getTableStore().getChecksums(); long initialSum = checksums.getCombinedSum(); AtomicBoolean hasSkipped = new AtomicBoolean();
     Consumer<Runnable> runStep = step -> hasSkipped.compareAndSet(false, !runUntilDamage(step));
     runStep.accept(
         () -> {
@@ -171,7 +174,7 @@ public final class DatabaseSalvage implements AutoCloseable {
           }
         });
     target.getTableStore().updateDroppedTables();
-    return !hasSkipped.get();
+    hasAddedRows |= checksums.getCombinedSum() != initialSum; return !hasSkipped.get();
   }
 
   /**

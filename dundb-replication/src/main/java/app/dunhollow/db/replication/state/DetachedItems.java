@@ -179,7 +179,7 @@ public final class DetachedItems {
     boolean writer = hasTables() && state.getMembership().isWriter(self);
     remainingIds.clear();
     salvagedIds.clear();
-    idsInTables.clear();
+    idsInTables.clear(); markContainedOwnCommits();
     long stepBytes = 0;
     for (long number = state.getGate().getLastDetachedNumber();
         number > 0 && (gaps.isEmpty() || state.getApplier() != null);
@@ -222,6 +222,32 @@ public final class DetachedItems {
     }
     scannedMembershipVersion = state.getMembershipVersion();
     return false;
+  }
+
+  /**
+   * A snapshot names only the last commit of each chain. The detached entries prove that it also
+   * contains their parents, which may never return to the log.
+   */
+  private void markContainedOwnCommits() {
+    Set<EntryId> parentIds = new HashSet<>();
+    for (long number = 1; hasTables() && number <= state.getGate().getLastDetachedNumber(); number++) {
+      ByteString key = RecordType.DETACHED.createKey(number);
+      DetachedItem item = readItem(key);
+      if (item == null) {
+        continue;
+      }
+      List<EntryId> ownIds = EntryId.fromMessages(item.getIdsList());
+      ownIds.removeIf(id -> !state.listOwnChains(false).contains(id.chain()));
+      if (ownIds.isEmpty() || !ownIds.stream().allMatch(id -> parentIds.contains(id) || state.getAncestry().containsEntry(id))) {
+        continue;
+      }
+      if (!item.getEntry().isEmpty()) {
+        parentIds.addAll(Entry.parse(state.getGroupId(), item.getEntry()).getParents());
+      }
+      if (!item.getSalvaged() && !state.getAncestry().containsAll(ownIds)) {
+        store.putMessage(key, item.toBuilder().setSalvaged(true).build());
+      }
+    }
   }
 
   /** Applies to rebuilt tables the detached items that the former tables held. */

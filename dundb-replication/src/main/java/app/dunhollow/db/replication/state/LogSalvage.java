@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.state;
 
+import app.dunhollow.db.replication.objects.CommitParts;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.Machine;
@@ -59,8 +60,7 @@ final class LogSalvage {
             return true;
           });
     }
-    List.of(
-            RecordType.BRANCH,
+    positions.removeIf(this::deleteIncompleteCommit); List.of( RecordType.BRANCH,
             RecordType.INDEX,
             RecordType.UNSIGNED,
             RecordType.UNAPPLIED,
@@ -97,6 +97,18 @@ final class LogSalvage {
     }
     snapshots.handleTruncation(log);
     log.commit();
+  }
+
+  /** A commit that lacks a part is as lost as one without a record. Returns whether it was such. */
+  private boolean deleteIncompleteCommit(long position) {
+    CommitParts parts = new CommitParts(groupId, store);
+    LogItem item = readItem(position);
+    if (item.getEntry().isEmpty() || parts.areIntact(item)) {
+      return false;
+    }
+    parts.deleteParts(item);
+    store.deleteRecord(RecordType.LOG.createKey(position));
+    return true;
   }
 
   /** Returns the end of the longest prefix that has no gap and is causally closed. */

@@ -95,6 +95,24 @@ public final class TableRebuild {
   }
 
   /**
+   * Appends the placeholder of a former writer whose salvaged log lacks a commit. Only a writer can
+   * deliver one, so it needs evidence of a loss.
+   *
+   * @param hasSalvagedRows whether the former tables held a change that the log lacks
+   */
+  public void recordFormerWritersLoss(boolean hasSalvagedRows) {
+    ReplicaState state = loadState();
+    if (state.hasFounding()
+        && (hasSalvagedRows || state.getGate().getLastDetachedNumber() > 0)
+        && state.getMembership().couldCommit(state.getSelf(), false)
+        && !state.getMembership().isWriter(state.getSelf())
+        && !state.getMembership().isDeleted()) {
+      state.getUnsignedCommits().appendPlaceholder();
+      state.getLog().commit();
+    }
+  }
+
+  /**
    * Durably adds the writes that only {@code damagedStore} and its tables hold, so that the peers
    * get them.
    *
@@ -144,14 +162,14 @@ public final class TableRebuild {
   private void recordLoss(ReplicaState state) {
     Membership membership = state.getMembership();
     MachineId self = state.getMachine().identity().getId();
-    if (state.getGate().isSynced() && membership.getRole(self) == null && !membership.isDeleted()) {
+    if (state.getGate().isSynced() && !membership.listAdmittedDevices().contains(self) && !membership.isDeleted()) {
       throw StorageException.forDamage("The log has lost the admission of this device", null);
     }
     state
         .getGate()
         .recordRollback(
             membership.countLimitedInvitations(), machine.environment().clock().getWallMillis());
-    if (membership.couldCommit(self, false) && !membership.isDeleted()) {
+    if (membership.isWriter(self) && !membership.isDeleted()) {
       state.getUnsignedCommits().appendPlaceholder();
     }
   }

@@ -1,0 +1,70 @@
+package app.dunhollow.db.internal.engine;
+
+import org.junit.jupiter.api.Test;
+import java.nio.file.Files;
+import java.io.IOException;
+import static org.assertj.core.api.Assertions.assertThat;
+import app.dunhollow.db.Role;
+import app.dunhollow.db.replication.membership.MembershipEditor;
+import app.dunhollow.db.tables.storage.WalRecovery;
+
+/** After the salvage of its log, a device delivers its writes and reports that. */
+class RepairedStatusTest extends VirtualGroupFixture {
+  @Test
+  void writerIsReplicatedAfterTheLossOfAPartOfAnUnsentCommit() throws Exception {
+    founder.stop();
+    writer.execute("INSERT INTO files VALUES ('large', randomblob(200000))");
+    writer.execute("INSERT INTO items (id, amount) VALUES ('unsent', '1')");
+    writer.stop();
+    zeroPage(writer.file, writer.queryFile(
+        "SELECT pageno FROM dbstat WHERE name = '_dundb_store' AND pagetype = 'overflow' ORDER BY path LIMIT 1 OFFSET 2"));
+    restartWithSalvage();
+    founder.start();
+    scheduler.advanceTime(120_000);
+
+    assertAllDevicesHave("rent=amount-10", "unsent=1");
+    assertThat(founder.queryColumn("SELECT id FROM files")).containsExactly("large");
+    assertReplicated();
+  }
+
+  @Test
+  void demotedMemberIsReplicatedAfterARepair() throws Exception {
+    founder.engine.getMembership().changeRole(writer.engine.getStatus().memberId(), Role.READER);
+    scheduler.advanceTime(30_000);
+    writer.stop();
+    restartWithSalvage();
+    scheduler.advanceTime(120_000);
+
+    assertReplicated();
+  }
+
+  @Test
+  void deviceThatLeftOfflineDeliversItsWritesAfterARepair() throws Exception {
+    leaveOfflineAndSalvage();
+
+    assertThat(founder.queryColumn(SELECT_ITEMS)).containsExactly("rent=amount-10", "unsent=1");
+    assertThat(writer.engine.getStatus().unreplicatedCommitCount()).isZero();
+  }
+
+  private void leaveOfflineAndSalvage() throws IOException {
+    founder.stop();
+    writer.execute("INSERT INTO items (id, amount) VALUES ('unsent', '1')");
+    writer.engine.getMembership().editMembership(MembershipEditor::createLeave);
+    scheduler.advanceTime(30_000);
+    writer.stop();
+    restartWithSalvage();
+    founder.start();
+    scheduler.advanceTime(120_000);
+
+    }
+
+ private void restartWithSalvage() throws IOException {
+    Files.createFile(WalRecovery.getLossMarker(writer.file));
+    writer.start();
+  }
+
+  private void assertReplicated() {
+    assertThat(writer.engine.getStatus().unreplicatedCommitCount()).isZero();
+    assertThat(writer.engine.getStatus().replicated()).isTrue();
+  }
+}
