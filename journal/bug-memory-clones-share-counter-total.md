@@ -3,9 +3,11 @@
 - **Found by:** the developers, by reasoning.
 - **Symptom:** After a VM snapshot of a running process is resumed twice, only one copy's increments of a cell count.
 - **Cause:** A session's id exists only in memory, so a cloned disk gets another one and cloned memory does not.
-- **Fix:** None; the bug is open. Two copies with equal memory and clocks write byte-identical commits, which no receiver can
-  tell from one commit that arrives twice. Commits that differ show as a fork of the log. Their exact sum is that of both totals
-  minus the total at the fork, which a snapshot lacks. Each author still has it in its own log, and could repeat or list its
-  later increments; that was not tried.
-- **Test:** `OpenLimitTest#incrementsOfMemoryClonesBothCount`, which is expected to fail.
-- **Cost:** None. The manual says to restart such a process.
+- **Fix:** Partial. A new session's id includes the time. A commit states its amounts, and a process that receives one of its own
+  session that it has not written ends that session. It commits what the merged total lacks as a second total, numbered by the increments that
+  it knows. So the best-informed copy wins, and a copy that has ended needs no part in it.
+- **Test:** `MemoryCloneTest`, `CounterCorrectorTest`, `OpenLimitTest.incrementsOfMemoryClonesBothCount`.
+- **Cost:** One more value per incremented row of a commit, and up to 1 MiB of memory for the versions of at least 32,768 such commits.
+- **Still open:** Increments that arrive in a snapshot, after a restart, or after more commits than that. A snapshot does not say which of a
+  copy's commits precede the fork, so histories with different sums give equal snapshots. Copies with equal clocks write identical commits.
+- **Rejected:** Correcting after a restart, from the counts alone, would double each increment that a repair applies again.

@@ -1,15 +1,15 @@
 package app.dunhollow.db.replication;
 
-import app.dunhollow.db.replication.membership.Role;
-import app.dunhollow.db.replication.state.ReplicaState;
-import app.dunhollow.db.replication.state.DetachedItems;
-import app.dunhollow.db.replication.store.RecordStore;
-import app.dunhollow.db.replication.log.EntryLog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.state.DetachedItems;
+import app.dunhollow.db.replication.state.ReplicaState;
+import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -77,7 +77,8 @@ class LogRecoveryTest {
     disk.corruptRecord(RecordType.LOG.createKey(position));
     disk.corruptRecord(RecordType.LOG.createKey(position + 1));
     Machine machine = member.replica.getMachine();
-    DetachedItems detached = new ReplicaState(machine, group.groupId, disk, disk).getDetachedItems();
+    DetachedItems detached =
+        new ReplicaState(machine, group.groupId, disk, disk).getDetachedItems();
     detached.requestTruncation(position);
     detached.truncateLog();
 
@@ -89,7 +90,8 @@ class LogRecoveryTest {
     assertThat(member.getStatus().replicated()).isTrue();
   }
 
-  @Test void clonesOfOneDiskBothKeepTheirWrites() {
+  @Test
+  void clonesOfOneDiskBothKeepTheirWrites() {
     TestGroup group = new TestGroup(3, 50);
     TestMachine original = group.addMember();
     TestMachine clone = group.startClone(original);

@@ -61,7 +61,8 @@ public final class DatabaseSalvage implements AutoCloseable {
   private ByteString localSchema = ByteString.EMPTY;
   private boolean hasAllProperties;
   private long copiedRowCount;
-  private boolean hasWithheldChanges; private boolean hasAddedRows;
+  private boolean hasWithheldChanges;
+  private boolean hasAddedRows;
 
   /** The methods that copy need an empty {@code target}. */
   public DatabaseSalvage(Path sourceFile, GroupDatabase target, Environment environment) {
@@ -145,7 +146,9 @@ public final class DatabaseSalvage implements AutoCloseable {
   }
 
   private boolean mergeRows(boolean listsConflicts) {
-    ChecksumTotals checksums = target.getTableStore().getChecksums(); long initialSum = checksums.getCombinedSum(); AtomicBoolean hasSkipped = new AtomicBoolean();
+    ChecksumTotals checksums = target.getTableStore().getChecksums();
+    long initialSum = checksums.getCombinedSum();
+    AtomicBoolean hasSkipped = new AtomicBoolean();
     Consumer<Runnable> runStep = step -> hasSkipped.compareAndSet(false, !runUntilDamage(step));
     runStep.accept(
         () -> {
@@ -174,7 +177,8 @@ public final class DatabaseSalvage implements AutoCloseable {
           }
         });
     target.getTableStore().updateDroppedTables();
-    hasAddedRows |= checksums.getCombinedSum() != initialSum; return !hasSkipped.get();
+    hasAddedRows |= checksums.getCombinedSum() != initialSum;
+    return !hasSkipped.get();
   }
 
   /**

@@ -1,7 +1,5 @@
 package app.dunhollow.db.tables;
 
-import static java.util.Objects.requireNonNull;
-
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
@@ -10,11 +8,11 @@ import app.dunhollow.db.core.state.ReplicatedState;
 import app.dunhollow.db.core.state.SnapshotInstaller;
 import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.core.storage.GroupStore;
-import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.tables.capture.ChangeRecorder;
 import app.dunhollow.db.tables.capture.LocalTransaction;
 import app.dunhollow.db.tables.capture.VersionSource;
 import app.dunhollow.db.tables.merge.ConflictLog;
+import app.dunhollow.db.tables.merge.CounterSessions;
 import app.dunhollow.db.tables.merge.DropRetention;
 import app.dunhollow.db.tables.merge.Merger;
 import app.dunhollow.db.tables.merge.OwnAuthors;
@@ -23,20 +21,15 @@ import app.dunhollow.db.tables.merge.TableChanges;
 import app.dunhollow.db.tables.merge.TableConflict;
 import app.dunhollow.db.tables.query.ReadSnapshot;
 import app.dunhollow.db.tables.query.ReaderPool;
-import app.dunhollow.db.tables.row.DropMarks;
 import app.dunhollow.db.tables.row.MalformedDataException;
-import app.dunhollow.db.tables.row.RowKeys;
-import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogLookup;
-import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.snapshot.SnapshotEncoder;
 import app.dunhollow.db.tables.snapshot.SnapshotHeader;
 import app.dunhollow.db.tables.snapshot.SnapshotMerger;
 import app.dunhollow.db.tables.snapshot.SnapshotVerifier;
 import app.dunhollow.db.tables.sql.DecimalPlaceholders;
-import app.dunhollow.db.tables.sql.Parameters;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.sql.StatementCache;
 import app.dunhollow.db.tables.storage.Checkpointer;
@@ -52,7 +45,6 @@ import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
@@ -146,7 +138,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     recorder = new ChangeRecorder(connection);
     versions = new VersionSource(self, environment);
     ownAuthors = new OwnAuthors(connection, self);
-    merger = new Merger(store, ownAuthors, environment.clock());
+    merger = new Merger(store, ownAuthors, versions.getSessions(), environment.clock());
     readers = new ReaderPool(file, environment, damageListener);
     committedCatalog = store.getCatalog();
     committedGroupName = store.readGroupName();
@@ -238,27 +230,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
 
   /** Returns the version of the latest committed change of a row, or null. Thread-safe. */
   public @Nullable Version findLastChange(String tableName, List<?> primaryKey) {
-    return readCommitted(
-        view -> {
-          CatalogTable table = view.getCatalog().getTable(tableName);
-          List<Object> key = new ArrayList<>();
-          primaryKey.stream()
-              .filter(Objects::nonNull)
-              .forEach(value -> key.add(requireNonNull(Parameters.toValue(value))));
-          if (key.size() != primaryKey.size() || !table.acceptsKey(key)) {
-            throw new InvalidRequestException(
-                "The primary key of "
-                    + tableName
-                    + " needs one value of the declared type for each of "
-                    + table.getDefinition().keyIds());
-          }
-          RowState state = view.getRows(table.getId()).readState(RowKeys.encodeKey(key));
-          return state.isEmpty()
-              ? null
-              : state.isVisible()
-                  ? DropMarks.removeMarks(state).getHighestVersion()
-                  : state.base().version();
-        });
+    return readCommitted(view -> LastChanges.findVersion(view, tableName, primaryKey));
   }
 
   public LocalTransaction beginTransaction() {
@@ -281,6 +253,10 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   public void buildSearchIndex(String name) {
     merger.applyDrops();
     uncommitted |= SearchIndexes.buildIndex(connection, store.getCatalog(), name);
+  }
+
+  public CounterSessions getCounterSessions() {
+    return versions.getSessions();
   }
 
   public DropRetention getDropRetention() {

@@ -66,7 +66,6 @@ class OpenLimitTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail("Copies of one process's memory continue the same session total")
   void incrementsOfMemoryClonesBothCount(@TempDir Path leftDirectory, @TempDir Path rightDirectory)
       throws IOException {
     first.execute(

@@ -1,13 +1,14 @@
 package app.dunhollow.db.internal.engine;
 
-import org.slf4j.LoggerFactory;
 import app.dunhollow.db.core.files.PrivateFiles;
-import java.nio.file.Path;
-import org.slf4j.Logger;
-import java.nio.file.Files;
+import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.ReplicaStatus;
 import java.io.IOException;
-import app.dunhollow.db.replication.JoinState;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * A file that exists while this device cannot write and peers hold all of its commits, so that no
  * damage can destroy one. The caller owns the group's executor.

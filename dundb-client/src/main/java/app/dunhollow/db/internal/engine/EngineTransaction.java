@@ -215,6 +215,11 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
     }
   }
 
+  /** See {@link LocalTransaction#correctCounters}. */
+  synchronized void correctCounters() {
+    runStep(transaction::correctCounters);
+  }
+
   /** Deletes a batch of dropped rows. Returns false if no retention has ended at {@code now}. */
   synchronized boolean purgeDroppedRows(ConfirmedClock.Interval now) {
     DropRetention retention = database.getDropRetention();

@@ -127,6 +127,7 @@ public final class GroupEngine {
     membership = new MembershipOperations(machine, replica, lock);
     reader = new GroupReader(database, replica, lock, membership, repair);
     repair.attachEngine(this);
+    database.getCounterSessions().setDeficitListener(new CounterCorrector(this)::queueCorrection);
   }
 
   static GroupState toGroupState(JoinState state) {
@@ -204,7 +205,7 @@ public final class GroupEngine {
     }
   }
 
-  private EngineTransaction createTransaction(Runnable releaseExecutor) {
+  EngineTransaction createTransaction(Runnable releaseExecutor) {
     repair.repairIfDamaged();
     EngineTransaction.discardIfAborted(database, replica);
     replica.ensureLoaded();

@@ -261,7 +261,9 @@ record GroupFileRebuilder(Machine machine, GroupId groupId, Path file, GroupFile
       salvage.addCheckpointedRecords(file, RecordStore::hasValidChecksum);
     }
     boolean rowsIntact = rebuild.rebuildTables(logIntact) || salvage.mergeIntactRows();
-    if (!logIntact && !new DeliveryMarker(file).isPresent()) { rebuild.recordFormerWritersLoss(salvage.hasAddedRows()); }
+    if (!logIntact && !new DeliveryMarker(file).isPresent()) {
+      rebuild.recordFormerWritersLoss(salvage.hasAddedRows());
+    }
     if (!rowsIntact) {
       recoverWrites(copy, salvage, target, () -> false);
     }

@@ -35,7 +35,8 @@ final class TableRepair implements DamageListener {
   private final Machine machine;
   private final GroupFileRebuilder rebuilder;
   private final FileVerifier verifier;
-  private final GateBackup gateBackup; private final DeliveryMarker deliveryMarker;
+  private final GateBackup gateBackup;
+  private final DeliveryMarker deliveryMarker;
 
   /** One that has failed is absent until its retry, so that it blocks no call. */
   private final List<PendingImport> pendingImports;
@@ -53,7 +54,8 @@ final class TableRepair implements DamageListener {
   TableRepair(Machine machine, GroupId groupId, Path file) {
     this.machine = machine;
     rebuilder = new GroupFileRebuilder(machine, groupId, file);
-    gateBackup = new GateBackup(file); deliveryMarker = new DeliveryMarker(file);
+    gateBackup = new GateBackup(file);
+    deliveryMarker = new DeliveryMarker(file);
     pendingImports = new CopyOnWriteArrayList<>(PendingImport.listImports(file));
     verifier = new FileVerifier(file, groupId, machine.environment(), this);
   }
@@ -93,7 +95,8 @@ final class TableRepair implements DamageListener {
   void handleStatus(ReplicaStatus status) {
     GroupEngine attached = requireNonNull(engine);
     gateBackup.saveRecord(attached.getDatabase());
-    deliveryMarker.handleStatus(status); if (status.replicated()) {
+    deliveryMarker.handleStatus(status);
+    if (status.replicated()) {
       attached.getDatabase().markReplicated();
     }
     if (findDueImport() != null) {

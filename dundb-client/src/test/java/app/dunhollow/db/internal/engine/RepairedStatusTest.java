@@ -1,12 +1,13 @@
 package app.dunhollow.db.internal.engine;
 
-import org.junit.jupiter.api.Test;
-import java.nio.file.Files;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import app.dunhollow.db.Role;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.tables.storage.WalRecovery;
+import java.io.IOException;
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
 
 /** After the salvage of its log, a device delivers its writes and reports that. */
 class RepairedStatusTest extends VirtualGroupFixture {
@@ -16,8 +17,10 @@ class RepairedStatusTest extends VirtualGroupFixture {
     writer.execute("INSERT INTO files VALUES ('large', randomblob(200000))");
     writer.execute("INSERT INTO items (id, amount) VALUES ('unsent', '1')");
     writer.stop();
-    zeroPage(writer.file, writer.queryFile(
-        "SELECT pageno FROM dbstat WHERE name = '_dundb_store' AND pagetype = 'overflow' ORDER BY path LIMIT 1 OFFSET 2"));
+    zeroPage(
+        writer.file,
+        writer.queryFile(
+            "SELECT pageno FROM dbstat WHERE name = '_dundb_store' AND pagetype = 'overflow' ORDER BY path LIMIT 1 OFFSET 2"));
     restartWithSalvage();
     founder.start();
     scheduler.advanceTime(120_000);
@@ -55,10 +58,9 @@ class RepairedStatusTest extends VirtualGroupFixture {
     restartWithSalvage();
     founder.start();
     scheduler.advanceTime(120_000);
+  }
 
-    }
-
- private void restartWithSalvage() throws IOException {
+  private void restartWithSalvage() throws IOException {
     Files.createFile(WalRecovery.getLossMarker(writer.file));
     writer.start();
   }

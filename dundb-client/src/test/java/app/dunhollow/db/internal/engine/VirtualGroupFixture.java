@@ -135,7 +135,8 @@ abstract class VirtualGroupFixture {
   }
 
   final class TestDevice {
-    final Identity identity = Identity.generate(environment.random());
+    Identity identity = Identity.generate(environment.random());
+    Environment deviceEnvironment = environment;
     final List<Address> addresses = List.of(Address.parse("device-" + devices.size() + ":1"));
     final Path file = directory.resolve(devices.size() + ".db");
     VirtualTransport transport;
@@ -154,7 +155,7 @@ abstract class VirtualGroupFixture {
     GroupEngine openEngine(long restoredAtMillis) {
       transport = network.attach(identity.getId(), addresses);
       Machine machine =
-          new Machine(identity, environment, transport.startProcess(identity, environment))
+          new Machine(identity, deviceEnvironment, transport.startProcess(identity, environment))
               .withDiskCreatedAt(restoredAtMillis);
       engine =
           new GroupEngine(

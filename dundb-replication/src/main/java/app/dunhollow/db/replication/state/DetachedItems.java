@@ -179,7 +179,8 @@ public final class DetachedItems {
     boolean writer = hasTables() && state.getMembership().isWriter(self);
     remainingIds.clear();
     salvagedIds.clear();
-    idsInTables.clear(); markContainedOwnCommits();
+    idsInTables.clear();
+    markContainedOwnCommits();
     long stepBytes = 0;
     for (long number = state.getGate().getLastDetachedNumber();
         number > 0 && (gaps.isEmpty() || state.getApplier() != null);
@@ -230,7 +231,9 @@ public final class DetachedItems {
    */
   private void markContainedOwnCommits() {
     Set<EntryId> parentIds = new HashSet<>();
-    for (long number = 1; hasTables() && number <= state.getGate().getLastDetachedNumber(); number++) {
+    for (long number = 1;
+        hasTables() && number <= state.getGate().getLastDetachedNumber();
+        number++) {
       ByteString key = RecordType.DETACHED.createKey(number);
       DetachedItem item = readItem(key);
       if (item == null) {
@@ -238,7 +241,9 @@ public final class DetachedItems {
       }
       List<EntryId> ownIds = EntryId.fromMessages(item.getIdsList());
       ownIds.removeIf(id -> !state.listOwnChains(false).contains(id.chain()));
-      if (ownIds.isEmpty() || !ownIds.stream().allMatch(id -> parentIds.contains(id) || state.getAncestry().containsEntry(id))) {
+      if (ownIds.isEmpty()
+          || !ownIds.stream()
+              .allMatch(id -> parentIds.contains(id) || state.getAncestry().containsEntry(id))) {
         continue;
       }
       if (!item.getEntry().isEmpty()) {

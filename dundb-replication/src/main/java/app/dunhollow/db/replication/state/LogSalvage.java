@@ -1,6 +1,5 @@
 package app.dunhollow.db.replication.state;
 
-import app.dunhollow.db.replication.objects.CommitParts;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.Machine;
@@ -9,6 +8,7 @@ import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.objects.CommitParts;
 import app.dunhollow.db.replication.proto.DetachedItem;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
@@ -60,7 +60,9 @@ final class LogSalvage {
             return true;
           });
     }
-    positions.removeIf(this::deleteIncompleteCommit); List.of( RecordType.BRANCH,
+    positions.removeIf(this::deleteIncompleteCommit);
+    List.of(
+            RecordType.BRANCH,
             RecordType.INDEX,
             RecordType.UNSIGNED,
             RecordType.UNAPPLIED,

@@ -162,7 +162,9 @@ public final class TableRebuild {
   private void recordLoss(ReplicaState state) {
     Membership membership = state.getMembership();
     MachineId self = state.getMachine().identity().getId();
-    if (state.getGate().isSynced() && !membership.listAdmittedDevices().contains(self) && !membership.isDeleted()) {
+    if (state.getGate().isSynced()
+        && !membership.listAdmittedDevices().contains(self)
+        && !membership.isDeleted()) {
       throw StorageException.forDamage("The log has lost the admission of this device", null);
     }
     state

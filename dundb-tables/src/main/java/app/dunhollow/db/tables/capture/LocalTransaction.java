@@ -336,6 +336,13 @@ public final class LocalTransaction {
     }
   }
 
+  /** Adds the increments that a clone of this process has displaced. */
+  public void correctCounters() {
+    List<RowUpdate> rows = versions.getSessions().listCorrections(store, versions::createVersion);
+    merger.mergeUpdates(rows);
+    rows.forEach(this::addRow);
+  }
+
   /** Sets the name of a new group, in the founder's first transaction. */
   public void setGroupName(String name) {
     groupName = (String) requireNonNull(Parameters.toValue(name));

@@ -200,14 +200,21 @@ final class PendingRow {
       addDroppedValues(rows.decodeState(movedFrom.metadata, row), values);
     }
     if (!amounts.isEmpty()) {
-      addCounterCells(target, version, versions.getSessionId(), amounts, resetValues, cells);
+      addCounterCells(
+          target,
+          version,
+          versions.getSessions().assignSessionId(version),
+          amounts,
+          resetValues,
+          cells);
     }
     table.getAliases().addAliasCells(cells);
     RowState change = new RowState(base, cells);
     writer.writeMetadata(key, rowNumber, held.merge(change), initialChecksum);
     // Lets the values be collected while the payload grows.
     row = Collections.emptyList();
-    return RowUpdate.forChange(table.getId(), key, held, change);
+    return RowUpdate.forChange(table.getId(), key, held, change)
+        .withAmounts(new HashMap<>(amounts));
   }
 
   /**

@@ -3,11 +3,9 @@ package app.dunhollow.db.tables.capture;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.Environment;
-import app.dunhollow.db.tables.row.Increments;
+import app.dunhollow.db.tables.merge.CounterSessions;
 import app.dunhollow.db.tables.row.Version;
-import java.util.Random;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Creates this device's versions. The salt is drawn once per open, so that it compresses in a
@@ -17,8 +15,7 @@ public final class VersionSource {
   private MachineId self;
   private final Environment environment;
   private final Clock clock;
-  private final Random random;
-  private @Nullable Long sessionId;
+  private final CounterSessions sessions;
   private long salt;
   private long highestTimestamp;
 
@@ -26,7 +23,7 @@ public final class VersionSource {
     this.self = self;
     this.environment = environment;
     this.clock = environment.clock();
-    this.random = environment.random();
+    sessions = new CounterSessions(environment);
     this.salt = Integer.toUnsignedLong(environment.random().nextInt());
   }
 
@@ -42,17 +39,11 @@ public final class VersionSource {
    * continue.
    */
   public void endSession() {
-    sessionId = null;
+    sessions.endSession();
   }
 
-  /**
-   * Returns the id of this process's increments. It is never stored, so a cloned disk gets another.
-   */
-  long getSessionId() {
-    if (sessionId == null) {
-      sessionId = Increments.createSessionId(self, random.nextLong());
-    }
-    return sessionId;
+  public CounterSessions getSessions() {
+    return sessions;
   }
 
   Environment getEnvironment() {

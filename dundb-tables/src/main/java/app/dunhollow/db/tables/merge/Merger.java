@@ -34,6 +34,7 @@ public final class Merger {
 
   private final TableStore store;
   private final OwnAuthors isOwnAuthor;
+  private final CounterSessions sessions;
   private final ConflictLog conflicts;
 
   private final LostWrites lostWrites;
@@ -43,7 +44,8 @@ public final class Merger {
   private boolean hasLargeWrite;
   private boolean hasMergedGroupName;
 
-  public Merger(TableStore store, OwnAuthors isOwnAuthor, Clock clock) {
+  public Merger(TableStore store, OwnAuthors isOwnAuthor, CounterSessions sessions, Clock clock) {
+    this.sessions = sessions;
     this.store = store;
     this.isOwnAuthor = isOwnAuthor;
     this.lostWrites = new LostWrites(store.getConnection());
@@ -81,6 +83,9 @@ public final class Merger {
       mergeGroupName(payload.groupName());
     }
     mergeSchema(changes);
+    if (isOwnAuthor.test(author)) {
+      sessions.inspectCommit(store, payload.rows(), isCovered);
+    }
     mergeUpdates(payload.rows(), isCovered);
   }
 

@@ -9,6 +9,7 @@ import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.BinaryReader;
 import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.Compression;
+import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.row.RowState;
@@ -177,7 +178,13 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
             && key.size() <= Limits.MAX_KEY_BYTES
             && !RowKeys.decodeKey(key).isEmpty(),
         "invalid table or key");
-    return new RowUpdate(tableId, key, new RowState(readBase(), readCells()), readFingerprints());
+    RowState change = new RowState(readBase(), readCells());
+    Cell amounts =
+        change.cells().isEmpty() ? null : change.cells().remove(Increments.AMOUNTS_COLUMN_ID);
+    RowUpdate update = new RowUpdate(tableId, key, change, readFingerprints());
+    return amounts != null && amounts.value() instanceof ByteString bytes
+        ? update.withAmounts(new BinaryReader(bytes).readValues())
+        : update;
   }
 
   private Base readBase() {

@@ -6,6 +6,7 @@ import app.dunhollow.db.error.LimitExceededException;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.BinaryWriter;
+import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.SchemaChange;
@@ -14,6 +15,7 @@ import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -167,14 +169,20 @@ public final class PayloadEncoder {
         writeColumn(value.getKey(), value.getValue());
       }
     }
-    writer.writeNumber(row.change().cells().size());
-    row.change()
-        .cells()
-        .forEach(
-            (column, cell) -> {
-              writeVersion(cell.version());
-              writeColumn(column, cell.value());
-            });
+    Map<String, Cell> cells = row.change().cells();
+    Cell increments = row.amounts().isEmpty() ? null : cells.get(Increments.COLUMN_ID);
+    if (increments != null) {
+      BinaryWriter amounts = new BinaryWriter();
+      amounts.writeValues(row.amounts());
+      cells = new LinkedHashMap<>(cells);
+      cells.put(Increments.AMOUNTS_COLUMN_ID, new Cell(increments.version(), amounts.takeBytes()));
+    }
+    writer.writeNumber(cells.size());
+    cells.forEach(
+        (column, cell) -> {
+          writeVersion(cell.version());
+          writeColumn(column, cell.value());
+        });
     writer.writeNumber(row.overwritten().size());
     row.overwritten().forEach(fingerprint -> writer.writeFixed(fingerprint, Integer.BYTES));
     valueCount += row.overwritten().size();

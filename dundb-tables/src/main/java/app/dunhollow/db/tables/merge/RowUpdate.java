@@ -7,20 +7,37 @@ import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Values;
 import app.dunhollow.db.tables.row.Version;
 import com.google.protobuf.ByteString;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The change of one row in a commit.
  *
  * @param overwritten fingerprints of the versions that the author saw and replaced
+ * @param amounts what the commit adds to each counter, by column id
  */
 public record RowUpdate(
-    ByteString tableId, ByteString key, RowState change, Set<Integer> overwritten)
+    ByteString tableId,
+    ByteString key,
+    RowState change,
+    Set<Integer> overwritten,
+    Map<String, @Nullable Object> amounts)
     implements Causality {
+  public RowUpdate(ByteString tableId, ByteString key, RowState change, Set<Integer> overwritten) {
+    this(tableId, key, change, overwritten, Collections.emptyMap());
+  }
+
+  public RowUpdate withAmounts(Map<String, @Nullable Object> newAmounts) {
+    return newAmounts.isEmpty()
+        ? this
+        : new RowUpdate(tableId, key, change, overwritten, newAmounts);
+  }
+
   /**
    * Returns the update that applies {@code change} to the state {@code held}, and names what it
    * saw.

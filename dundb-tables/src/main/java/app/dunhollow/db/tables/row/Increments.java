@@ -31,6 +31,9 @@ public final class Increments {
    */
   public static final String SEEN_COLUMN_ID = "_dundb_seen";
 
+  /** The column in which a payload states what it adds to its session's totals. No state has it. */
+  public static final String AMOUNTS_COLUMN_ID = "_dundb_amounts";
+
   /** Marks the count of a total that cancels the session with the inverted id, for a reset. */
   private static final long CANCEL_FLAG = 1L << 62;
 
@@ -231,6 +234,15 @@ public final class Increments {
         ? null
         : new Increments(new TreeMap<>(Map.of(state.base().anchor(), new Totals(version, totals))))
             .toCell();
+  }
+
+  /** Returns the cell of a commit at {@code version} that sets one {@code total}. */
+  public static Cell createCell(SessionTotal total, Version version) {
+    SortedMap<Slot, Total> totals = new TreeMap<>(Slot.ORDER);
+    totals.put(
+        new Slot(total.columnId(), total.sessionId()), new Total(total.count(), total.sum()));
+    return new Increments(new TreeMap<>(Map.of(total.anchor(), new Totals(version, totals))))
+        .toCell();
   }
 
   /**
