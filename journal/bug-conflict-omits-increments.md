@@ -7,3 +7,4 @@
 - **Test:** `ConflictValueTest.assignedValueOfACounterIncludesItsIncrements`.
 - **Cost:** The value includes increments that arrived after the update. A restored device that gets its lost update
   back from a peer no longer holds the increments, and still lists the stored number.
+  That bug is open, with a marked test in the same class. A fix needs the written value in the commit.

@@ -11,6 +11,6 @@ The developers listed these as possible bugs. Each is unavoidable or breaks no p
 | A generated column whose expression fails for a merged value fails its reads. | The expression has no value, and SQLite fails alike after ADD COLUMN. The merge succeeds, other columns are readable, and an UPDATE repairs the row. | `OpenLimitTest` |
 | A row that OR IGNORE or DO NOTHING skips can have a value for which SQLite would fail. | It is neither stored nor counted as changed, in either system. | `UpsertTest` |
 | After a corrupt record and a restore of its author, a member can get a commit before one that its author had seen. | A merge gives the same rows in any order, and the earlier commit arrives when a holder connects. Waiting would withhold an acknowledged write forever if none does. | `LostRecordTest` |
-| Other writes wait for an open transaction, and for the one in which a first search builds its index. | Transactions of a device are serializable. The wait ends with the retryable `BUSY`. | `GroupLockTest`, `SearchTest` |
-| Outside Linux, only the timeout of 30 s bounds the temporary files of a sort. | SQLite reports no size for them. A disk that they fill fails writes with the retryable `STORAGE_FULL`, and loses none. | `CallerIsolationTest` |
-| Calls wait for the rebuild of a damaged file. | A statement on damaged tables could return a wrong value or replicate it. Crashes and restarts need no rebuild. | `TableRepairTest` |
+| Other writes wait for an open transaction. | Transactions of a device are serializable, and the manual promises that a write "fails with `BUSY` after it has waited 30 s for the write lock". | `GroupLockTest` |
+| Outside Linux, only the timeout of 30 s bounds the temporary files of a sort. | The limit was only ever promised "on Linux only", because SQLite reports no size for them. A disk that they fill fails writes with the retryable `STORAGE_FULL`, and loses none. | `LimitsTest` |
+| The SQL compiler and the page caches of temporary tables have no memory budget. | The promised budget is for "values that a statement holds at once". The limits on tokens and nesting bound the rest. | `LimitsTest` |

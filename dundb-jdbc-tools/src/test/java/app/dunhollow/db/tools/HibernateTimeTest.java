@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.sqlite.SQLiteDataSource;
 
 /** Hibernate's {@code java.time} values, on DunDB and on a plain SQLite file. */
@@ -72,6 +73,12 @@ class HibernateTimeTest {
   void closeDevice() {
     TimeZone.setDefault(originalZone);
     device.close();
+  }
+
+  @Test
+  @ExpectedToFail("Hibernate binds a LocalDateTime as a Timestamp, which is stored as an instant")
+  void defaultSettingsKeepALocalDateTimeInAnotherZone() {
+    assertThat(measureOutcome(dataSource, Map.of()).hourInBerlin()).isEqualTo(9);
   }
 
   @Test

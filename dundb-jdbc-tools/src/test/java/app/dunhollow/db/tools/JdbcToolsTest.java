@@ -38,6 +38,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs each unmodified tool on two devices of one group. */
 class JdbcToolsTest {
@@ -75,6 +76,29 @@ class JdbcToolsTest {
   @AfterEach
   void closeDevices() {
     devices.forEach(Device::close);
+  }
+
+  @Test
+  @ExpectedToFail("Liquibase recreates the table from metadata that lacks them")
+  void liquibaseKeepsTheGeneratedColumnsAndConstraintsOfAChangedTable() throws Exception {
+    assertAdditionKeepsTheDefinition(
+        "addColumn: {tableName: notes, columns: [column: {name: done, type: int}]}");
+  }
+
+  @Test
+  void liquibaseSqlChangeKeepsGeneratedColumnsAndConstraints() throws Exception {
+    assertAdditionKeepsTheDefinition("sql: {sql: ALTER TABLE notes ADD done INT}");
+  }
+
+  private void assertAdditionKeepsTheDefinition(String change) throws Exception {
+    founder.execute(
+        "CREATE TABLE notes (id INTEGER PRIMARY KEY, title TEXT UNIQUE CHECK (title > ''), label TEXT AS (upper(title)))");
+    updateWithLiquibase(founder, createChangelog(change));
+    assertThat(founder.getSchema())
+        .filteredOn(sql -> sql.contains("notes"))
+        .singleElement()
+        .asString()
+        .contains("done", "UNIQUE", "CHECK", "upper(");
   }
 
   @Test

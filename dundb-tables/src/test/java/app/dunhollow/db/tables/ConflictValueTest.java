@@ -2,15 +2,24 @@ package app.dunhollow.db.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.tables.snapshot.TestSnapshot;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A conflict contains the values that its author wrote, as a query showed them. */
 class ConflictValueTest extends TwoDeviceFixture {
+  private static final String STOCK =
+      "CREATE TABLE stock (id INTEGER PRIMARY KEY, quantity %s DEFAULT 0)";
   private static final String UPSERT =
       "INSERT INTO menus (day, %1$s) VALUES (1, %2$s) ON CONFLICT DO UPDATE SET %1$s = excluded.%1$s";
 
@@ -69,13 +78,9 @@ class ConflictValueTest extends TwoDeviceFixture {
   @ParameterizedTest
   @ValueSource(strings = {"DELETE FROM stock", "DROP TABLE stock"})
   void assignedValueOfACounterIncludesItsIncrements(String sql) {
-    String schema = "CREATE TABLE stock (id INTEGER PRIMARY KEY, quantity %s DEFAULT 0)";
-    first.execute(schema.formatted("INTEGER"), "INSERT INTO stock VALUES (1, 0)");
-    ensureSchema(first, schema.formatted("INTEGER COUNTER"));
-    first.execute("UPDATE stock SET quantity = quantity + 12");
-    second.receiveFrom(first);
+    createStock();
     second.execute("UPDATE stock SET quantity = 9");
-    ensureSchema(second, schema.formatted("INTEGER COUNTER"));
+    ensureSchema(second, STOCK.formatted("INTEGER COUNTER"));
     second.execute("UPDATE stock SET quantity = quantity + 1");
     clock.wallMillis += 1000;
     first.execute(sql);
@@ -94,6 +99,29 @@ class ConflictValueTest extends TwoDeviceFixture {
     assertSyncedRows("SELECT day FROM menus", "[]");
     assertThat(listLostValues(first)).isEmpty();
     assertThat(listLostValues(second)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("The delete has removed the increments before the update returns")
+  void restoredDeviceGetsTheAssignedValueOfACounter(@TempDir Path directory) throws IOException {
+    createStock();
+    try (TestDevice backup =
+        second.createClone(
+            directory, new Environment(clock, new Random(2), new VirtualScheduler()))) {
+      second.execute("UPDATE stock SET quantity = 9");
+      clock.wallMillis += 1000;
+      first.execute("DELETE FROM stock");
+      first.receiveFrom(second);
+      assertThat(TestSnapshot.build(first, 100).installInto(backup)).isTrue();
+      assertThat(listLostValues(backup)).containsExactly("DELETED {quantity=9}");
+    }
+  }
+
+  private void createStock() {
+    first.execute(STOCK.formatted("INTEGER"), "INSERT INTO stock VALUES (1, 0)");
+    ensureSchema(first, STOCK.formatted("INTEGER COUNTER"));
+    first.execute("UPDATE stock SET quantity = quantity + 12");
+    second.receiveFrom(first);
   }
 
   private void createMenus(String type) {

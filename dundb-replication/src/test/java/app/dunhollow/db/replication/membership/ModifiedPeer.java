@@ -27,15 +27,25 @@ public final class ModifiedPeer implements StreamListener {
 
   /** Opens a stream to {@code target} with the key {@code identity}. */
   public ModifiedPeer(TestGroup group, Identity identity, TestMachine target, SyncMessage opening) {
+    this(group, identity, target, opening, OpeningMessage.PROTOCOL_VERSION);
+  }
+
+  /** Like the first constructor, but announces {@code protocolVersion}. */
+  public ModifiedPeer(
+      TestGroup group,
+      Identity identity,
+      TestMachine target,
+      SyncMessage opening,
+      int protocolVersion) {
+    byte[] openingBytes = OpeningMessage.encode(group.groupId, opening).toByteArray();
+    openingBytes[1] = (byte) protocolVersion;
     this.group = group;
     SessionNetwork network =
         group.network.attach(identity.getId(), List.of()).startProcess(identity, group.environment);
     network.acceptStreams(new ReplicaRouter(groupId -> null));
     stream =
         network.openStream(
-            target.transport.getEndpoint(),
-            () -> OpeningMessage.encode(group.groupId, opening),
-            this);
+            target.transport.getEndpoint(), () -> ByteString.copyFrom(openingBytes), this);
     group.scheduler.advanceTime(EFFECT_MILLIS);
   }
 
