@@ -5,5 +5,4 @@
 - **Cause:** A writer vouched for a commit only by sending it directly.
 - **Fix:** After a refusal, the reader asks the writers for a signed receipt that lists the commits, and passes it on.
 - **Test:** `StorageReceiptTest#readersDeliverARemovedAuthorsCommitsThatAWriterHolds`
-- **Cost:** One new session per 256 commits. Still open if the writer never returns (`StatusClaimTest`): only a list of held
-  tips in every commit would cover that.
+- **Cost:** One new session per 256 commits. A writer that never returns needs [held tips](bug-lost-writer-vouched-for-nothing.md).

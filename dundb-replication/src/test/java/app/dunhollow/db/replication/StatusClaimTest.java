@@ -219,7 +219,6 @@ class StatusClaimTest {
   }
 
   @Test
-  @ExpectedToFail("A reader asks for a receipt only after a refusal, and the writer never returns")
   void writeThatAPresentWriterBuiltOnIsDeliveredByAReader() {
     TestGroup group = new TestGroup(0, 50);
     TestMachine author = group.addMember();

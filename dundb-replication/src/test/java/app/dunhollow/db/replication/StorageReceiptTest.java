@@ -108,6 +108,41 @@ class StorageReceiptTest {
     assertThat(reader.disk.getRows()).isEqualTo(group.founder.disk.getRows());
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 1, 1, 0", "0, 2, 1, 0", "3, 1, 1, 0", "0, 1, 2, 200000", "1, 2, 4200, 0"})
+  void readersDeliverTheCommitsThatALostWritersUpdateFollows(
+      int hostCount, int readerCount, int commitCount, int rowBytes) {
+    TestGroup group = new TestGroup(hostCount, 50);
+    TestMachine author = group.addMember();
+    TestMachine writer = group.addMember();
+    List<TestMachine> readers = connectThroughReaders(group, writer, readerCount);
+    TestMachine holder = readers.get(0);
+    readers.subList(1, readerCount).forEach(TestMachine::powerOff);
+    group.separateFromFounderAndHosts(List.of(author, holder));
+    author.writeRows("insert", commitCount, rowBytes);
+    group.assertConvergence(TIMEOUT_MILLIS, List.of(author, writer, holder));
+    group.waitUntilQuiet();
+    writer.restartWith(writer.disk.copy());
+    writer.writeRows("update", 2, rowBytes);
+    group.waitUntilQuiet();
+    writer.powerOff();
+    author.writeRow("late");
+    group.assertWithin(TIMEOUT_MILLIS, () -> holder.disk.getRows().contains("late"));
+    author.powerOff();
+    holder.powerOff();
+    group.founder.removeDevice(author);
+    group.healAfterQuietPeriod();
+
+    group.separateFromFounderAndHosts(readers.subList(0, readerCount - 1));
+    readers.forEach(TestMachine::start);
+
+    group.assertWithin(
+        TIMEOUT_MILLIS, () -> group.founder.disk.getRows().equals(writer.disk.getRows()));
+    group.waitUntilQuiet();
+    assertThat(group.founder.disk.getRows()).isEqualTo(writer.disk.getRows());
+    assertThat(readers.get(readerCount - 1).disk.getRows()).isEqualTo(writer.disk.getRows());
+  }
+
   /** Leaves one path from {@code writer} to the founder and the hosts, and returns its readers. */
   private static List<TestMachine> connectThroughReaders(
       TestGroup group, TestMachine writer, int readerCount) {

@@ -55,6 +55,7 @@ final class DeviceEngine extends SyncEngine {
     overwrites = requireNonNull(state.getOverwrites());
     ownCommits = new OwnCommitVerifier(state, loop);
     indirectConfirmations = new IndirectConfirmations(state, loop, sessions, progress, receipts);
+    state.getHeldTips().setHostedPositionSupplier(progress::getHostedPosition);
     keySwitch = KeySwitch.createIfNeeded(state, progress);
   }
 

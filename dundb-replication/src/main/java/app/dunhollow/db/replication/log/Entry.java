@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.log;
 
+import app.dunhollow.db.replication.proto.SignedEntryOrBuilder;
 import static app.dunhollow.db.replication.log.RefusedInputException.checkInput;
 
 import app.dunhollow.db.core.crypto.Hashes;
@@ -38,6 +39,9 @@ public final class Entry {
   /** The limit for a control record; it fits a message on a stream that is not yet authorized. */
   public static final int MAX_CONTROL_BYTES = 384 * 1024;
 
+  public static final int MAX_HELD_TIP_COUNT = 256;
+
+  private static final int HELD_TIP_LENGTH = 20;
   private static final int MAX_ENCRYPTION_OVERHEAD_BYTES = 64;
   private static final int MAX_PARENT_COUNT = 64;
   private static final int MAX_PART_COUNT = 1_024;
@@ -69,7 +73,7 @@ public final class Entry {
         new EntryId(
             chain,
             sequence,
-            Hashes.computeHash("dundb/entry-id/1", signedHash, message.getSignature()));
+            computeIdHash(signedHash, message.getSignature()));
   }
 
   /** Creates the entry that follows {@code tips}, the present tips of the author's chain. */
@@ -80,6 +84,18 @@ public final class Entry {
       List<EntryId> tips,
       ByteString keyId,
       ByteString payload) {
+    return sign(groupId, author, kind, tips, keyId, payload, List.of());
+  }
+
+  /** Creates a commit that also names {@code heldTips}, which are commits of other authors. */
+  public static Entry sign(
+      GroupId groupId,
+      Identity author,
+      int kind,
+      List<EntryId> tips,
+      ByteString keyId,
+      ByteString payload,
+      List<EntryId> heldTips) {
     SignedEntry.Builder builder =
         SignedEntry.newBuilder()
             .setAuthor(author.getId().bytes())
@@ -89,6 +105,7 @@ public final class Entry {
     for (EntryId tip : tips.subList(0, Math.min(tips.size(), MAX_PARENT_COUNT))) {
       addParent(builder, tip.sequence(), tip.hash());
     }
+    heldTips.forEach(tip -> builder.addHeldTips(toHeldTip(tip.hash())));
     ByteString signedHash = computeSignedHash(groupId, builder);
     return new Entry(builder.setSignature(author.signHash(signedHash)).build(), signedHash);
   }
@@ -102,6 +119,7 @@ public final class Entry {
             : MAX_COMMIT_BYTES + MAX_ENCRYPTION_OVERHEAD_BYTES;
     checkInput(parsed.getPayload().size() <= maxPayloadBytes, "Entry payload is too large");
     checkInput(parsed.getParentsCount() <= MAX_PARENT_COUNT, "Entry has too many parents");
+    checkInput(parsed.getHeldTipsCount() <= MAX_HELD_TIP_COUNT, "Entry has too many held_tips");
     checkInput(parsed.getKeyId().size() <= Hashes.LENGTH, "Entry key id is too long");
     // Copying the known fields drops any that a forwarder added outside the signature.
     SignedEntry.Builder builder =
@@ -110,7 +128,7 @@ public final class Entry {
             .setKind(parsed.getKind())
             .setKeyId(parsed.getKeyId())
             .setPayload(parsed.getPayload())
-            .setSignature(parsed.getSignature());
+            .addAllHeldTips(parsed.getHeldTipsList()).setSignature(parsed.getSignature());
     parsed
         .getParentsList()
         .forEach(parent -> addParent(builder, parent.getSequence(), parent.getHash()));
@@ -168,6 +186,21 @@ public final class Entry {
     return message.getPayload();
   }
 
+  /** Returns {@link #toHeldTip} of commits that the author held when it signed this one. */
+  public List<ByteString> getHeldTips() {
+    return message.getHeldTipsList();
+  }
+
+  /** Returns the form in which a commit names the entry with {@code hash}. */
+  public static ByteString toHeldTip(ByteString hash) {
+    return hash.substring(0, HELD_TIP_LENGTH);
+  }
+
+  /** Returns the serialized {@link EntryHeader}. */
+  public ByteString toHeader() {
+    return message.toBuilder().setPayload(computePayloadHash(getPayload())).build().toByteString();
+  }
+
   public boolean hasValidSignature() {
     return checkSignature(Identity::verifySignature);
   }
@@ -198,6 +231,10 @@ public final class Entry {
   }
 
   private static ByteString computeSignedHash(GroupId groupId, SignedEntry.Builder entry) {
+    return computeSignedHash(groupId, entry, computePayloadHash(entry.getPayload()));
+  }
+
+  static ByteString computeSignedHash(GroupId groupId, SignedEntryOrBuilder entry, ByteString payloadHash) {
     ByteBuffer header =
         ByteBuffer.allocate(Integer.BYTES + entry.getParentsCount() * (Long.BYTES + Hashes.LENGTH));
     header.putInt(entry.getKind());
@@ -205,12 +242,28 @@ public final class Entry {
       checkInput(parent.getHash().size() == Hashes.LENGTH, "Parent hash has the wrong length");
       parent.getHash().copyTo(header.putLong(parent.getSequence()));
     }
-    return Hashes.computeHash(
+    ByteString hash = Hashes.computeHash(
         "dundb/entry/1",
         groupId.bytes(),
         entry.getAuthor(),
         Bytes.wrap(header.array()),
         entry.getKeyId(),
-        Hashes.computeHash("dundb/payload/1", entry.getPayload()));
+        payloadHash);
+    if (entry.getHeldTipsCount() == 0) {
+      return hash;
+    }
+
+    checkInput(
+        entry.getHeldTipsList().stream().allMatch(tip -> tip.size() == HELD_TIP_LENGTH),
+        "An element of held_tips has the wrong length");
+    return Hashes.computeHash("dundb/held-tips/1", hash, ByteString.copyFrom(entry.getHeldTipsList()));
+  }
+
+  static ByteString computeIdHash(ByteString signedHash, ByteString signature) {
+    return Hashes.computeHash("dundb/entry-id/1", signedHash, signature);
+  }
+
+  private static ByteString computePayloadHash(ByteString payload) {
+    return Hashes.computeHash("dundb/payload/1", payload);
   }
 }

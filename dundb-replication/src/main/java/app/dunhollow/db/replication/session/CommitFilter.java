@@ -135,7 +135,7 @@ public final class CommitFilter {
     if (firstRefusedHashes.containsKey(author)
         || (!fromDonor
             && ((!membership.acceptsCommit(author, needsAdmin, channel.getPeer())
-                    && receipts.findReceipt(hash) == null)
+                    && !receipts.isVouched(hash))
                 || isRemovedCopy(membership)))) {
       reportOwed |= firstRefusedHashes.putIfAbsent(author, hash) == null;
       loop.markTopologyChangedIf(
@@ -210,7 +210,7 @@ public final class CommitFilter {
                         || membership.isTrustedForwarder(channel.getPeer()))
         || (!isRemovedCopy(membership)
             && firstRefusedHashes.values().stream()
-                .anyMatch(hash -> receipts.findReceipt(hash) != null))
+                .anyMatch(receipts::isVouched))
         || (invalidSnapshot != null && state.findUnknownCommits(invalidSnapshot).isEmpty())
         || (hasSkippedCommit && !skipsCommit())
         || positionsAtRefusal.entrySet().stream()

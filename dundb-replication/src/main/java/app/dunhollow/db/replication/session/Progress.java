@@ -415,6 +415,17 @@ public final class Progress {
     }
   }
 
+  /** On a device: returns a prefix of the log whose commits by other authors a host has stored. */
+  public long getHostedPosition() {
+    if (state.getMembership().getHosts().isEmpty()) {
+      return 0;
+    }
+    long position = getReplicatedPosition();
+    return Math.max(record.getForwardedPosition(), record.getHostChangePosition()) > position
+        ? position
+        : state.getLog().getEnd();
+  }
+
   public boolean areHostsAwaitingSnapshot() {
     return record.getHostsAwaitSnapshot();
   }

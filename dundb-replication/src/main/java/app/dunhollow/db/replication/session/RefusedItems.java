@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.session;
 
+import app.dunhollow.db.replication.proto.AncestryProof;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.channel.Channel;
@@ -26,10 +27,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Acts on one peer's report of the commits and snapshots that it has refused. A device never
  * discards its own, or those that it stored as a writer. A reader delivers those of a former writer
- * only with a writer's receipt, so it keeps the others only while it has one, or a connected host
+ * only with a writer's signature, so it keeps the others only while it has one, or a connected host
  * or writer holds them too. See journal/late-entries.md.
  */
 public final class RefusedItems {
+  private static final long PROOF_RETRY_MILLIS = 1_000;
+
   private final ReplicaState state;
   private final EventLoop loop;
   private final LastError lastError;
@@ -46,6 +49,11 @@ public final class RefusedItems {
   /** The first refused item of each author. */
   private Map<MachineId, LogItem> firstItems = Map.of();
 
+  /** Like {@link #firstItems}, for the authors without an {@link AncestryProof} in this session. */
+  private Map<MachineId, LogItem> unprovedItems = Map.of();
+
+  private long proofLogEnd;
+  private long proofRetryMillis;
   private boolean quotaExceeded;
 
   /** Whether the peer refused an item that this device may have confirmed as a writer. */
@@ -73,6 +81,8 @@ public final class RefusedItems {
             ? new HashMap<>()
             : state.getRewrite().findItems(report.getHashesList());
     receiptRequests.clear();
+    unprovedItems = new HashMap<>(refusedItems);
+    sendProofs();
     refusedItems.forEach(this::addReceiptRequest);
     if (!state.getMembership().isTrustedForwarder(peer)) {
       return;
@@ -111,6 +121,13 @@ public final class RefusedItems {
 
   /** Runs after each commit, and so after the end of any other session. */
   public void update(PeerInstance peerInstance) {
+    // The commits that another reader has proved may still be arriving.
+    if (proofLogEnd < state.getLog().getEnd()
+        && unprovedItems.values().stream()
+            .anyMatch(item -> receipts.getProofs().coversEntry(item.getHash()))
+        && loop.isDue(proofRetryMillis)) {
+      sendProofs();
+    }
     receiptRequests.forEach(this::sendReceipt);
 
     Membership membership = state.getMembership();
@@ -124,7 +141,7 @@ public final class RefusedItems {
         (author, item) -> {
           if (!membership.isTrustedForwarder(author)
               && !state.getMachine().hasKey(author)
-              && receipts.findReceipt(item.getHash()) == null
+              && !receipts.isVouched(item.getHash())
               && !isHeldByVouchingPeer(item, peerInstance)) {
             firstPositions.put(author, item.getPosition().getPosition());
           }
@@ -132,6 +149,22 @@ public final class RefusedItems {
     if (!firstPositions.isEmpty()) {
       loop.execute(() -> state.getRewrite().discardItems(firstPositions));
     }
+  }
+
+  private void sendProofs() {
+    proofLogEnd = state.getLog().getEnd();
+    proofRetryMillis = loop.getNowMillis() + PROOF_RETRY_MILLIS;
+    unprovedItems.entrySet().removeIf(item -> trySendProof(item.getKey(), item.getValue()));
+  }
+
+  private boolean trySendProof(MachineId author, LogItem firstItem) {
+    AncestryProof proof =
+        receipts.getProofs().createProof(author, firstItem.getPosition().getPosition());
+    if (proof != null) {
+      receipts.getProofs().verifyProof(proof);
+      channel.sendMessage(SyncMessage.newBuilder().setAncestryProof(proof));
+    }
+    return proof != null;
   }
 
   /** The peer refuses the commits past the request's limit in its next session. */

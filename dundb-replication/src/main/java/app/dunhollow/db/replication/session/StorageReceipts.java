@@ -40,6 +40,7 @@ public final class StorageReceipts {
 
   private final ReplicaState state;
   private final SessionTable sessions;
+  private final AncestryProofs proofs;
 
   /** Oldest first. */
   private final Map<ReceiptRequest, RequestState> requests = new LinkedHashMap<>(0);
@@ -47,6 +48,16 @@ public final class StorageReceipts {
   public StorageReceipts(ReplicaState state, SessionTable sessions) {
     this.state = state;
     this.sessions = sessions;
+    proofs = new AncestryProofs(state);
+  }
+
+  public AncestryProofs getProofs() {
+    return proofs;
+  }
+
+  /** Returns whether a present writer has signed that it holds the item with {@code hash}. */
+  boolean isVouched(ByteString hash) {
+    return proofs.coversEntry(hash) || findReceipt(hash) != null;
   }
 
   /** Sends {@code request} in the next {@link #sendPending}. Repeat it in every pass. */

@@ -61,6 +61,7 @@ public final class ReplicaState {
   private final @Nullable OverwriteTracker overwrites;
   private final LogEraser eraser;
   private final LogRewrite rewrite = new LogRewrite(this);
+  private final HeldTips heldTips = new HeldTips(this);
   private final DetachedItems detachedItems;
   private final UnsignedCommits unsignedCommits;
   private @Nullable Membership membership;
@@ -210,6 +211,10 @@ public final class ReplicaState {
 
   public UnsignedCommits getUnsignedCommits() {
     return unsignedCommits;
+  }
+
+  public HeldTips getHeldTips() {
+    return heldTips;
   }
 
   public LogEraser getEraser() {
@@ -551,7 +556,8 @@ public final class ReplicaState {
   private Entry signEntry(int kind, ByteString keyId, ByteString payload) {
     List<EntryId> tips =
         getAncestry().getTips(new ChainId(machine.identity().getId(), kind == Entry.KIND_CONTROL));
-    return Entry.sign(groupId, machine.identity(), kind, tips, keyId, payload);
+    List<EntryId> namedTips = keyId.isEmpty() ? List.of() : heldTips.takeTips();
+    return Entry.sign(groupId, machine.identity(), kind, tips, keyId, payload, namedTips);
   }
 
   LocalCommit appendOwnEntry(Entry entry) {

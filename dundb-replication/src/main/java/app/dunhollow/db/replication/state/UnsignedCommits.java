@@ -62,6 +62,7 @@ public final class UnsignedCommits {
 
     if (keyId == null
         || payload.size() > MAX_PAYLOAD_BYTES
+        || !state.getHeldTips().listTips().isEmpty()
         || requireNonNull(state.getApplier()).isWaitingForCommits()) {
       appendEntries();
       LocalCommit commit = state.appendCommit(payload, false);

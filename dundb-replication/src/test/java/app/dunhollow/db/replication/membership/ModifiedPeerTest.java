@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.membership;
 
+import app.dunhollow.db.replication.proto.AncestryProof;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.crypto.Hashes;
@@ -102,6 +103,24 @@ class ModifiedPeerTest {
 
     assertThat(peer.receivedMessages)
         .anyMatch(reply -> reply.getRefusal().getMessage().contains("invalid signature"));
+  }
+
+  @Test
+  void heldTipThatAForwarderAddedIsRefused() throws InvalidProtocolBufferException {
+    Entry commit = Entry.parse(group.groupId, signCommit(member, Entry.KIND_COMMIT));
+    ByteString tip = Entry.toHeldTip(commit.getId().hash());
+    SignedEntry header = SignedEntry.parseFrom(commit.toHeader()).toBuilder().addHeldTips(tip).build();
+    AncestryProof.Builder proof =
+        AncestryProof.newBuilder().setWriterHeader(header.toByteString()).addHeaders(commit.toHeader());
+
+    ModifiedPeer peer =
+        new ModifiedPeer(group, member, target, ModifiedPeer.createSessionOpening());
+    peer.sendMessage(SyncMessage.newBuilder().setAncestryProof(proof).build().toByteString());
+
+    assertThat(peer.receivedMessages)
+        .anyMatch(reply -> reply.getRefusal().getMessage().contains("invalid signature"));
+    assertRefused(
+        header.toBuilder().setPayload(commit.getPayload()).build().toByteString(), "PROTOCOL_VIOLATION");
   }
 
   @Test

@@ -1,0 +1,70 @@
+package app.dunhollow.db.replication.state;
+
+import app.dunhollow.db.replication.log.Ancestry;
+import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.membership.Membership;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * Selects the commits of other authors that this device's next commit names. If such an author is
+ * removed, a reader can then prove that a writer held its commits.
+ */
+public final class HeldTips {
+  private final ReplicaState state;
+  private LongSupplier getHostedPosition = () -> 0;
+
+  /** The prefix of the log that own commits have covered since the load. */
+  private long namedPosition;
+
+  private long membershipVersion = -1;
+  private boolean hasReader;
+
+  HeldTips(ReplicaState state) {
+    this.state = state;
+  }
+
+  /** Omits the prefix of the log that {@code getHostedPosition} reports as stored by a host. */
+  public void setHostedPositionSupplier(LongSupplier getHostedPosition) {
+    this.getHostedPosition = getHostedPosition;
+  }
+
+  /** Returns the tips that no own commit has named, and that no host is known to store. */
+  List<EntryId> listTips() {
+    if (!hasReader()) {
+      return List.of();
+    }
+
+    Ancestry ancestry = state.getAncestry();
+    List<EntryId> tips =
+        ancestry.getTipsAfter(Math.max(namedPosition, getHostedPosition.getAsLong()));
+    tips.removeIf(tip -> tip.chain().control() || tip.chain().author().equals(state.getSelf()));
+    if (tips.size() <= Entry.MAX_HELD_TIP_COUNT) {
+      return tips;
+    }
+
+    tips.sort(Comparator.comparingLong(ancestry::findPosition).reversed());
+    return tips.subList(0, Entry.MAX_HELD_TIP_COUNT);
+  }
+
+  /** Like {@link #listTips}, for a commit that the caller appends. */
+  List<EntryId> takeTips() {
+    List<EntryId> tips = listTips();
+    if (!tips.isEmpty()) {
+      namedPosition = state.getLog().getEnd();
+    }
+    return tips;
+  }
+
+  private boolean hasReader() {
+    if (membershipVersion != state.getMembershipVersion()) {
+      membershipVersion = state.getMembershipVersion();
+      Membership membership = state.getMembership();
+      hasReader =
+          membership.getDevices().stream().anyMatch(device -> !membership.isWriter(device.id()));
+    }
+    return hasReader;
+  }
+}
