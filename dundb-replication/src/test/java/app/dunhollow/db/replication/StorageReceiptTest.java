@@ -2,6 +2,7 @@ package app.dunhollow.db.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.membership.Role;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Readers forward the signed confirmations of writers. */
 class StorageReceiptTest {
@@ -141,6 +143,59 @@ class StorageReceiptTest {
     group.waitUntilQuiet();
     assertThat(group.founder.disk.getRows()).isEqualTo(writer.disk.getRows());
     assertThat(readers.get(readerCount - 1).disk.getRows()).isEqualTo(writer.disk.getRows());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void readerWithARemovedDevicesSnapshotDeliversAWritersRows(boolean writerHasSnapshot) {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine builder = group.addMember(group.founder, Role.ADMIN);
+    TestMachine writer = group.addMember();
+    TestMachine reader = group.addMember(group.founder, Role.READER);
+    group.separateFromFounderAndHosts(List.of(builder, writer, reader));
+    writer.writeRows("before", 100, 4_000);
+    group.waitUntilQuiet();
+    writer.powerOff();
+    for (TestMachine joiner : writerHasSnapshot ? List.of(reader, writer) : List.of(reader)) {
+      joiner.restartWith(new TestDisk());
+      joiner.replica.join(
+          builder.createInvitation(new InvitationOptions(Role.READER, 600_000, 0, false)));
+      group.waitUntilQuiet();
+      assertThat(joiner.disk.installedSnapshotCount).isOne();
+    }
+    builder.powerOff();
+    writer.restartWith(writer.disk.copy());
+    writer.writeRow("later");
+    group.founder.removeDevice(builder);
+    group.waitUntilQuiet();
+
+    group.network.healAllLinks();
+    group.separateFromFounderAndHosts(List.of(writer));
+
+    group.assertConvergence(TIMEOUT_MILLIS, List.of(writer, reader, group.founder));
+    assertThat(group.founder.disk.getRows()).contains("later").hasSize(102);
+  }
+
+  @Test
+  @ExpectedToFail("HeldTips names no tips while the group has no reader")
+  void firstReaderDeliversTheCommitThatAnEarlierUpdateFollows() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine author = group.addMember();
+    TestMachine writer = group.addMember(group.founder, Role.ADMIN);
+    group.separateFromFounderAndHosts(List.of(author, writer));
+    author.writeRow("insert");
+    group.waitUntilQuiet();
+    writer.writeRow("update");
+    group.founder.powerOff();
+    group.addMember(writer, Role.READER);
+    author.powerOff();
+    writer.powerOff();
+
+    group.founder.start();
+    group.founder.removeDevice(author);
+    group.healAfterQuietPeriod();
+
+    assertThat(group.founder.disk.getRows()).contains("insert", "update");
   }
 
   /** Leaves one path from {@code writer} to the founder and the hosts, and returns its readers. */

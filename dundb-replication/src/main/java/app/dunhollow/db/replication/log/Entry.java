@@ -1,6 +1,5 @@
 package app.dunhollow.db.replication.log;
 
-import app.dunhollow.db.replication.proto.SignedEntryOrBuilder;
 import static app.dunhollow.db.replication.log.RefusedInputException.checkInput;
 
 import app.dunhollow.db.core.crypto.Hashes;
@@ -12,6 +11,7 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.proto.ObjectReference;
 import app.dunhollow.db.replication.proto.PartList;
 import app.dunhollow.db.replication.proto.SignedEntry;
+import app.dunhollow.db.replication.proto.SignedEntryOrBuilder;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -69,11 +69,7 @@ public final class Entry {
       parents.add(new EntryId(chain, parent.getSequence(), parent.getHash()));
       sequence = Math.max(sequence, parent.getSequence() + 1);
     }
-    id =
-        new EntryId(
-            chain,
-            sequence,
-            computeIdHash(signedHash, message.getSignature()));
+    id = new EntryId(chain, sequence, computeIdHash(signedHash, message.getSignature()));
   }
 
   /** Creates the entry that follows {@code tips}, the present tips of the author's chain. */
@@ -128,7 +124,8 @@ public final class Entry {
             .setKind(parsed.getKind())
             .setKeyId(parsed.getKeyId())
             .setPayload(parsed.getPayload())
-            .addAllHeldTips(parsed.getHeldTipsList()).setSignature(parsed.getSignature());
+            .addAllHeldTips(parsed.getHeldTipsList())
+            .setSignature(parsed.getSignature());
     parsed
         .getParentsList()
         .forEach(parent -> addParent(builder, parent.getSequence(), parent.getHash()));
@@ -234,7 +231,8 @@ public final class Entry {
     return computeSignedHash(groupId, entry, computePayloadHash(entry.getPayload()));
   }
 
-  static ByteString computeSignedHash(GroupId groupId, SignedEntryOrBuilder entry, ByteString payloadHash) {
+  static ByteString computeSignedHash(
+      GroupId groupId, SignedEntryOrBuilder entry, ByteString payloadHash) {
     ByteBuffer header =
         ByteBuffer.allocate(Integer.BYTES + entry.getParentsCount() * (Long.BYTES + Hashes.LENGTH));
     header.putInt(entry.getKind());
@@ -242,13 +240,14 @@ public final class Entry {
       checkInput(parent.getHash().size() == Hashes.LENGTH, "Parent hash has the wrong length");
       parent.getHash().copyTo(header.putLong(parent.getSequence()));
     }
-    ByteString hash = Hashes.computeHash(
-        "dundb/entry/1",
-        groupId.bytes(),
-        entry.getAuthor(),
-        Bytes.wrap(header.array()),
-        entry.getKeyId(),
-        payloadHash);
+    ByteString hash =
+        Hashes.computeHash(
+            "dundb/entry/1",
+            groupId.bytes(),
+            entry.getAuthor(),
+            Bytes.wrap(header.array()),
+            entry.getKeyId(),
+            payloadHash);
     if (entry.getHeldTipsCount() == 0) {
       return hash;
     }
@@ -256,7 +255,8 @@ public final class Entry {
     checkInput(
         entry.getHeldTipsList().stream().allMatch(tip -> tip.size() == HELD_TIP_LENGTH),
         "An element of held_tips has the wrong length");
-    return Hashes.computeHash("dundb/held-tips/1", hash, ByteString.copyFrom(entry.getHeldTipsList()));
+    return Hashes.computeHash(
+        "dundb/held-tips/1", hash, ByteString.copyFrom(entry.getHeldTipsList()));
   }
 
   static ByteString computeIdHash(ByteString signedHash, ByteString signature) {

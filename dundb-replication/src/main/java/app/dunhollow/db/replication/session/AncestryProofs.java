@@ -1,9 +1,9 @@
 package app.dunhollow.db.replication.session;
 
-import app.dunhollow.db.replication.log.ChainId;
 import static app.dunhollow.db.replication.log.RefusedInputException.checkInput;
 
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryHeader;
 import app.dunhollow.db.replication.proto.AncestryProof;
@@ -67,7 +67,8 @@ public final class AncestryProofs {
 
     // After an earlier refusal by this device, the writer's commit precedes those that it names.
     long position =
-        state.getMachine().hasKey(author) || searchedPositions.getOrDefault(startPosition, 0L) == endPosition
+        state.getMachine().hasKey(author)
+                || searchedPositions.getOrDefault(startPosition, 0L) == endPosition
             ? startPosition
             : 1;
     AncestryProof.Builder proof = AncestryProof.newBuilder();
@@ -76,7 +77,10 @@ public final class AncestryProofs {
       Entry commit = findCommit(position);
       if (commit != null && state.getMembership().isWriter(commit.getAuthor())) {
         int count =
-            commit.getHeldTips().stream().mapToInt(tip -> countsByTip.getOrDefault(tip, 0)).max().orElse(0);
+            commit.getHeldTips().stream()
+                .mapToInt(tip -> countsByTip.getOrDefault(tip, 0))
+                .max()
+                .orElse(0);
         if (count > provedCount) {
           provedCount = count;
           proof.setWriterHeader(commit.toHeader());

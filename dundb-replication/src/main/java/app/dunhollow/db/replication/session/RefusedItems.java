@@ -1,6 +1,5 @@
 package app.dunhollow.db.replication.session;
 
-import app.dunhollow.db.replication.proto.AncestryProof;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.channel.Channel;
@@ -10,6 +9,7 @@ import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.proto.AncestryProof;
 import app.dunhollow.db.replication.proto.CommitsRefused;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.proto.ReceiptRequest;
@@ -82,6 +82,7 @@ public final class RefusedItems {
             : state.getRewrite().findItems(report.getHashesList());
     receiptRequests.clear();
     unprovedItems = new HashMap<>(refusedItems);
+    unprovedItems.values().removeIf(item -> item.getSnapshotSlot() != 0);
     sendProofs();
     refusedItems.forEach(this::addReceiptRequest);
     if (!state.getMembership().isTrustedForwarder(peer)) {
@@ -169,6 +170,11 @@ public final class RefusedItems {
 
   /** The peer refuses the commits past the request's limit in its next session. */
   private void addReceiptRequest(MachineId author, LogItem firstItem) {
+    if (firstItem.getSnapshotSlot() != 0) {
+      receiptRequests.add(createSnapshotRequest(firstItem));
+      return;
+    }
+
     ChainId chain = new ChainId(author, false);
     ReceiptRequest.Builder request =
         ReceiptRequest.newBuilder().setRequiredCount(1).setRequester(state.getSelf().bytes());
@@ -184,6 +190,15 @@ public final class RefusedItems {
     if (request.getEntriesCount() > 0) {
       receiptRequests.add(request.build());
     }
+  }
+
+  /** A writer also answers if it lacks this snapshot, because it may hold the commits in it. */
+  private ReceiptRequest createSnapshotRequest(LogItem item) {
+    EntryId id = new EntryId(new ChainId(state.getSelf(), false), 1, item.getHash());
+    return ReceiptRequest.newBuilder()
+        .setRequester(state.getSelf().bytes())
+        .addEntries(id.toMessage())
+        .build();
   }
 
   private void sendReceipt(ReceiptRequest request) {
@@ -202,6 +217,16 @@ public final class RefusedItems {
             session ->
                 !session.getPeerInstance().equals(refusingPeer)
                     && state.getMembership().isTrustedForwarder(session.getPeer())
-                    && session.getSender().isHeldByPeer(item));
+                    && session.getSender().isHeldByPeer(item)
+                    && !hasDeniedSnapshot(session.getPeer(), item));
+  }
+
+  /** Such a writer cannot vouch for the snapshot's rows, but sends its commits after a discard. */
+  private boolean hasDeniedSnapshot(MachineId writer, LogItem item) {
+    return item.getSnapshotSlot() != 0
+        && receipts.listReceipts(createSnapshotRequest(item)).stream()
+            .anyMatch(
+                receipt ->
+                    receipt.getSigner().equals(writer.bytes()) && receipt.getHeldCount() == 0);
   }
 }

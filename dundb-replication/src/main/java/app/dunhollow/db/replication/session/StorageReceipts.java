@@ -10,6 +10,7 @@ import app.dunhollow.db.replication.proto.EntryReference;
 import app.dunhollow.db.replication.proto.ReceiptRequest;
 import app.dunhollow.db.replication.proto.StorageReceipt;
 import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
@@ -131,8 +132,7 @@ public final class StorageReceipts {
   private void signIfHeld(ReceiptRequest request, RequestState requestState) {
     List<EntryId> entries = EntryId.fromMessages(request.getEntriesList());
     int heldCount = 0;
-    while (heldCount < entries.size()
-        && state.getAncestry().containsEntry(entries.get(heldCount))) {
+    while (heldCount < entries.size() && holdsItem(entries.get(heldCount))) {
       heldCount++;
     }
     if (heldCount < request.getRequiredCount()
@@ -154,8 +154,15 @@ public final class StorageReceipts {
         state.getSelf(), unsigned.toBuilder().setSignature(signature).build());
   }
 
+  private boolean holdsItem(EntryId id) {
+    StoredSnapshot snapshot = state.getSnapshots().findById(id.hash());
+    return state.getAncestry().containsEntry(id)
+        || (snapshot != null
+            && (snapshot.getState().getComplete() || snapshot.getState().getInLog()));
+  }
+
   private void forwardRequest(ReceiptRequest request, RequestState requestState) {
-    if (!listValidReceipts(requestState).isEmpty()) {
+    if (listValidReceipts(requestState).stream().anyMatch(receipt -> receipt.getHeldCount() > 0)) {
       return;
     }
 
@@ -207,7 +214,7 @@ public final class StorageReceipts {
   private static void checkRequest(ReceiptRequest request) {
     int entryCount = EntryId.fromMessages(request.getEntriesList()).size();
     checkInput(
-        request.getRequiredCount() > 0
+        request.getRequiredCount() >= 0
             && request.getRequiredCount() <= entryCount
             && entryCount <= MAX_ENTRY_COUNT,
         "ReceiptRequest has too many entries, or an invalid required_count");

@@ -49,7 +49,7 @@ public final class LogRewrite {
       if (item != null && item.getSnapshotSlot() != 0) {
         Manifest manifest = state.getSnapshots().getBySlot(item.getSnapshotSlot()).getManifest();
         if (remainingHashes.remove(manifest.getId())) {
-          items.put(manifest.getAuthor(), item);
+          items.put(manifest.getAuthor(), item.toBuilder().setHash(manifest.getId()).build());
         }
       } else if (item != null && remainingHashes.remove(item.getHash())) {
         items.put(

@@ -1,6 +1,5 @@
 package app.dunhollow.db.replication.membership;
 
-import app.dunhollow.db.replication.proto.AncestryProof;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.crypto.Hashes;
@@ -15,6 +14,7 @@ import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.wire.AdmissionRecord;
+import app.dunhollow.db.replication.proto.AncestryProof;
 import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.JoinAccepted;
 import app.dunhollow.db.replication.proto.JoinRequest;
@@ -109,9 +109,12 @@ class ModifiedPeerTest {
   void heldTipThatAForwarderAddedIsRefused() throws InvalidProtocolBufferException {
     Entry commit = Entry.parse(group.groupId, signCommit(member, Entry.KIND_COMMIT));
     ByteString tip = Entry.toHeldTip(commit.getId().hash());
-    SignedEntry header = SignedEntry.parseFrom(commit.toHeader()).toBuilder().addHeldTips(tip).build();
+    SignedEntry header =
+        SignedEntry.parseFrom(commit.toHeader()).toBuilder().addHeldTips(tip).build();
     AncestryProof.Builder proof =
-        AncestryProof.newBuilder().setWriterHeader(header.toByteString()).addHeaders(commit.toHeader());
+        AncestryProof.newBuilder()
+            .setWriterHeader(header.toByteString())
+            .addHeaders(commit.toHeader());
 
     ModifiedPeer peer =
         new ModifiedPeer(group, member, target, ModifiedPeer.createSessionOpening());
@@ -120,7 +123,8 @@ class ModifiedPeerTest {
     assertThat(peer.receivedMessages)
         .anyMatch(reply -> reply.getRefusal().getMessage().contains("invalid signature"));
     assertRefused(
-        header.toBuilder().setPayload(commit.getPayload()).build().toByteString(), "PROTOCOL_VIOLATION");
+        header.toBuilder().setPayload(commit.getPayload()).build().toByteString(),
+        "PROTOCOL_VIOLATION");
   }
 
   @Test

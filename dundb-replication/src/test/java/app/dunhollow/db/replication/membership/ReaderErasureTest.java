@@ -74,13 +74,17 @@ class ReaderErasureTest {
     nextUpstream.powerOff();
     group.network.isolateMachine(group.founder.transport);
     group.founder.removeDevice(removed);
+    // The writer's commit must not name the late one, or the reader would deliver that.
+    writer.powerOff();
     removed.writeRow("late");
     group.waitUntilQuiet();
+    removed.powerOff();
+    group.waitUntilQuiet();
+    writer.start();
     writer.writeRow("accepted");
     group.waitUntilQuiet();
     assertThat(reader.disk.getRows()).contains("late", "accepted");
     writer.powerOff();
-    removed.powerOff();
 
     group.network.healAllLinks();
     group.assertWithin(
