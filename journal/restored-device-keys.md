@@ -29,5 +29,4 @@ until its next probe.
 ## What remains
 
 A fixed port [answers for every key](bug-restore-strands-offline-member.md), but its sessions carry outgoing streams for only one.
-A change of ownership counts as a restore, so
-a deployment that runs `chown -R` at each start adds a device id each time.
+A change of ownership [after a crash](bug-chown-counts-as-restore.md) counts as a restore, and adds a device id.

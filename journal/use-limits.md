@@ -133,6 +133,9 @@ until 10 s after it was opened; a device that has reached no peer by then is off
 
 Counting a replaced admitter as an erased one would let a restarted admitter recover from the third alone (`RestartedAdmitterTest`).
 That was built and discarded: a restart can be a restored disk image, so one such restore and a replacement would exceed the limit.
+Recovering at the start instead of at the first join was designed, but not built. A completed recovery outdates every sign of loss from that
+process, so a restored host would ignore an entry of its own that a device returns later. It also needs an index of the groups with open
+invitations, and does not help if the replaced host failed before the restart.
 
 ## A data directory that is dated in the future
 

@@ -58,6 +58,7 @@ public final class DefaultDevice implements Device {
       long restoredAtMillis =
           RestoreDetector.readLossMillis(
               directory.getPath(), /* initialMillis= */ 0, Clock.SYSTEM.getWallMillis());
+      resources.addResource(() -> RestoreDetector.recordStop(directory.getPath()));
       GroupFiles files = new GroupFiles(directory.getPath().resolve("groups"));
       List<GroupId> groupIds = files.recoverGroups();
       ThreadPools threadPools = options.threadPools;

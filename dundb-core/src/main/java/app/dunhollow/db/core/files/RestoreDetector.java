@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -17,14 +18,21 @@ import org.slf4j.LoggerFactory;
  * <p>Each start creates a marker file, and records that file's inode number and change time, which
  * no copy can preserve. A restored disk image preserves both, and is not detected. Nothing is
  * flushed, because a torn record counts as a restore, and a lost one repeats the detection.
+ *
+ * <p>A change of the owner or the permissions also alters the change time. So a clean stop creates
+ * a stop record, which is identified by its birth time, and which the next start deletes.
  */
 public final class RestoreDetector {
   private static final Logger LOG = LoggerFactory.getLogger(RestoreDetector.class);
   private static final String RECORD_FILE = "restore-record";
+  private static final String STOP_RECORD_FILE = "restore-stop-record";
   private static final String MARKER_FILE_PREFIX = "restore-marker-";
 
   /** Format version, time of the latest loss, index of the marker, fingerprint of the marker. */
   private static final Pattern RECORD = Pattern.compile("1 (-?[0-9]{1,18}) ([01]) (.+)\n");
+
+  /** The resolution of modification times on FAT. */
+  private static final long COARSEST_TIME_STEP_MILLIS = 2_000;
 
   private RestoreDetector() {}
 
@@ -40,21 +48,41 @@ public final class RestoreDetector {
       long lossMillis = initialMillis;
       int markerIndex = 0;
       if (Files.exists(recordFile)) {
-        Matcher record =
-            RECORD.matcher(new String(Files.readAllBytes(recordFile), StandardCharsets.US_ASCII));
+        Matcher record = RECORD.matcher(readText(recordFile));
         lossMillis = wallMillis;
         if (record.matches()) {
           markerIndex = Integer.parseInt(record.group(2));
           long recordedMillis = Long.parseLong(record.group(1));
-          Path marker = directory.resolve(MARKER_FILE_PREFIX + markerIndex);
-          boolean intact = Files.exists(marker) && readFingerprint(marker).equals(record.group(3));
+          boolean intact = isMarkerIntact(directory, record) || isStopRecordIntact(directory);
           lossMillis = intact ? recordedMillis : Math.max(recordedMillis, wallMillis);
         }
       }
+      Files.deleteIfExists(directory.resolve(STOP_RECORD_FILE));
       renewMarker(directory, lossMillis, markerIndex);
       return lossMillis;
     } catch (IOException e) {
       throw StorageException.forFailure("Cannot read " + recordFile + ": " + e, e);
+    }
+  }
+
+  /** Call after the last write to {@code directory}, before the exclusive access ends. */
+  public static void recordStop(Path directory) {
+    try {
+      Matcher record = RECORD.matcher(readText(directory.resolve(RECORD_FILE)));
+      if (!record.matches() || !isMarkerIntact(directory, record)) {
+        return;
+      }
+      // The record must differ from that in a backup of the running process.
+      int markerIndex = Integer.parseInt(record.group(2));
+      replaceMarker(directory, Long.parseLong(record.group(1)), markerIndex);
+      Path stopRecord = recreateFile(directory.resolve(STOP_RECORD_FILE));
+      Files.write(stopRecord, describeStop(directory).getBytes(StandardCharsets.US_ASCII));
+      // hasBirthTime needs a modification time that differs from the birth time.
+      long modifiedMillis = Files.getLastModifiedTime(stopRecord).toMillis();
+      Files.setLastModifiedTime(
+          stopRecord, FileTime.fromMillis(modifiedMillis + COARSEST_TIME_STEP_MILLIS));
+    } catch (IOException e) {
+      LOG.warn("Cannot write the stop record in {}: {}", directory, e.toString());
     }
   }
 
@@ -68,17 +96,52 @@ public final class RestoreDetector {
    */
   private static void renewMarker(Path directory, long lossMillis, int oldMarkerIndex) {
     try {
-      writeRecord(directory, lossMillis, 1 - oldMarkerIndex);
-      Files.deleteIfExists(directory.resolve(MARKER_FILE_PREFIX + oldMarkerIndex));
+      replaceMarker(directory, lossMillis, oldMarkerIndex);
     } catch (IOException e) {
       LOG.warn("Cannot renew the restore marker in {}: {}", directory, e.toString());
     }
   }
 
+  private static void replaceMarker(Path directory, long lossMillis, int oldMarkerIndex)
+      throws IOException {
+    writeRecord(directory, lossMillis, 1 - oldMarkerIndex);
+    Files.deleteIfExists(directory.resolve(MARKER_FILE_PREFIX + oldMarkerIndex));
+  }
+
+  private static boolean isMarkerIntact(Path directory, Matcher record) throws IOException {
+    Path marker = directory.resolve(MARKER_FILE_PREFIX + record.group(2));
+    return Files.exists(marker) && readFingerprint(marker, "unix:ctime").equals(record.group(3));
+  }
+
+  private static boolean isStopRecordIntact(Path directory) throws IOException {
+    Path stopRecord = directory.resolve(STOP_RECORD_FILE);
+    return Files.exists(stopRecord)
+        && hasBirthTime(stopRecord)
+        && readText(stopRecord).equals(describeStop(directory));
+  }
+
+  /** Without a birth time, Java reports the modification time or the epoch. */
+  private static boolean hasBirthTime(Path file) throws IOException {
+    FileTime creationTime = (FileTime) Files.getAttribute(file, "creationTime");
+    return creationTime.toMillis() > 0 && !creationTime.equals(Files.getLastModifiedTime(file));
+  }
+
+  private static String describeStop(Path directory) throws IOException {
+    Path stopRecord = directory.resolve(STOP_RECORD_FILE);
+    return readFingerprint(stopRecord, "creationTime")
+        + " "
+        + readText(directory.resolve(RECORD_FILE));
+  }
+
+  private static String readText(Path file) throws IOException {
+    return new String(Files.readAllBytes(file), StandardCharsets.US_ASCII);
+  }
+
   private static void writeRecord(Path directory, long lossMillis, int markerIndex)
       throws IOException {
     Path marker = recreateFile(directory.resolve(MARKER_FILE_PREFIX + markerIndex));
-    String record = "1 " + lossMillis + " " + markerIndex + " " + readFingerprint(marker) + "\n";
+    String record =
+        "1 " + lossMillis + " " + markerIndex + " " + readFingerprint(marker, "unix:ctime") + "\n";
     Path temporaryFile = recreateFile(directory.resolve(RECORD_FILE + ".tmp"));
     Files.write(temporaryFile, record.getBytes(StandardCharsets.US_ASCII));
     Files.move(temporaryFile, directory.resolve(RECORD_FILE), StandardCopyOption.ATOMIC_MOVE);
@@ -90,10 +153,10 @@ public final class RestoreDetector {
     return file;
   }
 
-  private static String readFingerprint(Path marker) throws IOException {
-    if (!marker.getFileSystem().supportedFileAttributeViews().contains("unix")) {
-      return Files.getAttribute(marker, "creationTime").toString();
+  private static String readFingerprint(Path file, String timeAttribute) throws IOException {
+    if (!file.getFileSystem().supportedFileAttributeViews().contains("unix")) {
+      return Files.getAttribute(file, "creationTime").toString();
     }
-    return Files.getAttribute(marker, "unix:ino") + " " + Files.getAttribute(marker, "unix:ctime");
+    return Files.getAttribute(file, "unix:ino") + " " + Files.getAttribute(file, timeAttribute);
   }
 }

@@ -1,17 +1,24 @@
 package app.dunhollow.db.core.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RestoreDetectorTest {
   private static final long INITIAL_MILLIS = 1;
+
+  /** Exceeds the kernel tick, which is the resolution of file times. */
+  private static final long FILE_TIME_STEP_MILLIS = 50;
 
   private Path original;
   private Path copy;
@@ -64,19 +71,83 @@ class RestoreDetectorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "A change of the owner alters the marker's change time, as a restore in place does")
   void changeOfOwnerIsNoRestore() throws Exception {
-    Path marker = original.resolve("restore-marker-1");
-    Object changeTime = Files.getAttribute(marker, "unix:ctime");
-    for (int attempt = 0;
-        attempt < 500 && changeTime.equals(Files.getAttribute(marker, "unix:ctime"));
-        attempt++) {
-      Thread.sleep(10);
-      Files.setOwner(marker, Files.getOwner(marker));
-    }
+    assumeBirthTimes();
+    RestoreDetector.recordStop(original);
+
+    changeOwner();
 
     assertThat(readLossMillis(original, 20)).isEqualTo(INITIAL_MILLIS);
+  }
+
+  @Test
+  void changeOfOwnerAfterACrashCountsAsARestore() throws Exception {
+    changeOwner();
+
+    assertThat(readLossMillis(original, 20)).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void restoreInPlaceIsDetected(boolean stopsBeforeBackup, boolean stopsBeforeRestore)
+      throws Exception {
+    if (stopsBeforeBackup) {
+      RestoreDetector.recordStop(original);
+      overwriteFiles(original, copy);
+      assertThat(readLossMillis(original, 20)).isEqualTo(INITIAL_MILLIS);
+    }
+    if (stopsBeforeRestore) {
+      RestoreDetector.recordStop(original);
+    }
+
+    overwriteFiles(copy, original);
+
+    assertThat(readLossMillis(original, 30)).isEqualTo(30);
+  }
+
+  @Test
+  void copyOfAStoppedDirectoryIsDetected() throws Exception {
+    RestoreDetector.recordStop(original);
+    overwriteFiles(original, copy);
+
+    assertThat(readLossMillis(copy, 20)).isEqualTo(20);
+  }
+
+  @Test
+  void stopKeepsARecordedLoss() throws IOException {
+    RestoreDetector.recordLoss(original);
+    RestoreDetector.recordStop(original);
+
+    assertThat(readLossMillis(original, 20)).isEqualTo(20);
+  }
+
+  private void assumeBirthTimes() throws IOException {
+    Path file = Files.createFile(original.resolveSibling("birth-time-probe"));
+    Object creationTime = Files.getAttribute(file, "creationTime");
+    Files.setLastModifiedTime(file, FileTime.fromMillis(System.currentTimeMillis() + 60_000));
+    assumeTrue(creationTime.equals(Files.getAttribute(file, "creationTime")), "no birth times");
+  }
+
+  private void changeOwner() throws Exception {
+    Thread.sleep(FILE_TIME_STEP_MILLIS);
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(original)) {
+      for (Path file : files) {
+        Object changeTime = Files.getAttribute(file, "unix:ctime");
+        Files.setOwner(file, Files.getOwner(file));
+        assertThat(Files.getAttribute(file, "unix:ctime")).isNotEqualTo(changeTime);
+      }
+    }
+  }
+
+  /** Acts like {@code cp -a}, which keeps existing inodes and preserves modification times. */
+  private static void overwriteFiles(Path source, Path target) throws Exception {
+    Thread.sleep(FILE_TIME_STEP_MILLIS);
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(source)) {
+      for (Path file : files) {
+        Path written = Files.write(target.resolve(file.getFileName()), Files.readAllBytes(file));
+        Files.setLastModifiedTime(written, Files.getLastModifiedTime(file));
+      }
+    }
   }
 
   private static long readLossMillis(Path directory, long wallMillis) {

@@ -65,6 +65,7 @@ public final class Host implements MeterBinder, AutoCloseable {
       // After the engine, whose recovery can record a loss.
       long startMillis = Clock.SYSTEM.getWallMillis();
       lossMillis = RestoreDetector.readLossMillis(storageDirectory, startMillis, startMillis);
+      resources.addResource(() -> RestoreDetector.recordStop(storageDirectory));
       scheduler = new ThreadPoolScheduler(WORKER_COUNT, BACKGROUND_THREAD_COUNT);
       resources.addResource(scheduler);
       transport = transportBuilder.throttleAccepts(scheduler::getQueueDepth).open();
