@@ -11,3 +11,7 @@
 - **Cost:** None.
 - **Rejected:** Making the original switch keys does not suffice, because the thief can link a new key from the old one
   too.
+  Three further designs were not built. Removing the original's id with the copy's would eject a live device, possibly the
+  last admin, whenever somebody removes a tested backup. Erasing the old key on the copy would cut off the members that know only that
+  key, and would destroy it in a key store that both devices share. A separate key for shares could be replaced by the thief, who
+  signs as the original.
