@@ -8,7 +8,9 @@
   neither holds nor has a record of.
 - **Test:** `RestoredConflictTest`, `OpenLimitTest.restoredDeviceListsALaterIncrementThatASnapshotDiscarded`, and
   `LostValuePropertyTest`, which no longer has the exemption.
-- **Cost:** Each snapshot and file keeps the latest lost value of each cell and author, and about 60 bytes more.
+- **Cost:** Each snapshot and file keeps the latest lost value of each cell and author, with about 25 bytes per cell and 70 per row.
+  Nothing removes them, because a backup can be of any age.
+- **Failed attempt:** Sealing each cell separately took 200 bytes per cell on a joiner, as a model that tested the fix found.
 - **Rejected:** A plaintext value would reveal deleted values to later members. A peer could send the commit instead, but
   only while it still has it.
 - **Limits:** The conflict for a value above 64 KiB has only the row's key. A value that the device itself replaced by

@@ -67,6 +67,17 @@ class RestoredConflictTest extends TwoDeviceFixture {
   }
 
   @Test
+  void valuesOfOneCommitFormOneConflict() {
+    first.execute("INSERT INTO scores VALUES (2, 'lost', 4)");
+    clock.wallMillis += 1000;
+    second.execute("INSERT INTO scores VALUES (2, 'winner', 9)");
+    second.receiveFrom(first);
+    installSnapshot(second, backup);
+
+    assertThat(listLostValues(backup)).containsExactly("{note=lost, points=4}");
+  }
+
+  @Test
   void largeValueIsListedByItsKey() {
     overwriteNote("zeroblob(100000)");
     installSnapshot(second, backup);

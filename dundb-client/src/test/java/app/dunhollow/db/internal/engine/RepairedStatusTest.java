@@ -3,6 +3,8 @@ package app.dunhollow.db.internal.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.Role;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.tables.storage.WalRecovery;
 import java.io.IOException;
@@ -47,6 +49,22 @@ class RepairedStatusTest extends VirtualGroupFixture {
 
     assertThat(founder.queryColumn(SELECT_ITEMS)).containsExactly("rent=amount-10", "unsent=1");
     assertThat(writer.engine.getStatus().unreplicatedCommitCount()).isZero();
+  }
+
+  @Test
+  void pendingJoinContinuesAfterARepair() throws Exception {
+    Invitation invitation =
+        Invitation.parse(
+            founder.engine.getMembership().createInvitation(InvitationOptions.DEFAULT).text());
+    TestDevice joiner = new TestDevice();
+    joiner.openEngine(0).joinGroup(invitation);
+    joiner.stop();
+    Files.createFile(WalRecovery.getLossMarker(joiner.file));
+
+    joiner.start();
+    scheduler.advanceTime(60_000);
+
+    assertAllDevicesHave("rent=amount-10");
   }
 
   private void leaveOfflineAndSalvage() throws IOException {

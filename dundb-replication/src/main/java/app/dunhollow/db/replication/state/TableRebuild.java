@@ -155,7 +155,11 @@ public final class TableRebuild {
     } catch (RuntimeException e) {
       rethrowUnlessDamage(e);
     }
-    new LogSalvage(machine, groupId, new RecordStore(store)).rewriteLog();
+    Gate gate = new Gate(new RecordStore(store), machine, true);
+    // A join has no log before its founding record arrives.
+    if (gate.getPhase() == GateRecord.Phase.NONE || !gate.getFounding().isEmpty()) {
+      new LogSalvage(machine, groupId, new RecordStore(store)).rewriteLog();
+    }
   }
 
   /** Makes this device a restored disk, whose rows may hold the only copy of some commits. */

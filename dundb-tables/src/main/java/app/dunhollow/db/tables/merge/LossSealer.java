@@ -9,7 +9,6 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.tables.row.BinaryReader;
 import app.dunhollow.db.tables.row.Increments;
 import com.google.protobuf.ByteString;
-import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -28,7 +27,15 @@ public final class LossSealer {
   private static final int HEADER_BYTES = RECIPIENT_PREFIX_BYTES + MachineId.LENGTH;
 
   /** {@code isFormerKey} tells whether this device was restored since it created {@code author}. */
-  record OpenedValue(MachineId author, boolean isFormerKey, BinaryReader content) {}
+  record OpenedValue(MachineId author, boolean isFormerKey, ByteString values, int valueIndex) {
+    BinaryReader readContent() {
+      BinaryReader reader = new BinaryReader(values);
+      for (int index = 0; index < valueIndex; index++) {
+        reader.readBytes();
+      }
+      return new BinaryReader(reader.readBytes());
+    }
+  }
 
   /** By own and other id. A secret is empty if the other id is no valid key. */
   private final Map<List<MachineId>, ByteString> sharedSecrets = new HashMap<>();
@@ -58,12 +65,12 @@ public final class LossSealer {
   }
 
   /** Returns an empty result if {@code author} has no valid key. */
-  ByteString sealValue(MachineId author, long lossId, ByteString content) {
+  ByteString sealValues(MachineId author, ByteString rowId, ByteString content) {
     if (identities.isEmpty()) {
       return ByteString.EMPTY;
     }
     Identity sender = identities.get(identities.size() - 1);
-    SymmetricKey key = deriveKey(sender, author, lossId);
+    SymmetricKey key = deriveKey(sender, author, rowId);
     if (key == null) {
       return ByteString.EMPTY;
     }
@@ -78,39 +85,35 @@ public final class LossSealer {
   }
 
   /** Returns null unless {@code loss} has a value that is sealed for this device. */
-  @Nullable OpenedValue openValue(long lossId, RowHistory.@Nullable Loss loss) {
-    if (loss == null || loss.sealedValue().size() < HEADER_BYTES) {
+  @Nullable OpenedValue openValue(ByteString rowId, RowHistory.@Nullable Loss loss) {
+    if (loss == null || loss.sealedValues().size() < HEADER_BYTES) {
       return null;
     }
-    ByteString header = loss.sealedValue().substring(0, HEADER_BYTES);
+    ByteString header = loss.sealedValues().substring(0, HEADER_BYTES);
     for (int index = 0; index < identities.size(); index++) {
       Identity identity = identities.get(index);
       if (identity.getId().bytes().startsWith(header.substring(0, RECIPIENT_PREFIX_BYTES))) {
         MachineId sender =
             new MachineId(Bytes.wrap(header.substring(RECIPIENT_PREFIX_BYTES).toByteArray()));
-        SymmetricKey key = deriveKey(identity, sender, lossId);
+        SymmetricKey key = deriveKey(identity, sender, rowId);
         ByteString content =
-            key == null ? null : key.decrypt(loss.sealedValue().substring(HEADER_BYTES), header);
+            key == null ? null : key.decrypt(loss.sealedValues().substring(HEADER_BYTES), header);
         if (content != null) {
           return new OpenedValue(
-              identity.getId(), index < identities.size() - 1, new BinaryReader(content));
+              identity.getId(), index < identities.size() - 1, content, loss.valueIndex());
         }
       }
     }
     return null;
   }
 
-  private @Nullable SymmetricKey deriveKey(Identity own, MachineId other, long lossId) {
+  private @Nullable SymmetricKey deriveKey(Identity own, MachineId other, ByteString rowId) {
     ByteString secret =
         sharedSecrets.computeIfAbsent(
             List.of(own.getId(), other), ids -> computeSecret(own, other));
     return secret.isEmpty()
         ? null
-        : new SymmetricKey(
-            Hashes.computeHash(
-                "dundb/loss-key/1",
-                secret,
-                Bytes.wrap(ByteBuffer.allocate(Long.BYTES).putLong(lossId).array())));
+        : new SymmetricKey(Hashes.computeHash("dundb/loss-key/1", secret, rowId));
   }
 
   private static ByteString computeSecret(Identity own, MachineId other) {

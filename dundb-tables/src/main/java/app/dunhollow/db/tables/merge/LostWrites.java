@@ -4,12 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.id.MachineId;
-import app.dunhollow.db.tables.storage.RowCursor;
+import app.dunhollow.db.tables.row.BinaryReader;
+import app.dunhollow.db.tables.row.BinaryWriter;
+import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers which values lost to a concurrent change. Snapshots carry each row's records, so that
@@ -22,10 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class LostWrites {
   private static final int MAX_EXACT_COUNT = 10_000;
 
-  /** These limits let the records of a row fit in a snapshot's chunk. */
-  static final int MAX_ROW_LOSS_COUNT = 100_000;
-
-  private static final int MAX_ROW_SEALED_BYTES = 2 * 1024 * 1024;
   private static final int GROUP_BITS = 16;
   private static final long GROUP_MASK = -1L << (Long.SIZE - GROUP_BITS);
   static final int MAX_COUNT = MAX_EXACT_COUNT + (1 << GROUP_BITS);
@@ -68,41 +65,37 @@ public final class LostWrites {
         != null;
   }
 
+  /** Returns the records of a row, the most recently added first. */
   public Map<Long, RowHistory.Loss> readRowLosses(ByteString tableId, ByteString key) {
-    Map<Long, RowHistory.Loss> losses = new LinkedHashMap<>();
-    long sealedBytes = 0;
-    try (RowCursor cursor =
-        connection.query(
-            "SELECT id, timestamp, sealed_value FROM _dundb_row_losses WHERE table_id = ? AND key = ? LIMIT "
-                + MAX_ROW_LOSS_COUNT,
-            tableId,
-            key)) {
-      for (@Nullable Object[] row = cursor.readValues(); row != null; row = cursor.readValues()) {
-        if (!(row[0] instanceof Long id
-            && row[1] instanceof Long timestamp
-            && row[2] instanceof ByteString sealedValue)) {
-          throw connection.reportDamage("A record of a lost value is malformed", null);
-        }
-        sealedBytes += sealedValue.size();
-        losses.put(
-            id,
-            new RowHistory.Loss(
-                timestamp, sealedBytes <= MAX_ROW_SEALED_BYTES ? sealedValue : ByteString.EMPTY));
-      }
+    try {
+      return connection.queryValue(
+                  "SELECT history FROM _dundb_row_losses WHERE table_id = ? AND key = ?",
+                  tableId,
+                  key)
+              instanceof ByteString stored
+          ? RowHistory.readFrom(new BinaryReader(stored)).losses()
+          : Map.of();
+    } catch (MalformedDataException e) {
+      throw connection.reportDamage("A record of lost values is malformed", e);
     }
-    return losses;
   }
 
-  void addRowLosses(ByteString tableId, ByteString key, Map<Long, RowHistory.Loss> losses) {
-    losses.forEach(
+  /** Merges {@code added} into {@code stored}, the result of {@link #readRowLosses}. */
+  void addRowLosses(
+      ByteString tableId,
+      ByteString key,
+      Map<Long, RowHistory.Loss> stored,
+      Map<Long, RowHistory.Loss> added) {
+    Map<Long, RowHistory.Loss> merged = new LinkedHashMap<>(added);
+    stored.forEach(
         (id, loss) ->
-            connection.execute(
-                "INSERT INTO _dundb_row_losses VALUES (?1, ?2, ?3, ?4, ?5) ON CONFLICT DO UPDATE SET timestamp = ?4, sealed_value = ?5 WHERE (?4, length(?5)) > (timestamp, length(sealed_value))",
-                tableId,
-                key,
-                id,
-                loss.timestamp(),
-                loss.sealedValue()));
+            merged.merge(id, loss, (newLoss, storedLoss) -> storedLoss.selectLater(newLoss)));
+    if (!merged.equals(stored)) {
+      BinaryWriter writer = new BinaryWriter();
+      new RowHistory(Map.of(), merged).writeTo(writer);
+      connection.execute(
+          "REPLACE INTO _dundb_row_losses VALUES (?, ?, ?)", tableId, key, writer.takeBytes());
+    }
   }
 
   /** Returns the list for a snapshot's header: the timestamp of the latest loss for each id. */

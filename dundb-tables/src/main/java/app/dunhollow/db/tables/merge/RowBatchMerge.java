@@ -109,7 +109,7 @@ final class RowBatchMerge {
     if (definition != null) {
       recordLosses(definition, row, stored.state(), merged, causality);
     } else {
-      lostWrites.addRowLosses(tableId, row.key(), causality.getHistory(row.key()).losses());
+      saveLosses(createLosses(row, causality), row, stored.state(), Map.of(), causality);
     }
   }
 
@@ -151,14 +151,18 @@ final class RowBatchMerge {
       Map<String, Set<Version>> heldEqual,
       Causality causality) {
     CatalogTable definition = table.getTable();
-    if (definition != null && causality.listsUnheldValues() && !records.getLosses().isEmpty()) {
-      RowHistory known = new RowHistory(heldEqual, lostWrites.readRowLosses(tableId, merged.key()));
+    Map<Long, RowHistory.Loss> losses = records.sealLosses();
+    if (losses.isEmpty()) {
+      return;
+    }
+    RowHistory known = new RowHistory(heldEqual, lostWrites.readRowLosses(tableId, merged.key()));
+    if (definition != null && causality.listsUnheldValues()) {
       records
           .openUnheldValues(known, held)
           .values()
           .forEach(values -> recordConflict(definition, merged, values));
     }
-    lostWrites.addRowLosses(tableId, merged.key(), records.getLosses());
+    lostWrites.addRowLosses(tableId, merged.key(), known.losses(), losses);
   }
 
   private void recordConflict(

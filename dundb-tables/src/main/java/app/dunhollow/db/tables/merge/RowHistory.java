@@ -6,7 +6,9 @@ import app.dunhollow.db.tables.row.Version;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -20,10 +22,21 @@ import java.util.Set;
 public record RowHistory(Map<String, Set<Version>> equalVersions, Map<Long, Loss> losses) {
   static final RowHistory EMPTY = new RowHistory(Map.of(), Map.of());
 
-  /** The latest loss with one id. {@code sealedValue} is from a {@link LossSealer}, or empty. */
-  public record Loss(long timestamp, ByteString sealedValue) {
+  /** These limits let the records of a row fit in a snapshot's chunk. */
+  private static final int MAX_LOSS_COUNT = 100_000;
+
+  private static final int MAX_SEALED_BYTES = 2 * 1024 * 1024;
+
+  /**
+   * The latest loss with one id.
+   *
+   * @param sealedValues from a {@link LossSealer}, or empty; the losses of one merge and author
+   *     share them
+   * @param valueIndex of this loss in {@code sealedValues}
+   */
+  public record Loss(long timestamp, ByteString sealedValues, int valueIndex) {
     Loss selectLater(Loss other) {
-      return other.timestamp > timestamp || (other.timestamp == timestamp && sealedValue.isEmpty())
+      return other.timestamp > timestamp || (other.timestamp == timestamp && sealedValues.isEmpty())
           ? other
           : this;
     }
@@ -33,10 +46,15 @@ public record RowHistory(Map<String, Set<Version>> equalVersions, Map<Long, Loss
   public static RowHistory readFrom(BinaryReader reader) {
     Map<String, Set<Version>> equalVersions = EqualWrites.decodeVersions(reader.readBytes());
     Map<Long, Loss> losses = new LinkedHashMap<>();
-    for (int count = reader.readIndex(LostWrites.MAX_ROW_LOSS_COUNT + 1); count > 0; count--) {
-      losses.put(
-          reader.readFixed(Long.BYTES),
-          new Loss(CodedInputStream.decodeZigZag64(reader.readNumber()), reader.readBytes()));
+    long timestamp = 0;
+    for (int groupCount = reader.readIndex(MAX_LOSS_COUNT + 1); groupCount > 0; groupCount--) {
+      ByteString sealedValues = reader.readBytes();
+      for (int count = reader.readIndex(MAX_LOSS_COUNT + 1 - losses.size()); count > 0; count--) {
+        timestamp += CodedInputStream.decodeZigZag64(reader.readNumber());
+        losses.put(
+            reader.readFixed(Long.BYTES),
+            new Loss(timestamp, sealedValues, reader.readIndex(Integer.MAX_VALUE)));
+      }
     }
     return new RowHistory(equalVersions, losses);
   }
@@ -45,14 +63,33 @@ public record RowHistory(Map<String, Set<Version>> equalVersions, Map<Long, Loss
     return equalVersions.isEmpty() && losses.isEmpty();
   }
 
+  /** Past the limits, it omits the last of the {@link #losses}, or their values. */
   public void writeTo(BinaryWriter writer) {
     writer.writeBytes(EqualWrites.encodeVersions(equalVersions));
-    writer.writeNumber(losses.size());
-    losses.forEach(
-        (id, loss) -> {
-          writer.writeFixed(id, Long.BYTES);
-          writer.writeNumber(CodedOutputStream.encodeZigZag64(loss.timestamp()));
-          writer.writeBytes(loss.sealedValue());
-        });
+    Map<ByteString, List<Map.Entry<Long, Loss>>> groups = new LinkedHashMap<>();
+    losses.entrySet().stream()
+        .limit(MAX_LOSS_COUNT)
+        .forEach(
+            entry ->
+                groups
+                    .computeIfAbsent(entry.getValue().sealedValues(), unused -> new ArrayList<>())
+                    .add(entry));
+    writer.writeNumber(groups.size());
+    long timestamp = 0;
+    int freeBytes = MAX_SEALED_BYTES;
+    for (Map.Entry<ByteString, List<Map.Entry<Long, Loss>>> group : groups.entrySet()) {
+      ByteString sealedValues =
+          group.getKey().size() <= freeBytes ? group.getKey() : ByteString.EMPTY;
+      freeBytes -= sealedValues.size();
+      writer.writeBytes(sealedValues);
+      writer.writeNumber(group.getValue().size());
+      for (Map.Entry<Long, Loss> entry : group.getValue()) {
+        writer.writeNumber(
+            CodedOutputStream.encodeZigZag64(entry.getValue().timestamp() - timestamp));
+        timestamp = entry.getValue().timestamp();
+        writer.writeFixed(entry.getKey(), Long.BYTES);
+        writer.writeNumber(entry.getValue().valueIndex());
+      }
+    }
   }
 }

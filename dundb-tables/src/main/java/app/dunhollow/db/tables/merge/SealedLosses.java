@@ -10,6 +10,7 @@ import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Values;
 import app.dunhollow.db.tables.row.Version;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -35,6 +36,9 @@ final class SealedLosses {
 
   private static final int TOTAL = 1;
 
+  private record PlainLoss(long id, long timestamp, ByteString content) {}
+
+  private final Map<MachineId, List<PlainLoss>> unsealedByAuthor = new LinkedHashMap<>();
   private final ByteString tableId;
   private final ByteString key;
   private final LossSealer sealer;
@@ -48,7 +52,22 @@ final class SealedLosses {
   }
 
   /** Returns the incoming and the added records. */
-  Map<Long, RowHistory.Loss> getLosses() {
+  Map<Long, RowHistory.Loss> sealLosses() {
+    unsealedByAuthor.forEach(
+        (author, plainLosses) -> {
+          BinaryWriter writer = new BinaryWriter();
+          plainLosses.forEach(loss -> writer.writeBytes(loss.content()));
+          ByteString sealedValues =
+              sealer.sealValues(author, tableId.concat(key), writer.takeBytes());
+          for (int index = 0; index < plainLosses.size(); index++) {
+            PlainLoss loss = plainLosses.get(index);
+            losses.merge(
+                loss.id(),
+                new RowHistory.Loss(loss.timestamp(), sealedValues, index),
+                RowHistory.Loss::selectLater);
+          }
+        });
+    unsealedByAuthor.clear();
     return losses;
   }
 
@@ -65,21 +84,29 @@ final class SealedLosses {
       writer.writeValue(value);
     }
     long id = computeId(columnId, version);
-    addLoss(id, version.timestamp(), sealer.sealValue(version.author(), id, writer.takeBytes()));
+    addLoss(version.author(), new PlainLoss(id, version.timestamp(), writer.takeBytes()));
   }
 
   /** {@code seen} is the part of {@code total} that did not lose. */
   void addTotal(Increments.SessionTotal total, Increments.SessionTotal seen, boolean hasSeenSum) {
     long id = computeId(total.columnId(), total.toVersion());
-    addLoss(id, total.count(), sealTotal(id, total));
+    MachineId author = sealer.findAuthor(total);
+    addLoss(author, new PlainLoss(id, total.count(), encodeTotal(total)));
     long seenId = LostWrites.toSeenCountId(id);
     // The complement makes the least count win.
-    addLoss(seenId, ~seen.count(), hasSeenSum ? sealTotal(seenId, seen) : ByteString.EMPTY);
+    if (hasSeenSum) {
+      addLoss(author, new PlainLoss(seenId, ~seen.count(), encodeTotal(seen)));
+    } else {
+      losses.merge(
+          seenId,
+          new RowHistory.Loss(~seen.count(), ByteString.EMPTY, 0),
+          RowHistory.Loss::selectLater);
+    }
   }
 
   /**
-   * Returns the lost values of this device that its tables have never held, by author and column
-   * id.
+   * After {@link #sealLosses}, returns the lost values of this device that its tables have never
+   * held, by author and column id.
    *
    * @param known the row's records before the merge
    * @param held the row's state before the merge
@@ -91,7 +118,7 @@ final class SealedLosses {
           RowHistory.Loss knownLoss = known.losses().get(id);
           LossSealer.OpenedValue opened =
               loss.timestamp() > (knownLoss == null ? -1 : knownLoss.timestamp())
-                  ? sealer.openValue(id, loss)
+                  ? sealer.openValue(tableId.concat(key), loss)
                   : null;
           if (opened == null) {
             return;
@@ -99,10 +126,11 @@ final class SealedLosses {
           Supplier<Map<String, @Nullable Object>> getValues =
               () -> values.computeIfAbsent(opened.author(), author -> new HashMap<>());
           try {
-            if (opened.content().readNumber() == CELL) {
-              readUnheldCell(opened, known, held, getValues);
+            BinaryReader reader = opened.readContent();
+            if (reader.readNumber() == CELL) {
+              readUnheldCell(reader, opened, known, held, getValues);
             } else {
-              readUnheldTotal(id, opened, known, held, getValues);
+              readUnheldTotal(id, readTotal(reader), opened, known, held, getValues);
             }
           } catch (MalformedDataException e) {
             // Only a modified peer seals such content, and no other device could have refused it.
@@ -112,11 +140,12 @@ final class SealedLosses {
   }
 
   private static void readUnheldCell(
+      BinaryReader reader,
       LossSealer.OpenedValue opened,
       RowHistory known,
       RowState held,
       Supplier<Map<String, @Nullable Object>> getValues) {
-    BinaryReader reader = opened.content();
+
     String columnId = reader.readText();
     Version version = reader.readVersion(opened.author());
     Cell cell = held.cells().get(columnId);
@@ -141,11 +170,12 @@ final class SealedLosses {
 
   private void readUnheldTotal(
       long id,
+      Increments.SessionTotal total,
       LossSealer.OpenedValue opened,
       RowHistory known,
       RowState held,
       Supplier<Map<String, @Nullable Object>> getValues) {
-    Increments.SessionTotal total = readTotal(opened.content());
+
     if (held.base().anchor().isAfter(total.anchor())
         && !mayFollowRestore(opened, held.base().anchor())) {
       return;
@@ -157,10 +187,11 @@ final class SealedLosses {
     long seenId = LostWrites.toSeenCountId(id);
     for (LossSealer.OpenedValue part :
         Arrays.asList(
-            sealer.openValue(id, known.losses().get(id)),
-            sealer.openValue(seenId, losses.get(seenId)))) {
-      if (part != null && part.content().readNumber() == TOTAL) {
-        parts.add(readTotal(part.content()));
+            sealer.openValue(tableId.concat(key), known.losses().get(id)),
+            sealer.openValue(tableId.concat(key), losses.get(seenId)))) {
+      BinaryReader reader = part == null ? null : part.readContent();
+      if (reader != null && reader.readNumber() == TOTAL) {
+        parts.add(readTotal(reader));
       }
     }
     Increments.SessionTotal accounted =
@@ -178,7 +209,7 @@ final class SealedLosses {
     return opened.isFormerKey() && !replacement.author().equals(opened.author());
   }
 
-  private ByteString sealTotal(long id, Increments.SessionTotal total) {
+  private static ByteString encodeTotal(Increments.SessionTotal total) {
     BinaryWriter writer = new BinaryWriter();
     writer.writeNumber(TOTAL);
     writer.writeBytes(total.anchor().author().bytes());
@@ -187,7 +218,7 @@ final class SealedLosses {
     writer.writeFixed(total.sessionId(), Long.BYTES);
     writer.writeNumber(total.count());
     writer.writeFixed(total.sum(), Long.BYTES);
-    return sealer.sealValue(sealer.findAuthor(total), id, writer.takeBytes());
+    return writer.takeBytes();
   }
 
   private static Increments.SessionTotal readTotal(BinaryReader reader) {
@@ -201,7 +232,7 @@ final class SealedLosses {
         reader.readFixed(Long.BYTES));
   }
 
-  private void addLoss(long id, long timestamp, ByteString sealedValue) {
-    losses.merge(id, new RowHistory.Loss(timestamp, sealedValue), RowHistory.Loss::selectLater);
+  private void addLoss(MachineId author, PlainLoss loss) {
+    unsealedByAuthor.computeIfAbsent(author, unused -> new ArrayList<>()).add(loss);
   }
 }

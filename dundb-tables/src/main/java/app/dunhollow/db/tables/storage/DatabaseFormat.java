@@ -30,7 +30,7 @@ public final class DatabaseFormat {
   private static final List<String> ADDED_TABLES =
       List.of(
           "_dundb_equal_writes (table_id BLOB, key BLOB, versions BLOB NOT NULL, PRIMARY KEY (table_id, key)) WITHOUT ROWID",
-          "_dundb_row_losses (table_id BLOB, key BLOB, id INTEGER, timestamp INTEGER, sealed_value BLOB, PRIMARY KEY (table_id, key, id)) WITHOUT ROWID");
+          "_dundb_row_losses (table_id BLOB, key BLOB, history BLOB NOT NULL, PRIMARY KEY (table_id, key)) WITHOUT ROWID");
 
   private DatabaseFormat() {}
 
