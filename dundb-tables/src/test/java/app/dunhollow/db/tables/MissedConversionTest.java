@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import app.dunhollow.db.tables.snapshot.TestSnapshot;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An offline write to a column that a migration reads and drops is listed as a conflict. */
 class MissedConversionTest extends TwoDeviceFixture {
@@ -102,18 +101,17 @@ class MissedConversionTest extends TwoDeviceFixture {
   }
 
   @Test
-  void fewConvertedIncrementsAreListedAboveTheLimitOfSums() {
+  void deleteListsNoConvertedIncrementAboveTheLimitOfSums() {
     convertSyncedCounters(10_100);
     // These keys are the last ones in text order.
     second.execute(
         "DELETE FROM costs WHERE id = '9998'",
         "UPDATE costs SET euros = euros + 1 WHERE id = '9999'");
     second.receiveFrom(first);
-    assertThat(listConflicts(second)).contains("OVERWRITTEN [9999]").hasSizeLessThan(5);
+    assertThat(listConflicts(second)).containsExactly("OVERWRITTEN [9999]");
   }
 
   @Test
-  @ExpectedToFail("Beyond 10,000 totals, one digest stands for several rows")
   void noConvertedIncrementIsListedAboveTheLimitOfSums() {
     convertSyncedCounters(12_000);
     second.execute("UPDATE costs SET euros = euros + 1 WHERE id LIKE '%0'");
@@ -121,12 +119,31 @@ class MissedConversionTest extends TwoDeviceFixture {
     assertThat(listConflicts(second).size()).isEqualTo(1_200);
   }
 
+  @Test
+  void snapshotOfARebuildListsOnlyTheUnconvertedAmountAboveTheLimitOfSums() {
+    syncCounters(10_100);
+    executeScript(
+        first,
+        "CREATE TABLE copy (id TEXT PRIMARY KEY NOT NULL, cents INTEGER); INSERT INTO copy SELECT id, euros * 100 FROM costs;"
+            + "DROP TABLE costs; ALTER TABLE copy RENAME TO costs; INSERT INTO costs VALUES ('later', 1)");
+    second.execute("UPDATE costs SET euros = euros + 2 WHERE id = '9999'");
+
+    assertThat(TestSnapshot.build(first, 100_000).installInto(second)).isTrue();
+
+    assertLostValues("{euros=2}");
+    assertSyncedRows("SELECT sum(cents) FROM costs", "[[5050601]]");
+  }
+
   private void convertSyncedCounters(int rowCount) {
+    syncCounters(rowCount);
+    executeScript(first, CONVERT_COUNTER);
+  }
+
+  private void syncCounters(int rowCount) {
     createCosts("euros INTEGER COUNTER DEFAULT 0");
     second.execute(withNumbers(rowCount) + "INSERT INTO costs SELECT n, 0 FROM numbers");
     second.execute("UPDATE costs SET euros = euros + 5");
     first.receiveFrom(second);
-    executeScript(first, CONVERT_COUNTER);
   }
 
   @Test

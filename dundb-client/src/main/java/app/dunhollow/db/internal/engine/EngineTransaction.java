@@ -310,7 +310,7 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
 
   private Supplier<LocalCommit> appendEntries(LocalTransaction.Output output) {
     // An idempotency record contains the commit's id, and so needs the signature before the fsync.
-    if (!output.needsAdmin() && idempotencyKey == null) {
+    if (!output.needsAdmin() && idempotencyKey == null && output.precedingPayloads().isEmpty()) {
       return replica.stageCommit(output.payload());
     }
     output

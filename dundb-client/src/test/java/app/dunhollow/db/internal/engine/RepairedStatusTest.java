@@ -2,9 +2,9 @@ package app.dunhollow.db.internal.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.InvitationOptions;
 import app.dunhollow.db.Role;
 import app.dunhollow.db.replication.invitation.Invitation;
-import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.tables.storage.WalRecovery;
 import java.io.IOException;

@@ -23,13 +23,13 @@ import java.util.Set;
  * table go into commits of their own, which precede the drop.
  */
 final class DropMarker {
-  private static final int MAX_PART_BYTES = 1024 * 1024;
+  static final int MAX_PART_BYTES = 1024 * 1024;
 
   /** So few that the drops of all tables fit one commit. */
   private static final int MAX_INLINE_ROWS = Limits.MAX_COMMIT_ROWS / Limits.MAX_SCHEMA_OBJECTS;
 
   /** About what a row takes beside its key and its mark. It bounds a part's row count too. */
-  private static final int ROW_OVERHEAD_BYTES = 32;
+  static final int ROW_OVERHEAD_BYTES = 32;
 
   private final ByteString tableId;
   private final String columnId;

@@ -55,7 +55,7 @@ public final class LocalTransaction {
    *
    * @param needsAdmin whether only an admin may commit it
    * @param precedingPayloads the payloads that must precede {@code payload} in the log: the marks
-   *     of large dropped tables
+   *     of large dropped or converted tables
    */
   public record Output(
       ByteString payload, boolean needsAdmin, List<ByteString> precedingPayloads) {}

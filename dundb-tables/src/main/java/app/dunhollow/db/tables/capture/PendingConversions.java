@@ -157,12 +157,7 @@ final class PendingConversions {
       if (namedIds.getOrDefault(table.getId(), Set.of()).contains(storedId)) {
         conversions.add(
             new ColumnConversion(
-                table.getId(),
-                storedId,
-                column.name(),
-                new HashMap<>(),
-                new HashMap<>(),
-                new HashMap<>()));
+                table.getId(), storedId, column.name(), new HashMap<>(), new HashMap<>()));
       }
     }
     if (!conversions.isEmpty()) {

@@ -229,7 +229,10 @@ final class PendingSchema {
   private void publishConversions(List<ColumnConversion> converted) {
     SchemaChangeFactory factory = new SchemaChangeFactory(store, versions);
     List<SchemaChange> changes = new ArrayList<>();
-    converted.forEach(conversion -> changes.add(factory.createConversionChange(conversion)));
+    for (ColumnConversion conversion : converted) {
+      precedingPayloads.addAll(new ConversionMarker(versions).markRows(conversion, store, merger));
+      changes.add(factory.createConversionChange(conversion));
+    }
     store.mergeSchema(changes);
     schemaChanges.addAll(changes);
   }

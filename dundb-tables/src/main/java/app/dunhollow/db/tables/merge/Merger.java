@@ -82,17 +82,21 @@ public final class Merger {
     if (payload.groupName() != null) {
       mergeGroupName(payload.groupName());
     }
-    mergeSchema(changes);
+    mergeSchema(changes).run();
     if (isOwnAuthor.test(author)) {
       sessions.inspectCommit(store, payload.rows(), isCovered);
     }
     mergeUpdates(payload.rows(), isCovered);
   }
 
-  /** Merges the {@code changes} of a commit or a snapshot, before its rows. */
-  public void mergeSchema(Collection<SchemaChange> changes) {
-    unconverted.recordConflicts(changes);
+  /**
+   * Merges the {@code changes} of a commit or a snapshot, before its rows. Run the result once the
+   * tables hold the commits that precede them.
+   */
+  public Runnable mergeSchema(Collection<SchemaChange> changes) {
+    Runnable recordMarkedConflicts = unconverted.recordConflicts(changes);
     store.mergeSchema(changes);
+    return recordMarkedConflicts;
   }
 
   /** Merges {@code rows}, to which no constraint applies. */

@@ -10,7 +10,6 @@ import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,10 +29,13 @@ final class UnconvertedValues {
     this.conflicts = conflicts;
   }
 
-  /** Call before the merge of {@code changes}. Only the first run of each migration counts. */
-  void recordConflicts(Collection<SchemaChange> changes) {
+  /**
+   * Call before the merge of {@code changes}. Only the first run of each migration counts. Returns
+   * the part of the work that needs the marks of the incoming rows.
+   */
+  Runnable recordConflicts(Collection<SchemaChange> changes) {
     if (changes.isEmpty()) {
-      return;
+      return () -> {};
     }
     Set<List<Object>> knownRuns = new HashSet<>();
     store.getCatalog().getChanges().forEach(change -> findNewConversion(change, knownRuns));
@@ -47,7 +49,11 @@ final class UnconvertedValues {
         conversions.computeIfAbsent(change.tableId(), id -> new ArrayList<>()).add(conversion);
       }
     }
+    Map<ByteString, List<ColumnConversion>> marked = new LinkedHashMap<>(conversions);
+    marked.values().removeIf(list -> list.stream().allMatch(ColumnConversion::hasAllSums));
+    conversions.keySet().removeAll(marked.keySet());
     conversions.forEach(this::scanTable);
+    return () -> marked.forEach(this::scanTable);
   }
 
   private void scanTable(ByteString tableId, List<ColumnConversion> conversions) {
@@ -55,30 +61,15 @@ final class UnconvertedValues {
     if (table == null) {
       return;
     }
-    Map<String, Map<Long, Long>> heldDigests = new HashMap<>();
-    for (ColumnConversion conversion : conversions) {
-      if (!conversion.hasAllSums()) {
-        Map<Long, Long> digests = new HashMap<>();
-        store
-            .getRows(tableId)
-            .scanStates((key, state) -> conversion.addDigests(key, state, digests));
-        heldDigests.put(conversion.storedId(), digests);
-      }
-    }
     store
         .getRows(tableId)
         .scanStates(
             (key, state) ->
-                checkRow(
-                    table, key, table.getAliases().mergeValues(state), conversions, heldDigests));
+                checkRow(table, key, table.getAliases().mergeValues(state), conversions));
   }
 
   private void checkRow(
-      CatalogTable table,
-      ByteString key,
-      RowState state,
-      List<ColumnConversion> conversions,
-      Map<String, Map<Long, Long>> heldDigests) {
+      CatalogTable table, ByteString key, RowState state, List<ColumnConversion> conversions) {
     Map<String, @Nullable Object> values = new LinkedHashMap<>();
     List<Increments.SessionTotal> ownTotals =
         isOwnAuthor.selectOwnTotals(Increments.listTotals(state.cells().get(Increments.COLUMN_ID)));
@@ -87,10 +78,7 @@ final class UnconvertedValues {
       long amount = 0;
       for (Increments.SessionTotal total : conversion.listTotals(state)) {
         Long unread =
-            ownTotals.contains(total)
-                ? conversion.findUnreadAmount(
-                    key, total, heldDigests.getOrDefault(storedId, Map.of()))
-                : null;
+            ownTotals.contains(total) ? conversion.findUnreadAmount(key, state, total) : null;
         if (unread != null) {
           amount += unread;
           values.put(storedId, amount);

@@ -2,6 +2,7 @@ package app.dunhollow.db.tables.schema;
 
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.tables.row.Cell;
+import app.dunhollow.db.tables.row.DropMarks;
 import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
@@ -12,7 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,15 +25,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timestamps by author, the latest of the column's values that the migration has read
  * @param sums by {@link #computeTotalId}, the sums of the first session totals that it has read
- * @param digests by {@link #listDigestIds}, the digests of the further totals
  */
 public record ColumnConversion(
     ByteString tableId,
     String storedId,
     String columnName,
     Map<String, BigInteger> timestamps,
-    Map<Long, Sum> sums,
-    Map<Long, Long> digests) {
+    Map<Long, Sum> sums) {
   /** The {@code amount} of a session's first {@code count} increments. */
   public record Sum(long count, long amount) {}
 
@@ -42,12 +41,10 @@ public record ColumnConversion(
   private static final Pattern TIMESTAMP_ENTRY = Pattern.compile("(.+):([0-9]+)");
 
   private static final Pattern COUNTER_ENTRY =
-      Pattern.compile("([0-9a-f]{1,16})=([0-9a-f]{1,16})(?:,([0-9a-f]{1,16}))?");
+      Pattern.compile("([0-9a-f]{1,16})=([0-9a-f]{1,16}),([0-9a-f]{1,16})");
 
   /** The sums stay in every catalog. */
   private static final int MAX_SUM_COUNT = 10_000;
-
-  private static final int BUCKET_COUNT = 8_192;
 
   /** Returns null unless {@code change} is a conversion. */
   public static @Nullable ColumnConversion parse(SchemaChange change) {
@@ -59,17 +56,13 @@ public record ColumnConversion(
     }
     Map<String, BigInteger> timestamps = new HashMap<>();
     Map<Long, Sum> sums = new HashMap<>();
-    Map<Long, Long> digests = new HashMap<>();
+
     for (String entry : ids.subList(2, ids.size())) {
       Matcher counter = COUNTER_ENTRY.matcher(entry);
       if (counter.matches()) {
         long id = Long.parseUnsignedLong(counter.group(1), 16);
         long count = Long.parseUnsignedLong(counter.group(2), 16);
-        if (counter.group(3) == null) {
-          digests.put(id, count);
-        } else {
-          sums.put(id, new Sum(count, Long.parseUnsignedLong(counter.group(3), 16)));
-        }
+        sums.put(id, new Sum(count, Long.parseUnsignedLong(counter.group(3), 16)));
       }
       Matcher matcher = TIMESTAMP_ENTRY.matcher(entry);
       if (matcher.matches()) {
@@ -77,8 +70,7 @@ public record ColumnConversion(
       }
     }
     String columnName = ((Definition.Table) change.definition()).columns().get(0).name();
-    return new ColumnConversion(
-        change.tableId(), ids.get(1), columnName, timestamps, sums, digests);
+    return new ColumnConversion(change.tableId(), ids.get(1), columnName, timestamps, sums);
   }
 
   public SchemaChange toChange(Version version, int revision) {
@@ -86,8 +78,6 @@ public record ColumnConversion(
     new TreeMap<>(timestamps).forEach((author, timestamp) -> ids.add(author + ":" + timestamp));
     new TreeMap<>(sums)
         .forEach((id, sum) -> ids.add(String.format("%x=%x,%x", id, sum.count(), sum.amount())));
-    new TreeMap<>(digests)
-        .forEach((author, count) -> ids.add(String.format("%x=%x", author, count)));
     return new SchemaChange(
         version,
         SchemaStatement.parseDefinition("CREATE TABLE _ (" + Names.quote(columnName) + ")"),
@@ -121,53 +111,34 @@ public record ColumnConversion(
         sums.put(computeTotalId(key, total), new Sum(total.count(), total.sum()));
       }
     }
-    addDigests(key, state, digests);
   }
 
   public boolean hasAllSums() {
     return sums.size() < MAX_SUM_COUNT;
   }
 
-  /**
-   * Adds the totals of {@code state} that {@link #sums} lacks to {@code target}, as in {@link
-   * #digests}.
-   */
-  public void addDigests(ByteString key, RowState state, Map<Long, Long> target) {
-    for (Increments.SessionTotal total : listTotals(state)) {
-      long totalId = computeTotalId(key, total);
-      if (!sums.containsKey(totalId)) {
-        listDigestIds(key, total)
-            .forEach(id -> target.merge(id, totalId * total.count(), Long::sum));
-      }
-    }
+  /** Returns the column of the marks that name the totals which {@link #sums} lacks. */
+  public String getMarkColumnId() {
+    return DropMarks.toColumnId(
+        Hashes.computeHash("dundb/converted-column/1", ByteString.copyFromUtf8(storedId)));
+  }
+
+  public boolean needsMark(ByteString key, RowState state) {
+    return listTotals(state).stream()
+        .anyMatch(total -> !sums.containsKey(computeTotalId(key, total)));
   }
 
   /**
    * Returns the part of {@code total} that the migration has not read, or null if it has read all.
-   *
-   * @param heldDigests unless {@link #hasAllSums}, this device's {@link #addDigests} of all rows
    */
   public @Nullable Long findUnreadAmount(
-      ByteString key, Increments.SessionTotal total, Map<Long, Long> heldDigests) {
+      ByteString key, RowState state, Increments.SessionTotal total) {
     Sum read = sums.get(computeTotalId(key, total));
     if (read != null) {
       return read.count() < total.count() ? total.sum() - read.amount() : null;
     }
-    boolean hasEqualDigest =
-        listDigestIds(key, total).stream()
-            .anyMatch(
-                id ->
-                    digests.containsKey(id)
-                        && Objects.equals(digests.get(id), heldDigests.get(id)));
-    return hasEqualDigest ? null : total.sum();
-  }
-
-  /** A total is in the digest of its author, and in that of its row's bucket. */
-  private static List<Long> listDigestIds(ByteString key, Increments.SessionTotal total) {
-    int keyHash = Hashes.computeHash("dundb/converted-row/1", key).asReadOnlyByteBuffer().getInt();
-    return List.of(
-        total.sessionId() >>> Integer.SIZE,
-        (1L << Integer.SIZE) + Math.floorMod(keyHash, BUCKET_COUNT));
+    DropMarks marks = new DropMarks(Set.of(getMarkColumnId()));
+    return marks.coversTotal(state, total) ? null : total.sum() - marks.findSeenSum(state, total);
   }
 
   private static long computeTotalId(ByteString key, Increments.SessionTotal total) {

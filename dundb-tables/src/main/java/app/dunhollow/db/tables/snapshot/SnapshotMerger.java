@@ -47,6 +47,7 @@ public final class SnapshotMerger implements SnapshotInstaller {
   /** Null if the header is invalid. */
   private @Nullable SnapshotVerifier verifier;
 
+  private Runnable recordMarkedConflicts = () -> {};
   private boolean invalid;
 
   /** Merges the catalog of {@code headerChunk}, and loads the progress of an earlier installer. */
@@ -119,7 +120,11 @@ public final class SnapshotMerger implements SnapshotInstaller {
   public boolean finish() {
     markUncommitted.run();
     store.deleteProperty(progressProperty);
-    return !invalid && hasEnded();
+    if (invalid || !hasEnded()) {
+      return false;
+    }
+    recordMarkedConflicts.run();
+    return true;
   }
 
   /** Returns whether no further chunk can change a table. */
@@ -150,7 +155,7 @@ public final class SnapshotMerger implements SnapshotInstaller {
       progress.setInitial(true);
       causality.markInitial();
     }
-    merger.mergeSchema(verified.getSchemaChanges());
+    recordMarkedConflicts = merger.mergeSchema(verified.getSchemaChanges());
     if (wasEmpty) {
       // Otherwise each dropped table would appear with its rows, and be hidden again at the commit.
       merger.applyDrops();
