@@ -152,7 +152,7 @@ record GroupFileRebuilder(Machine machine, GroupId groupId, Path file, GroupFile
                 return hasChanged;
               };
           if (importsWrites) {
-            recoverWrites(copy, salvage, target, addCheckedRows);
+            recoverWrites(copy, pending.source(), salvage, target, addCheckedRows);
           } else if (addCheckedRows.getAsBoolean()) {
             target.commit(new TreeMap<>(Bytes.ORDER));
           }
@@ -264,8 +264,8 @@ record GroupFileRebuilder(Machine machine, GroupId groupId, Path file, GroupFile
     if (!logIntact && !new DeliveryMarker(file).isPresent()) {
       rebuild.recordFormerWritersLoss(salvage.hasAddedRows());
     }
-    if (!rowsIntact) {
-      recoverWrites(copy, salvage, target, () -> false);
+    if (!rowsIntact || Files.exists(WalRecovery.getLossMarker(file))) {
+      recoverWrites(copy, file, salvage, target, () -> false);
     }
     rowsIntact &= salvage.copyConflicts();
     salvage.listWithheldChanges();
@@ -279,10 +279,18 @@ record GroupFileRebuilder(Machine machine, GroupId groupId, Path file, GroupFile
   }
 
   private void recoverWrites(
-      Path source, DatabaseSalvage salvage, GroupDatabase target, BooleanSupplier mergeRows)
+      Path copy,
+      Path original,
+      DatabaseSalvage salvage,
+      GroupDatabase target,
+      BooleanSupplier mergeRows)
       throws IOException {
     try (ScannedRecords records =
-        new ScannedRecords(source, RecordStore::hasValidChecksum, machine.environment())) {
+        new ScannedRecords(
+            copy,
+            GroupFileCopier.getWal(original),
+            RecordStore::hasValidChecksum,
+            machine.environment())) {
       salvage.mergeOwnCommits(
           () ->
               new TableRebuild(machine, groupId, target, target).recoverWrites(records, mergeRows));

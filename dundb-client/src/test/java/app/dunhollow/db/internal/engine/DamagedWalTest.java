@@ -73,6 +73,19 @@ class DamagedWalTest extends VirtualGroupFixture {
   }
 
   @Test
+  void earlierFramesRestoreTheCommitsOnDestroyedPages() throws IOException {
+    int frameHeaderBytes = 24;
+    for (int offset = lastCommitOffset + frameHeaderBytes;
+        offset < walBytes.length;
+        offset += frameHeaderBytes + PAGE_BYTES) {
+      Arrays.fill(walBytes, offset, offset + 512, (byte) 0);
+    }
+    restartWithWal(walBytes);
+
+    assertAllDevicesHave("a=1", "b=1", "rent=amount-10");
+  }
+
+  @Test
   void emptiedWalIsReported() throws IOException {
     restartWithWal(new byte[0]);
 

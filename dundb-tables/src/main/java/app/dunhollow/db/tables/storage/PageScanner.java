@@ -2,6 +2,7 @@ package app.dunhollow.db.tables.storage;
 
 import app.dunhollow.db.core.id.Bytes;
 import com.google.protobuf.ByteString;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.Buffer;
@@ -39,14 +40,36 @@ final class PageScanner {
   static void scanRows(Path file, Consumer<BlobRow> visitor) throws IOException {
     try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
       for (long pageNumber = 2; pageNumber <= input.length() / PAGE_BYTES; pageNumber++) {
-        ByteBuffer page = readPage(input, pageNumber);
-        int cellCount = page.get(0) == TABLE_LEAF_TYPE ? page.getChar(CELL_COUNT_OFFSET) : 0;
-        for (int index = 0; index < Math.min(cellCount, PAGE_BYTES / Character.BYTES); index++) {
-          BlobRow row = readRow(input, page, index);
-          if (row != null) {
-            visitor.accept(row);
-          }
-        }
+        scanPage(input, readPage(input, pageNumber), visitor);
+      }
+    }
+  }
+
+  /**
+   * Like {@link #scanRows}, for each frame of {@code wal}, with the overflow pages of {@code file}.
+   */
+  static void scanWalRows(Path file, Path wal, Consumer<BlobRow> visitor) throws IOException {
+    try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r");
+        DataInputStream frames =
+            new DataInputStream(new SectorInput(wal, SectorInput::readSector))) {
+      long frameCount = WalDamage.countFrames(wal);
+      frames.skipBytes(WalDamage.HEADER_BYTES);
+      for (long index = 0; index < frameCount; index++) {
+        byte[] page = new byte[PAGE_BYTES];
+        frames.skipBytes(WalDamage.FRAME_BYTES - PAGE_BYTES);
+        frames.readFully(page);
+        scanPage(input, ByteBuffer.wrap(page), visitor);
+      }
+    }
+  }
+
+  private static void scanPage(RandomAccessFile input, ByteBuffer page, Consumer<BlobRow> visitor)
+      throws IOException {
+    int cellCount = page.get(0) == TABLE_LEAF_TYPE ? page.getChar(CELL_COUNT_OFFSET) : 0;
+    for (int index = 0; index < Math.min(cellCount, PAGE_BYTES / Character.BYTES); index++) {
+      BlobRow row = readRow(input, page, index);
+      if (row != null) {
+        visitor.accept(row);
       }
     }
   }

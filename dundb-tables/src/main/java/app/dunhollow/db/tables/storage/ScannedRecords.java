@@ -4,7 +4,9 @@ import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.storage.GroupStore;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -19,9 +21,12 @@ public final class ScannedRecords implements GroupStore, AutoCloseable {
   private final SqlConnection connection;
   private final KeyValueTable records;
 
-  /** Keeps the records of {@code file} that pass {@code isValid}. */
+  /**
+   * Keeps the records that pass {@code isValid}. A frame of {@code wal}, if that exists, can hold
+   * an earlier, intact state of a page of {@code file}.
+   */
   public ScannedRecords(
-      Path file, BiPredicate<ByteString, ByteString> isValid, Environment environment)
+      Path file, Path wal, BiPredicate<ByteString, ByteString> isValid, Environment environment)
       throws IOException {
     connection = SqlConnection.openTemporary(environment);
     try {
@@ -33,6 +38,18 @@ public final class ScannedRecords implements GroupStore, AutoCloseable {
               connection.execute("REPLACE INTO _dundb_store VALUES (?, ?)", key, value);
             }
           };
+      if (Files.exists(wal)) {
+        PageScanner.scanWalRows(
+            file,
+            wal,
+            row -> {
+              if (!row.key().isEmpty()) {
+                storeRecord.accept(row.key(), row.value());
+              } else if (RecentRecords.isSlot(row.rowid(), row.value())) {
+                RecentRecords.scanSlots(List.of(row.value()), storeRecord);
+              }
+            });
+      }
       SortedMap<Long, ByteString> slots = new TreeMap<>();
       PageScanner.scanRows(
           file,

@@ -26,13 +26,13 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array.
 record WalDamage(Path wal, long frameCount, long salt, List<Long> unreadableOffsets) {
   private static final int PAGE_BYTES = 4_096;
-  private static final int HEADER_BYTES = 32;
+  static final int HEADER_BYTES = 32;
   private static final int HEADER_SALT_OFFSET = 16;
   private static final int HEADER_CHECKSUM_OFFSET = 24;
   private static final int LITTLE_ENDIAN_MAGIC = 0x377f0682;
   private static final int FORMAT_VERSION = 3_007_000;
   private static final int FRAME_HEADER_BYTES = 24;
-  private static final int FRAME_BYTES = FRAME_HEADER_BYTES + PAGE_BYTES;
+  static final int FRAME_BYTES = FRAME_HEADER_BYTES + PAGE_BYTES;
   private static final int FRAME_COMMIT_OFFSET = 4;
   private static final int FRAME_SALT_OFFSET = 8;
   private static final int FRAME_CHECKSUM_OFFSET = 16;
@@ -178,7 +178,7 @@ record WalDamage(Path wal, long frameCount, long salt, List<Long> unreadableOffs
     return index.duplicate().order(ByteOrder.nativeOrder()).getInt(INDEX_FRAME_COUNT_OFFSET);
   }
 
-  private static long countFrames(Path wal) throws IOException {
+  static long countFrames(Path wal) throws IOException {
     return (Files.size(wal) - HEADER_BYTES) / FRAME_BYTES;
   }
 
