@@ -12,3 +12,6 @@
 - **Limits:** The bug remains for damage that arises while the group is open, and for a larger file until its
   verification ends. Only page checksums would close that gap, and SQLite's checksum VFS is not in the driver's native
   libraries.
+- **Rejected:** The driver does not tell which rows a statement has read. Verifying its whole table and indexes took 680 ms
+  for 100,000 rows, against 0.2 ms for the indexed query, on a loaded machine. Verifying before a commit is sent comes too late,
+  because that commit is acknowledged.
