@@ -7,3 +7,5 @@
 - **Fix:** A device stays a former member until its gate opens again.
 - **Test:** `ForgetRefusalTest#lastCopyIsKeptDuringARejoin`
 - **Cost:** Without hosts, cancelling a partly downloaded rejoin can need `forget(true)`.
+- **First version:** A model that tested the fix found that a restored device, which joins under a new key, still counted as a new one. The
+  gate now keeps that phase across the switch (`KeyHandoverTest#restoredHolderKeepsItsKeyAfterARejectedRejoin`).

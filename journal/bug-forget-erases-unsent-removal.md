@@ -8,3 +8,5 @@
   sent a probe.
 - **Test:** `ForgetRefusalTest#offlineRemovalOfTheOnlyOtherMemberCountsAsUnsent`
 - **Cost:** If the removed device never connects again, the admin needs `forget(true)`. Like every removed member, it keeps its rows.
+- **First version:** A model that tested the fix found that it also waited for a device that had announced its own erasure
+  (`ForgetRefusalTest#removalOfADeviceThatHasForgottenTheGroupNeedsNoNotice`).

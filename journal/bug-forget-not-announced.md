@@ -8,3 +8,5 @@
 - **Test:** `ForgetRefusalTest#lastCopyIsKeptAfterTheOnlyOtherMemberForgets`, `#oneOfTwoConcurrentForgetCallsOfAllMembersIsRefused`
 - **Cost:** One round trip. The last holder needs `forget(true)`. A writer that is not connected learns of the erasure only when
   that device joins again, as with a lost disk.
+- **First version:** A model that tested the fix found that `forget(true)` still announced nothing
+  (`MemberManagementTest#forcedForgetWithdrawsTheCopyFromAConnectedWriter`).

@@ -11,3 +11,5 @@
   `KeyHandoverTest#holderThatLeftThroughAPartitionedHostGrantsItsKeyBeforeItMayForget`
 - **Cost:** After `leave`, `forget(false)` takes two more round trips, and refuses without a majority of the hosts.
 - **Alternatives:** Holding the departure back until a majority is reachable would keep a device a member against its will.
+- **First version:** A model that tested the fix found that a device was never released if its hosts had all been replaced. A writer
+  now names the present ones (`KeyHandoverTest#deviceThatLeftBeforeItsLostFleetWasReplacedMayForget`).

@@ -271,6 +271,19 @@ class MemberManagementTest {
   }
 
   @Test
+  void forcedForgetWithdrawsTheCopyFromAConnectedWriter() throws Exception {
+    Group founder = devices.foundGroup();
+    Group member = devices.joinGroup("member", founder.createInvitation());
+    founder.execute(INSERT_CHORE, "Cook");
+    assertThat(founder.awaitReplicated(TIMEOUT).replicated()).isTrue();
+    assertThat(member.awaitCaughtUp(TIMEOUT).caughtUp()).isTrue();
+
+    member.forget(true);
+
+    assertThatThrownBy(() -> founder.forget(false)).hasMessageContaining("Only this device");
+  }
+
+  @Test
   void lastHolderCannotForgetAWriteThatAnOfflineMemberLacks() throws Exception {
     IssuedInvitation invitation = devices.foundGroup().createInvitation();
     Group author = devices.joinGroup("author", invitation);

@@ -136,7 +136,9 @@ final class GroupRegistry {
   }
 
   void forgetGroup(DefaultGroup group, boolean discardUnreplicated) {
-    if (!discardUnreplicated) {
+    if (discardUnreplicated) {
+      group.getEngine().announceErasure();
+    } else {
       group.getEngine().closeIfReplicated();
     }
     group.close();

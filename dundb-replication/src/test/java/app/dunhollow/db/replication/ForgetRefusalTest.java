@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Without hosts, a device may forget a group exactly if the other members lose nothing. */
@@ -276,6 +277,20 @@ class ForgetRefusalTest {
   }
 
   @Test
+  void removalOfADeviceThatHasForgottenTheGroupNeedsNoNotice() {
+    TestMachine member = group.addMember();
+    group.assertWithin(1_000, member.replica.prepareForget()::isDone);
+    founder.writeRow("row");
+    group.waitUntilQuiet();
+    member.powerOff();
+
+    founder.removeDevice(member);
+    founder.applyEdit(MembershipEditor::createDeletion);
+
+    assertThat(founder.replica.whenRevocationsSent()).isDone();
+  }
+
+  @Test
   void removalOfALostDeviceStaysSentAfterItsWitnessHasLeft() {
     TestMachine lost = group.addMember();
     TestMachine witness = group.addMember();
@@ -291,8 +306,8 @@ class ForgetRefusalTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void lastCopyIsKeptDuringARejoin(boolean departureSent) {
+  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+  void lastCopyIsKeptDuringARejoin(boolean departureSent, boolean restored) {
     TestMachine author = group.addMember();
     TestMachine holder = group.addMember();
     TestMachine reader = group.addMember(founder, Role.READER);
@@ -305,6 +320,11 @@ class ForgetRefusalTest {
     }
     holder.applyEdit(MembershipEditor::createLeave);
     group.waitUntilQuiet();
+    if (restored) {
+      holder.powerOff();
+      holder = group.startRestored(holder, holder.disk);
+      group.separateFromFounderAndHosts(List.of(holder, holder.restoredKey));
+    }
 
     holder.replica.join(founder.createInvitation());
     group.waitUntilQuiet();

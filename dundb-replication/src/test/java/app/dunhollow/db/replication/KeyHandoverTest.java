@@ -2,6 +2,7 @@ package app.dunhollow.db.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.log.Entry;
@@ -96,6 +97,39 @@ class KeyHandoverTest {
     group.waitUntilQuiet();
 
     assertThat(admin.disk.getRows()).contains("row");
+  }
+
+  @Test
+  void deviceThatLeftBeforeItsLostFleetWasReplacedMayForget() {
+    TestGroup group = new TestGroup(1, 50);
+    TestMachine member = group.addMember();
+    group.hosts.get(0).powerOff();
+    leaveGroup(group, member);
+    FleetCredential fleet = group.startSecondFleet();
+    group.founder.applyEdit(editor -> editor.createFleetChange(fleet));
+    group.waitUntilQuiet();
+
+    assertThat(member.requestForgetRefusal()).isNull();
+  }
+
+  @Test
+  void restoredHolderKeepsItsKeyAfterARejectedRejoin() {
+    TestGroup group = new TestGroup(3, 50);
+    TestMachine admin = addAdminWithoutKey(group);
+    Invitation expired =
+        admin.createInvitation(new InvitationOptions(Role.WRITER, 1_000, 0, false));
+    leaveGroup(group, group.founder);
+    group.founder.powerOff();
+    group.healAfterQuietPeriod();
+    TestMachine restored = group.startRestored(group.founder, group.founder.disk);
+
+    restored.replica.join(expired);
+    group.assertWithin(60_000, () -> restored.getStatus().state() == JoinState.REJECTED);
+
+    assertThat(restored.requestForgetRefusal()).contains("only this device can grant");
+
+    restored.replica.join(admin.createInvitation());
+    group.assertWithin(60_000, () -> admin.disk.getRows().contains("row"));
   }
 
   @Test

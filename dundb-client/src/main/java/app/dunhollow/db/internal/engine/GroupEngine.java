@@ -11,6 +11,7 @@ import app.dunhollow.db.SyncError;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.state.ReplicatedState;
 import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.ConnectedPeer;
@@ -364,7 +365,7 @@ public final class GroupEngine {
   /** Closes the group, unless its erasure could lose changes that other members need. */
   public void closeIfReplicated() {
     awaitRevocationsSent();
-    awaitForgetReplies();
+    awaitForgetReplies(lock.callExclusively(replica::prepareForget));
     lock.runExclusively(
         () -> {
           replica.flush();
@@ -377,6 +378,24 @@ public final class GroupEngine {
 
           releaseResources();
         });
+  }
+
+  /** Withdraws this copy from the connected writers, unless the group is closed or unusable. */
+  public void announceErasure() {
+    if (!lock.acquireIfOpen()) {
+      return;
+    }
+
+    CompletableFuture<Void> replies;
+    try {
+      replies = replica.announceErasure();
+    } catch (DunDbException e) {
+      // A full disk or a damaged file must not prevent the erasure.
+      return;
+    } finally {
+      lock.release();
+    }
+    awaitForgetReplies(replies);
   }
 
   /** Waits for the open transaction, stops syncing and closes the file. Idempotent. */
@@ -440,10 +459,9 @@ public final class GroupEngine {
   /**
    * A caller has no status to wait for after it leaves or deletes the group, so this method waits.
    */
-  private void awaitForgetReplies() {
+  private void awaitForgetReplies(CompletableFuture<Void> replies) {
     try {
-      lock.callExclusively(replica::prepareForget)
-          .get(FORGET_REPLY_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      replies.get(FORGET_REPLY_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } catch (ExecutionException | TimeoutException e) {

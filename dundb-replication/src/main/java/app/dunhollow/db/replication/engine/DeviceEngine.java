@@ -43,6 +43,7 @@ final class DeviceEngine extends SyncEngine {
   private @Nullable DeviceTopology topology;
   private @Nullable ReinstatementProbe reinstatementProbe;
   private @Nullable CompletableFuture<Void> forgetReplies;
+  private @Nullable CompletableFuture<Void> erasureReplies;
   private long keyReleaseDeadlineMillis;
 
   DeviceEngine(ReplicaState state, Executor executor) {
@@ -91,6 +92,15 @@ final class DeviceEngine extends SyncEngine {
       forgetReplies = new CompletableFuture<>();
     }
     return forgetReplies;
+  }
+
+  /** See {@link Replica#announceErasure}. */
+  CompletableFuture<Void> announceErasure() {
+    forgetAttempt.startForced();
+    if (erasureReplies == null) {
+      erasureReplies = new CompletableFuture<>();
+    }
+    return erasureReplies;
   }
 
   @Nullable String findForgetRefusal() {
@@ -153,6 +163,9 @@ final class DeviceEngine extends SyncEngine {
       snapshotScheduler.update();
     }
     completeForgetIfDecided();
+    if (erasureReplies != null && !forgetAttempt.isAwaitingReply()) {
+      erasureReplies.complete(null);
+    }
     return finishPass(joiner, retryParked);
   }
 

@@ -327,6 +327,16 @@ public final class Replica {
     return getDeviceEngine().findForgetRefusal();
   }
 
+  /**
+   * Tells the connected writers that this device erases its copy, and completes on their replies.
+   */
+  public CompletableFuture<Void> announceErasure() {
+    flush();
+    CompletableFuture<Void> replies = getDeviceEngine().announceErasure();
+    flush();
+    return replies;
+  }
+
   /** Ends the effect of {@link #prepareForget} on a device that keeps the group. */
   public void cancelForget() {
     if (loop.isLoaded()) {

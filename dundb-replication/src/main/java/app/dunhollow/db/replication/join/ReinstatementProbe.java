@@ -13,12 +13,14 @@ import app.dunhollow.db.replication.channel.ChannelTable;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.membership.KeyAccess;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.membership.Readmissions;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.EntryReference;
 import app.dunhollow.db.replication.proto.GateRecord;
+import app.dunhollow.db.replication.proto.KeyGrantRequest;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.session.DeliveryCheck;
 import app.dunhollow.db.replication.session.KeyHandover;
@@ -47,6 +49,7 @@ public final class ReinstatementProbe {
   private static final long MAX_INTERVAL_MILLIS = 300_000;
   private static final long ANSWER_TIMEOUT_MILLIS = 6_000;
   private static final int MEMBER_SAMPLE_COUNT = 4;
+  private static final int MAX_PROBE_COUNT = 16;
 
   private final ReplicaState state;
   private final EventLoop loop;
@@ -84,7 +87,23 @@ public final class ReinstatementProbe {
               .setReinstatement(removal)
               .setReadmittingInvitationId(invitationId == null ? ByteString.EMPTY : invitationId));
     } else {
+      if (probe.getOffersKeys()) {
+        sendHosts(state, channel);
+      }
       channel.close();
+    }
+  }
+
+  /** Only a present host can release a device that has left; see {@link KeyHandover}. */
+  private static void sendHosts(ReplicaState state, Channel channel) {
+    if (!state.isHost()
+        && state.canSync()
+        && !state.getMembership().getHosts().isEmpty()
+        && new KeyAccess(state.getMembership()).hasLeft(channel.getPeer())) {
+      KeyGrantRequest.Builder request =
+          KeyGrantRequest.newBuilder()
+              .addAllHosts(EndpointMessages.toMessages(state.getMembership().getHosts()));
+      channel.sendMessage(SyncMessage.newBuilder().setKeyGrantRequest(request));
     }
   }
 
@@ -119,6 +138,10 @@ public final class ReinstatementProbe {
           .filter(probe -> probe.getPeer().equals(peer))
           .findFirst()
           .ifPresent(probe -> handover.handleRequest(probe, message.getKeyGrantRequest()));
+      if (state.getMembership().isWriter(peer)) {
+        EndpointMessages.fromMessages(message.getKeyGrantRequest().getHostsList())
+            .forEach(this::dialPeer);
+      }
     }
     if (message.hasDeliveryReply()) {
       delivery.handleReply(peer, message.getDeliveryReply());
@@ -196,6 +219,16 @@ public final class ReinstatementProbe {
     Collections.shuffle(members, state.getMachine().environment().random());
     List<Endpoint> peers = new ArrayList<>(membership.getHosts());
     peers.addAll(members.subList(0, Math.min(members.size(), MEMBER_SAMPLE_COUNT)));
+    peers.forEach(this::dialPeer);
+    return !probes.isEmpty();
+  }
+
+  private void dialPeer(Endpoint peer) {
+    if (probes.size() == MAX_PROBE_COUNT
+        || probes.stream().anyMatch(probe -> probe.getPeer().equals(peer.id()))) {
+      return;
+    }
+
     SyncMessage.Builder builder =
         SyncMessage.newBuilder()
             .setReinstatement(state.getGate().getRemoval())
@@ -203,11 +236,8 @@ public final class ReinstatementProbe {
             .setOffersKeys(handover.canGrantKeys());
     delivery.addQuery(builder);
     SyncMessage probe = builder.build();
-    for (Endpoint peer : peers) {
-      probes.add(
-          channels.dial(
-              new ReplyHandler(peer.id()), new Candidate(peer, DialPriority.NORMAL), () -> probe));
-    }
-    return !probes.isEmpty();
+    probes.add(
+        channels.dial(
+            new ReplyHandler(peer.id()), new Candidate(peer, DialPriority.NORMAL), () -> probe));
   }
 }

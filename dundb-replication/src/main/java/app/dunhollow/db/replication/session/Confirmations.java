@@ -110,7 +110,7 @@ public final class Confirmations {
     storedPosition = batch.getPosition().getPosition();
     lastBatchMillis = loop.getNowMillis();
     replyOwed |= batch.getConfirmationRequested();
-    if (state.isTrusted(peer)) {
+    if (state.isTrusted(peer) && !peerForgetting) {
       progress.recordBatch(peer, batch, active);
     }
     if (batch.getConfirmationRequested() && state.isHost() && !state.getMembership().isHost(peer)) {

@@ -32,6 +32,7 @@ public final class ForgetAttempt {
 
   private long queryNumber;
   private boolean active;
+  private boolean forced;
 
   public ForgetAttempt(ReplicaState state, SessionTable sessions, Progress progress) {
     this.state = state;
@@ -60,6 +61,12 @@ public final class ForgetAttempt {
     }
   }
 
+  /** Like {@link #start}, for an erasure that no reply can prevent. */
+  public void startForced() {
+    forced = true;
+    start();
+  }
+
   public void cancel() {
     queriedSessions.retainAll(sessions);
     queriedSessions.forEach(session -> sendQuery(session, /* cancelled= */ true));
@@ -76,10 +83,11 @@ public final class ForgetAttempt {
       return;
     }
 
-    boolean restarts = active && session.getPeer().compareTo(state.getSelf()) < 0;
+    boolean restarts = active && !forced && session.getPeer().compareTo(state.getSelf()) < 0;
     boolean keepsGroup =
         (!active || restarts) && state.canSync() && state.getMembership().isWriter(state.getSelf());
-    if (keepsGroup) {
+    if (keepsGroup || query.getForced()) {
+      remainingWriters.remove(session.getPeer());
       setPeerForgetting(session, true);
     }
 
@@ -110,7 +118,7 @@ public final class ForgetAttempt {
 
   private void sendQuery(Session session, boolean cancelled) {
     ForgetQuery.Builder query =
-        ForgetQuery.newBuilder().setNumber(queryNumber).setCancelled(cancelled);
+        ForgetQuery.newBuilder().setNumber(queryNumber).setCancelled(cancelled).setForced(forced);
     session.getChannel().sendMessage(SyncMessage.newBuilder().setForgetQuery(query));
   }
 

@@ -45,7 +45,7 @@ public final class ForgetCheck {
 
     Membership membership = state.getMembership();
     if (new KeyHandover(state, progress).isAwaitingRelease()) {
-      return "A member may lack a key that only this device can grant; retry when a majority of the hosts is reachable";
+      return "A member may lack a key that only this device can grant; retry when a majority of the hosts is reachable, or join the group again";
     }
 
     if (!membership.getHosts().isEmpty()) {
@@ -112,7 +112,8 @@ public final class ForgetCheck {
       return state.getLog().getEnd();
     }
     long position = 0;
-    if (membership.couldCommit(state.getSelf(), false)) {
+    if (state.getMachine().listIdentities().stream()
+        .anyMatch(key -> membership.couldCommit(key.getId(), false))) {
       Membership replayed = new Membership(membership.getFounding());
       for (LogItem item : state.getLog().readControlItems()) {
         if (state.getMachine().listIdentities().stream()

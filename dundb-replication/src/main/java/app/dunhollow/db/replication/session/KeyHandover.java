@@ -36,26 +36,34 @@ public final class KeyHandover {
 
   /** Returns whether this device has left, and knows of no removal by another device. */
   public boolean canGrantKeys() {
+    return hasLeft(state.getSelf());
+  }
+
+  private boolean hasLeft(MachineId ownKey) {
     Gate gate = state.getGate();
     boolean removedByOther =
-        gate.getPhaseBeforeJoin() == GateRecord.Phase.REMOVED
+        gate.getLastJoinedPhase() == GateRecord.Phase.REMOVED
             ? gate.isRemovedByOther()
             : gate.isSendOnly();
     return progress.isFormerMember()
         && !removedByOther
-        && new KeyAccess(state.getMembership()).hasLeft(state.getSelf());
+        && new KeyAccess(state.getMembership()).hasLeft(ownKey);
   }
 
   /** Returns whether the hosts have yet to confirm that no member needs a key from this device. */
   public boolean isAwaitingRelease() {
+    // A restored device joins again under a new key, and grants its keys once it is a member.
+    boolean rejoining = state.getGate().getPhase() != state.getGate().getLastJoinedPhase();
     return !progress.areKeysReleased()
-        && canGrantKeys()
+        && (rejoining
+            ? state.getMachine().listIdentities().stream().anyMatch(key -> hasLeft(key.getId()))
+            : canGrantKeys())
         && !state.getMembership().getHosts().isEmpty();
   }
 
   /** Grants the requested shares whose recipients the signed records prove to be entitled. */
   public void handleRequest(Channel channel, KeyGrantRequest request) {
-    if (!canGrantKeys()) {
+    if (!canGrantKeys() || request.getHostsCount() > 0) {
       return;
     }
 
@@ -78,7 +86,8 @@ public final class KeyHandover {
     if (record != null) {
       Entry grant = findOrAppendGrant(record, listParents(request));
       channel.sendMessage(SyncMessage.newBuilder().setKeyGrant(grant.toByteString()));
-    } else if (state.getMembership().hasBeenHost(peer)) {
+    } else if (state.getMembership().getRole(peer) == null) {
+      // Each dialed peer is a member, or a host that the log or a writer has named.
       progress.recordKeysReleased();
     }
   }

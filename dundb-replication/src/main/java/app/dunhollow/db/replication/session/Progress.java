@@ -255,6 +255,7 @@ public final class Progress {
     CursorRecord cursor = getCursor(peer);
     resetReplicatedPosition();
     limitCursor(peer, 0);
+    updateCursor(peer, getCursor(peer).toBuilder().setKnowsRemoval(true).build());
     recordLostCommit(peer, state.getAncestry().getLastPosition(new ChainId(peer, false)));
     reviewConfirmations();
     saveRecords();
@@ -369,10 +370,10 @@ public final class Progress {
 
   /** A device that joins again stays a former member until its gate opens. */
   boolean isFormerMember() {
-    GateRecord.Phase phase = state.getGate().getPhaseBeforeJoin();
     return state.getGate().isSynced()
         ? state.getMembership().getRole(self) == null
-        : phase == GateRecord.Phase.REMOVED || phase == GateRecord.Phase.SYNCED;
+        : state.getGate().getLastJoinedPhase() != GateRecord.Phase.NONE
+            && !state.getGate().isRejectedForDeletion();
   }
 
   /** Returns whether a member lacks the key of one of this former member's commits. */
@@ -532,7 +533,8 @@ public final class Progress {
 
   /** Returns whether a revocation or deletion by this device has yet to reach another machine. */
   public boolean hasUnsentRevocation() {
-    if (state.getGate().getPhaseBeforeJoin() != GateRecord.Phase.SYNCED) {
+    if (state.getGate().getLastJoinedPhase() != GateRecord.Phase.SYNCED
+        || state.getGate().isRejectedForDeletion()) {
       return false;
     }
     Membership membership = state.getMembership();
@@ -544,7 +546,9 @@ public final class Progress {
         .filter(item -> item.getPosition().getPosition() > record.getStoredPosition())
         .map(item -> Entry.parse(state.getGroupId(), item.getEntry()))
         .anyMatch(
-            entry -> entry.getAuthor().equals(self) && membership.endsAccess(entry.getPayload()));
+            entry ->
+                state.getMachine().hasKey(entry.getAuthor())
+                    && membership.endsAccess(entry.getPayload()));
   }
 
   public long getAwaitedPosition() {

@@ -74,8 +74,16 @@ public final class Gate {
   }
 
   /** Returns the phase, or during a join the one to which a rejection returns. */
-  public GateRecord.Phase getPhaseBeforeJoin() {
+  private GateRecord.Phase getPhaseBeforeJoin() {
     return isJoining() ? record.getPhaseBeforeJoin() : getPhase();
+  }
+
+  /** Returns the latest of SYNCED and REMOVED under any key of this device, or else NONE. */
+  public GateRecord.Phase getLastJoinedPhase() {
+    GateRecord.Phase phase = getPhaseBeforeJoin();
+    return phase == GateRecord.Phase.SYNCED || phase == GateRecord.Phase.REMOVED
+        ? phase
+        : record.getPhaseBeforeRejoin();
   }
 
   /** Returns whether {@link #markRemoved} is legal. */
@@ -304,6 +312,7 @@ public final class Gate {
     saveRecord(
         replaceInvitations(invitations)
             .setPhaseBeforeJoin(keepsKey ? previousPhase : GateRecord.Phase.NONE)
+            .setPhaseBeforeRejoin(getLastJoinedPhase())
             .clearRejoinRejected()
             .clearDeferredInvitation()
             .clearSyncedGrants()
