@@ -8,4 +8,5 @@
 - **Test:** `UpsertTest.uncorrelatedSubqueryOfAnUpsertRunsOnce`, `rowsOfAnUpsertWithASubqueryFindEachOther`.
 - **Cost:** Such an upsert can run twice.
 - **Limits:** The subquery still runs per row in the cases that [the manual](../docs/sql.md#unique) lists.
-- **Alternatives:** A function that remembers the result would lose its affinity, and cannot serve `IN`.
+- **Alternatives:** A function that remembers the result would lose its affinity, and cannot serve `IN`. A temporary
+  table would lose its JSON subtype, so `json_array((SELECT json_object()))` would contain a string.

@@ -1,5 +1,6 @@
 package app.dunhollow.db.tables;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -134,6 +135,13 @@ class NestedCopyTest extends TwoDeviceFixture {
                     "CREATE TABLE copy (id TEXT PRIMARY KEY, position)",
                     "INSERT INTO copy SELECT * FROM positions"))
         .isInstanceOf(LimitExceededException.class);
+  }
+
+  @Test
+  @ExpectedToFail("The view must be inlined to return the key, which would lift its size limit")
+  void viewWithAComputedPatternKeepsAnOmittedKey() {
+    rebuildItems("CREATE VIEW filtered AS SELECT name FROM items WHERE NOT instr(name, note); INSERT INTO copy (label) SELECT * FROM filtered");
+    assertSyncedRows("SELECT id, label FROM items ORDER BY id", "[[1, edited], [2, b], [3, new]]");
   }
 
   @Test

@@ -1,5 +1,9 @@
 package app.dunhollow.db.tables;
 
+import java.sql.Statement;
+import java.sql.SQLException;
+import java.sql.DriverManager;
+import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -264,6 +268,33 @@ class UpsertTest extends TwoDeviceFixture {
               transaction.execute(first.database.parseStatement(sql, parameters), parameters));
     }
     assertSyncedRows("SELECT lowest, highest, summary FROM prices", "[[3, 10.5, [\"7\",3,3.0,0]]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "json_array(excluded.doc)",
+        "excluded.name = 'ANN'",
+        "excluded.name = name",
+        "excluded.doc = name",
+        "max(excluded.name, 'B')",
+        "excluded.size - 1",
+        "excluded.size IN ('9223372036854775807')",
+        "(SELECT name FROM t WHERE name = excluded.name)",
+        "(SELECT size FROM (SELECT excluded.size))",
+        "(SELECT excluded.name = 'ANN' FROM t AS excluded)"
+      })
+  void excludedValueOfTheDeclaredTypeBehavesAsInSqlite(String expression) throws SQLException {
+    String insert = "INSERT INTO t VALUES (1, 'ann', json_object(), 9223372036854775807, NULL)";
+    String script =
+        "CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT COLLATE NOCASE, doc TEXT, size INTEGER, result);%1$s;%1$s ON CONFLICT DO UPDATE SET result = %2$s"
+            .formatted(insert, expression);
+    executeScript(first, script);
+    try (Connection connection = DriverManager.getConnection("jdbc:sqlite::memory:");
+        Statement oracle = connection.createStatement()) {
+      oracle.executeUpdate(script);
+      assertSyncedRows("SELECT result FROM t", "[[" + oracle.executeQuery("SELECT result FROM t").getString(1) + "]]");
+    }
   }
 
   @Test
