@@ -6,3 +6,5 @@
 - **Fix:** It exceeds only the versions that would hide it.
 - **Test:** `MigratedValueTest#computedValueLosesToAnEditOfARowThatBothDevicesUpserted`.
 - **Cost:** None.
+- **Still open:** The value hides that of a concurrent INSERT OR IGNORE, whose author gets a conflict
+  (`#valueComputedFromASeedLosesToAnInsertIfAbsent`). Storing it in a new seed would let any earlier seed undo the conversion silently.

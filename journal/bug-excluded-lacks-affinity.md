@@ -7,3 +7,4 @@
 - **Fix:** `ExcludedAffinities` converts each reference as its column would.
 - **Test:** `UpsertTest#excludedHasTheAffinitiesOfItsColumns`.
 - **Cost:** For a conflict of the rowid, `excluded` has the converted value where SQLite has the bound one.
+- **Failed attempt:** The first fix lost the name of `excluded.n` as a subquery's result, which `ResultAliases` now keeps.

@@ -9,3 +9,6 @@
 - **Test:** `NestedCopyTest`; `MigrationSpellingPropertyTest` generates such sources.
 - **Cost:** One more compilation per level. These rebuilds now [differ across releases](bug-rebuild-differs-across-releases.md).
 - **Limit:** A view that needs an edit is inlined. If that would lift the limit on its computed patterns, the DROP stays ordinary.
+  So it does if a second reference could notice the key that a CTE gains.
+- **Failed attempt:** A model that tested the first fix got a wrong `DISTINCT *` from such a CTE, and an ordinary DROP for the
+  second table of a USING join. Every table whose key reaches the copy is now a candidate for its name.

@@ -4,9 +4,10 @@
 - **Symptom:** Both runs computed `status` from `done`, which one device had edited. The outdated result won with no
   conflict. An outdated filter deleted a row likewise.
 - **Cause:** A result that equals the column's default was no write. A delete was not compared with dropped columns.
-- **Fix:** A rebuild always writes a value whose dropped input was updated, in a new column directly after that update.
-  A DROP COLUMN after an UPDATE stores such defaults at the lowest version, so that their loss is listed. A delete lists
-  an unseen edit of a dropped column.
-- **Test:** `MigratedValueTest#rebuildWithTheLaterInputWins`, `#defaultThatAnotherRunOfAnUpdateReplacesIsListed` and
+- **Fix:** A new column's value is ordered directly after the last update of its dropped input. If the editor's run has written
+  none, the merge of the other's result lists the edit. A delete lists an unseen edit of a dropped column.
+- **Test:** `MigratedValueTest#rebuildWithTheLaterInputWins`, `#defaultThatAnotherRunReplacesIsListed` and
   `#rowThatAnotherRunFiltersOutIsListed`.
-- **Cost:** One more value per edited row and computed column, and one more scan in such a DROP COLUMN.
+- **Cost:** The edit is also listed if the other run has filled an unrelated column that this device's row lacked.
+- **Failed attempt:** Writing such defaults gave conflicts for rows whose edits had long been synced, as a model that tested
+  the fix showed (`#repeatedMigrationListsNoSyncedEdit`).

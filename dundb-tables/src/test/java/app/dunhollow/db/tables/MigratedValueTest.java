@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The values and conflicts of columns that a migration computes, drops, renames or redefines. */
 class MigratedValueTest extends TwoDeviceFixture {
@@ -15,13 +16,12 @@ class MigratedValueTest extends TwoDeviceFixture {
       "CREATE TABLE t (id INTEGER PRIMARY KEY, done, trashed); INSERT INTO t VALUES (1, 1, 0), (2, 0, 1)";
 
   @ParameterizedTest
-  @CsvSource({"true, open", "false, open", "true, other", "false, other"})
-  void rebuildWithTheLaterInputWins(boolean isFirstEditor, String defaultStatus) {
+  @ValueSource(booleans = {false, true})
+  void rebuildWithTheLaterInputWins(boolean isFirstEditor) {
     executeSynced(CHORES_WITH_FLAGS);
     (isFirstEditor ? first : second).execute("UPDATE t SET done = 0");
     for (TestDevice device : List.of(first, second)) {
-      rebuildTable(
-          device, "status DEFAULT '" + defaultStatus + "'", "iif(done, 'done', 'open') FROM t");
+      rebuildTable(device, "status", "iif(done, 'done', 'open') FROM t");
     }
     assertSyncedRows("SELECT status FROM t", "[[open], [open]]");
   }
@@ -43,17 +43,28 @@ class MigratedValueTest extends TwoDeviceFixture {
     assertThat(describeConflicts(first)).isEmpty();
   }
 
-  @Test
-  void defaultThatAnotherRunOfAnUpdateReplacesIsListed() {
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void defaultThatAnotherRunReplacesIsListed(boolean isRebuild, boolean usesSnapshot) {
     executeSynced(CHORES_WITH_FLAGS);
-    second.execute("UPDATE t SET done = 0");
-    for (TestDevice device : List.of(first, second)) {
-      executeScript(
-          device,
-          "ALTER TABLE t ADD status DEFAULT 'open'; UPDATE t SET status = 'done' WHERE done; ALTER TABLE t DROP done");
+    second.execute("UPDATE t SET done = 1 - done");
+    convertOnBoth(isRebuild);
+    if (usesSnapshot) {
+      assertThat(TestSnapshot.build(first, 100).installInto(second)).isTrue();
     }
-    assertSyncedRows("SELECT status FROM t ORDER BY id", "[[done], [open]]");
-    assertThat(describeConflicts(second)).containsExactly("OVERWRITTEN t[1]{status=open}");
+    assertSyncedRows("SELECT status FROM t", "[[done], [done]]");
+    assertThat(describeConflicts(second)).containsExactly("OVERWRITTEN t[1]{done=0}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatedMigrationListsNoSyncedEdit(boolean isRebuild) {
+    executeSynced(CHORES_WITH_FLAGS);
+    executeSynced("UPDATE t SET done = 0");
+    convertOnBoth(isRebuild);
+    second.execute("UPDATE t SET status = 'done'");
+    assertSyncedRows("SELECT status FROM t", "[[done], [done]]");
+    assertThat(describeConflicts(first)).isEmpty();
   }
 
   @ParameterizedTest
@@ -152,6 +163,52 @@ class MigratedValueTest extends TwoDeviceFixture {
     rebuildTable(first, "flag DEFAULT 1", "flag FROM t");
     rebuildTable(first, "flag NOT NULL DEFAULT 1", "flag FROM t");
     assertSyncedRows("SELECT flag FROM t", "[[1]]");
+  }
+
+  @Test
+  void changedDefaultChangesNoRowOfACoalescedColumn() {
+    executeSynced("CREATE TABLE t (id INTEGER PRIMARY KEY)");
+    second.execute("INSERT INTO t VALUES (2)");
+    first.execute("ALTER TABLE t ADD flag DEFAULT 0");
+    rebuildTable(first, "flag NOT NULL DEFAULT 1", "coalesce(flag, 0) FROM t");
+    assertSyncedRows("SELECT flag FROM t", "[[0]]");
+  }
+
+  @Test
+  void updateOfAKeyKeepsTheDefaultOfADroppedCounter() {
+    String counter = "points INTEGER COUNTER DEFAULT 100";
+    executeSynced(
+        "CREATE TABLE t (id INTEGER PRIMARY KEY); INSERT INTO t VALUES (1); ALTER TABLE t ADD "
+            + counter);
+    ensureSchema(second, "CREATE TABLE t (id INTEGER PRIMARY KEY, " + counter + ")");
+    executeSynced(
+        "UPDATE t SET points = points - 5; ALTER TABLE t DROP points; UPDATE t SET id = 2");
+    assertThat(second.query("SELECT * FROM t")).isEqualTo("[[2, 95]]");
+  }
+
+  @Test
+  @ExpectedToFail("An update hides the values of every concurrent insert-if-absent")
+  void valueComputedFromASeedLosesToAnInsertIfAbsent() {
+    executeSynced("CREATE TABLE t (id INTEGER PRIMARY KEY, amount)");
+    first.runTransaction(
+        transaction ->
+            transaction.seed(
+                first.database.parseStatement("INSERT INTO t VALUES (1, NULL)"), List.of()));
+    rebuildTable(first, "amount NOT NULL", "coalesce(amount, 0) FROM t");
+    second.execute("INSERT OR IGNORE INTO t VALUES (1, 7)");
+    assertSyncedRows("SELECT amount FROM t", "[[7]]");
+  }
+
+  private void convertOnBoth(boolean isRebuild) {
+    for (TestDevice device : List.of(first, second)) {
+      if (isRebuild) {
+        rebuildTable(device, "status DEFAULT 'open'", "iif(done, 'done', 'open') FROM t");
+      } else {
+        executeScript(
+            device,
+            "ALTER TABLE t ADD status DEFAULT 'open'; UPDATE t SET status = 'done' WHERE done; ALTER TABLE t DROP done");
+      }
+    }
   }
 
   private void executeSynced(String script) {

@@ -1,6 +1,5 @@
 package app.dunhollow.db.tables;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rebuilds that read their source through a subquery, a common table, a view or a join. */
 class NestedCopyTest extends TwoDeviceFixture {
@@ -140,7 +140,46 @@ class NestedCopyTest extends TwoDeviceFixture {
   @Test
   @ExpectedToFail("The view must be inlined to return the key, which would lift its size limit")
   void viewWithAComputedPatternKeepsAnOmittedKey() {
-    rebuildItems("CREATE VIEW filtered AS SELECT name FROM items WHERE NOT instr(name, note); INSERT INTO copy (label) SELECT * FROM filtered");
+    rebuildItems(
+        "CREATE VIEW filtered AS SELECT name FROM items WHERE NOT instr(name, note); INSERT INTO copy (label) SELECT * FROM filtered");
+    assertSyncedRows("SELECT id, label FROM items ORDER BY id", "[[1, edited], [2, b], [3, new]]");
+  }
+
+  @Test
+  void secondReferenceToACommonTableGetsNoKey() {
+    rebuildItems(
+        "WITH d AS (SELECT length(name) FROM items) INSERT INTO copy (label) SELECT (SELECT count(*) FROM (SELECT DISTINCT * FROM d)) FROM d");
+    assertThat(first.query("SELECT label FROM items")).isEqualTo("[[1], [1]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "flags JOIN items USING (id)",
+        "flags NATURAL JOIN items; DROP TABLE flags",
+        "items JOIN flags USING (id); DROP TABLE flags"
+      })
+  void joinOnASharedKeyContinuesTheTableWhoseNameItGets(String tailSql) {
+    first.execute(
+        "CREATE TABLE flags (id INTEGER PRIMARY KEY)", "INSERT INTO flags VALUES (1), (2)");
+    rebuildItems("INSERT INTO copy SELECT id, name FROM " + tailSql);
+    assertSyncedRows("SELECT id, label FROM items ORDER BY id", "[[1, edited], [2, b], [3, new]]");
+  }
+
+  @Test
+  void joinUnderANewNameContinuesItsFirstTable() {
+    executeScript(
+        first,
+        "CREATE TABLE copy (id INTEGER PRIMARY KEY, label); INSERT INTO copy SELECT id, items.name FROM items LEFT JOIN others USING (id); DROP TABLE others; DROP TABLE items; CREATE INDEX by_label ON copy (label)");
+    assertSyncedRows(
+        "SELECT label FROM copy INDEXED BY by_label ORDER BY id", "[[edited], [b], [new]]");
+  }
+
+  @Test
+  @ExpectedToFail("The second reference would notice a key that is added to the common table")
+  void sharedCommonTableKeepsAnOmittedKey() {
+    rebuildItems(
+        "WITH d AS (SELECT name FROM items) INSERT INTO copy (label) SELECT name FROM d WHERE name IN (SELECT * FROM d)");
     assertSyncedRows("SELECT id, label FROM items ORDER BY id", "[[1, edited], [2, b], [3, new]]");
   }
 

@@ -1,9 +1,5 @@
 package app.dunhollow.db.tables;
 
-import java.sql.Statement;
-import java.sql.SQLException;
-import java.sql.DriverManager;
-import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +8,10 @@ import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.query.StatementResult;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import java.math.BigDecimal;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -279,6 +279,8 @@ class UpsertTest extends TwoDeviceFixture {
         "excluded.doc = name",
         "max(excluded.name, 'B')",
         "excluded.size - 1",
+        "(SELECT d.size FROM (SELECT excluded.size) d)",
+        "(SELECT min(size) FROM (SELECT excluded.size WHERE size UNION SELECT 5))",
         "excluded.size IN ('9223372036854775807')",
         "(SELECT name FROM t WHERE name = excluded.name)",
         "(SELECT size FROM (SELECT excluded.size))",
@@ -293,7 +295,9 @@ class UpsertTest extends TwoDeviceFixture {
     try (Connection connection = DriverManager.getConnection("jdbc:sqlite::memory:");
         Statement oracle = connection.createStatement()) {
       oracle.executeUpdate(script);
-      assertSyncedRows("SELECT result FROM t", "[[" + oracle.executeQuery("SELECT result FROM t").getString(1) + "]]");
+      assertSyncedRows(
+          "SELECT result FROM t",
+          "[[" + oracle.executeQuery("SELECT result FROM t").getString(1) + "]]");
     }
   }
 

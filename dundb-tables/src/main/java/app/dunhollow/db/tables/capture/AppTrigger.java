@@ -13,6 +13,7 @@ import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.schema.Definition;
 import app.dunhollow.db.tables.schema.InsertPlan;
 import app.dunhollow.db.tables.schema.InsertRewriter;
+import app.dunhollow.db.tables.schema.ResultAliases;
 import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.sql.InsertSource;
 import app.dunhollow.db.tables.sql.Names;
@@ -254,7 +255,7 @@ final class AppTrigger {
    * ABORT.
    */
   private String rewriteText(String originalSql) {
-    String sql = ResultAliases.addAliases(originalSql, catalog);
+    String sql = ResultAliases.addAliases(originalSql, Set.of("old", "new"), catalog::findTable);
     StringBuilder text = new StringBuilder();
     int offset = 0;
     for (TokenStream tokens = new TokenStream(sql); !tokens.isAtEnd(); ) {

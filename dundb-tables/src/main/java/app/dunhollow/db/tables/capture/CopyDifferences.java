@@ -19,7 +19,6 @@ import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,15 +36,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class CopyDifferences {
   /**
-   * The dropped columns from which a column is computed. After an update of one, the result is
-   * written even if the row shows it already, because another device's run of the migration can
-   * lack that update.
-   *
-   * @param isNewColumn whether the result takes the place of that update in the order of versions
+   * By column id, the dropped columns whose updates its value replaces in the order of versions.
    */
-  record DroppedInputs(Set<String> storedIds, boolean isNewColumn) {}
+  private final Map<String, Set<String>> droppedInputs;
 
-  private final Map<String, DroppedInputs> droppedInputs;
   private final SqlConnection connection;
   private final UnaryOperator<Version> createSuccessor;
   private final TableRows rows;
@@ -57,7 +51,7 @@ final class CopyDifferences {
       VersionSource versions,
       ByteString tableId,
       CatalogTable copy,
-      Map<String, DroppedInputs> droppedInputs) {
+      Map<String, Set<String>> droppedInputs) {
     this.droppedInputs = droppedInputs;
     this.copy = copy;
     connection = store.getConnection();
@@ -134,9 +128,7 @@ final class CopyDifferences {
     for (Column column : copy.getValueColumns()) {
       int index = 2 * values.size();
       values.put(table.getStoredId(column), pairs.get(index));
-      if (!Objects.equals(pairs.get(index), pairs.get(index + 1))
-          || !Collections.disjoint(
-              requireNonNull(droppedInputs.get(column.id())).storedIds(), held.cells().keySet())) {
+      if (!Objects.equals(pairs.get(index), pairs.get(index + 1))) {
         changedIds.add(column.id());
       }
     }
@@ -151,9 +143,8 @@ final class CopyDifferences {
       table.addConnectedColumns(connectedIds);
       connectedIds.replaceAll(table.getColumnHistory()::getStoredId);
       List<String> replacedIds = new ArrayList<>(connectedIds);
-      DroppedInputs inputs = requireNonNull(droppedInputs.get(changedId));
-      if (inputs.isNewColumn() && connectedIds.size() == 1) {
-        replacedIds.addAll(inputs.storedIds());
+      if (connectedIds.size() == 1) {
+        replacedIds.addAll(requireNonNull(droppedInputs.get(changedId)));
       }
       Version version =
           createSuccessor.apply(

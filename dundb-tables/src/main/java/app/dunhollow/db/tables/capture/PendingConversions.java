@@ -1,10 +1,5 @@
 package app.dunhollow.db.tables.capture;
 
-import app.dunhollow.db.tables.merge.RowUpdate;
-import app.dunhollow.db.tables.row.Base;
-import app.dunhollow.db.tables.row.Cell;
-import app.dunhollow.db.tables.row.RowState;
-import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.schema.ColumnConversion;
@@ -13,7 +8,6 @@ import app.dunhollow.db.tables.schema.GeneratedColumn;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.sql.StatementNames;
-import app.dunhollow.db.tables.storage.TableRows;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
@@ -24,7 +18,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 
 /** The columns from which a migration may have computed other values. */
 final class PendingConversions {
@@ -40,9 +33,6 @@ final class PendingConversions {
   /** The stored ids of the columns that a statement has named, by table id. */
   private final Map<ByteString, Set<String>> namedIds = new HashMap<>();
 
-  /** The stored ids of the columns that an UPDATE has assigned, by table id. */
-  private final Map<ByteString, Set<String>> assignedIds = new HashMap<>();
-
   PendingConversions(TableStore store) {
     this.store = store;
   }
@@ -50,16 +40,6 @@ final class PendingConversions {
   void recordStatement(ParsedStatement statement) {
     if (unresolvedSql.add(statement.sql())) {
       unresolvedCharacters += statement.sql().length();
-      CatalogTable table =
-          statement.kind() == ParsedStatement.Kind.UPDATE
-              ? store.getCatalog().findTable(statement.table())
-              : null;
-      if (table != null) {
-        Set<String> ids = assignedIds.computeIfAbsent(table.getId(), tableId -> new HashSet<>());
-        statement
-            .assignedColumns()
-            .forEach(id -> ids.add(table.getColumnHistory().getStoredId(id)));
-      }
     }
     if (unresolvedCharacters > MAX_UNRESOLVED_CHARACTERS) {
       resolveNames();
@@ -81,48 +61,6 @@ final class PendingConversions {
     }
     unresolvedSql.clear();
     unresolvedCharacters = 0;
-  }
-
-  /**
-   * Returns updates that store the defaults which the migration's UPDATEs have left in the rows
-   * where this device has edited a {@code converted} column. They lose to every other write, so
-   * that the device gets a conflict if a run without that edit computes another value.
-   */
-  List<RowUpdate> listDefaultUpdates(
-      CatalogTable table, List<ColumnConversion> converted, VersionSource versions) {
-    Set<String> assigned = assignedIds.getOrDefault(table.getId(), Set.of());
-    if (converted.isEmpty() || assigned.isEmpty()) {
-      return List.of();
-    }
-    List<RowUpdate> updates = new ArrayList<>();
-    UnaryOperator<Version> createSuccessor = versions.createSuccessorSource();
-    TableRows rows = store.getRows(table.getId());
-    rows.scanVisibleRows(
-        (row, rowNumber) -> {
-          RowState held = table.getAliases().mergeValues(row.state());
-          boolean isEdited =
-              converted.stream()
-                  .map(conversion -> held.cells().get(conversion.storedId()))
-                  .anyMatch(
-                      cell -> cell != null && cell.version().author().equals(versions.getAuthor()));
-          Map<String, Cell> cells = new HashMap<>();
-          for (int index = 0; isEdited && index < table.getStoredColumns().size(); index++) {
-            Column column = table.getStoredColumns().get(index);
-            if (assigned.contains(column.id())
-                && !column.isCounter()
-                && held.findVisibleCell(column.id()) == null) {
-              Version version =
-                  createSuccessor.apply(held.getVersionToExceed(List.of(column.id())));
-              cells.put(column.id(), new Cell(version, rows.getShownValue(held, index)));
-            }
-          }
-          if (!cells.isEmpty()) {
-            updates.add(
-                RowUpdate.forChange(
-                    table.getId(), row.key(), held, new RowState(Base.NONE, cells)));
-          }
-        });
-    return List.copyOf(updates);
   }
 
   private static boolean mayRunDefinition(Set<String> names, Definition definition) {

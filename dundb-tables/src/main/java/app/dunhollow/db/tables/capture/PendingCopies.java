@@ -14,6 +14,7 @@ import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,6 +37,12 @@ final class PendingCopies {
   private List<RowUpdate> rows = new ArrayList<>();
   private StatementChoices choices = new StatementChoices();
 
+  /** The copies of the tables that share their key with the source of the last parsed copy. */
+  private List<TableCopy> joinedCopies = List.of();
+
+  /** The source and target ids of the copies that come only from {@link #joinedCopies}. */
+  private final Set<List<ByteString>> joinedIds = new HashSet<>();
+
   PendingCopies(TableStore store, Consumer<RowUpdate> payload) {
     this.store = store;
     this.payload = payload;
@@ -53,13 +60,14 @@ final class PendingCopies {
     // SQLite may compile the statement's query only within the guard's limits.
     GuardCache guard = store.getConnection().getGuardCache();
     int maxValueBytes = guard.checkStatement(statement, catalog).maxValueBytes();
-    TableCopy copy =
+    joinedCopies =
         TableCopy.parse(
             statement,
             catalog,
             store.getConnection()::canCompile,
             source ->
                 choices.keepsKeys || hasTakenName(source, catalog.getTable(statement.table())));
+    TableCopy copy = joinedCopies.isEmpty() ? null : joinedCopies.remove(0);
     // The guard does not limit the computed patterns of a view that the copy has inlined.
     boolean liftsLimit =
         copy != null
@@ -79,6 +87,26 @@ final class PendingCopies {
     if (copy.assignsKeys()) {
       omittedKeys.addCopy(copy, choices);
     }
+    mergeCopy(copy);
+    joinedIds.remove(List.of(copy.sourceId(), copy.targetId()));
+    for (TableCopy joined : joinedCopies) {
+      if (!listSourceIds(joined.targetId()).contains(joined.sourceId())) {
+        joinedIds.add(List.of(joined.sourceId(), joined.targetId()));
+      }
+      mergeCopy(joined);
+    }
+  }
+
+  /**
+   * Returns whether all other sources of the target of {@code copy} were only joined to its own.
+   */
+  boolean hasPrimarySource(TableCopy copy) {
+    List<ByteString> sourceIds = new ArrayList<>(listSourceIds(copy.targetId()));
+    sourceIds.removeIf(sourceId -> joinedIds.contains(List.of(sourceId, copy.targetId())));
+    return sourceIds.equals(List.of(copy.sourceId()));
+  }
+
+  private void mergeCopy(TableCopy copy) {
     for (int index = 0; index < copies.size(); index++) {
       TableCopy earlier = copies.get(index);
       if (earlier.sourceId().equals(copy.sourceId())

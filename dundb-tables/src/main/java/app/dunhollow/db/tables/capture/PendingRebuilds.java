@@ -95,7 +95,9 @@ final class PendingRebuilds {
             candidates.stream()
                 .filter(
                     copy ->
-                        isChosen(copy) || hasSingleSource(copy) || getsSourceName(copy, statement))
+                        isChosen(copy)
+                            || copies.hasPrimarySource(copy)
+                            || getsSourceName(copy, statement))
                 .max(
                     Comparator.comparing(this::isChosen)
                         .thenComparing(copy -> getsSourceName(copy, statement))
@@ -232,7 +234,7 @@ final class PendingRebuilds {
   }
 
   private boolean hasSingleSource(TableCopy copy) {
-    return copies.listSourceIds(copy.targetId()).size() == 1;
+    return copies.listSourceIds(copy.targetId()).size() == 1 && copies.hasPrimarySource(copy);
   }
 
   private boolean getsSourceName(TableCopy copy, @Nullable SchemaStatement statement) {

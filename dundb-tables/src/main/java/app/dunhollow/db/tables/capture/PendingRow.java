@@ -197,7 +197,7 @@ final class PendingRow {
       }
     }
     if (movedFrom != null && base.hasRow()) {
-      addDroppedValues(rows.decodeState(movedFrom.metadata, row), values);
+      addDroppedValues(rows, rows.decodeState(movedFrom.metadata, row), values);
     }
     if (!amounts.isEmpty()) {
       addCounterCells(
@@ -220,14 +220,16 @@ final class PendingRow {
   /**
    * Adds to {@code values} what {@code former} shows to the app versions that have dropped columns.
    */
-  private void addDroppedValues(RowState former, Map<String, @Nullable Object> values) {
+  private void addDroppedValues(
+      TableRows rows, RowState former, Map<String, @Nullable Object> values) {
     RowState state = table.getAliases().mergeValues(former);
     for (Column column : table.getDroppedColumns()) {
       Cell cell = state.findVisibleCell(column.id());
       if (cell != null || Increments.findSum(state, column.id()) != null) {
         values.put(
             column.id(),
-            Increments.addSum(state, column.id(), cell == null ? (Object) 0L : cell.value()));
+            Increments.addSum(
+                state, column.id(), cell == null ? rows.getAbsentValue(column) : cell.value()));
       }
     }
   }

@@ -100,10 +100,7 @@ final class PendingSchema {
   /** Fills a new table with {@code rows}, to which no constraint applies. */
   void importRows(ImportedRows rows) {
     savePendingRows.run();
-    applyUpdates(rows.toUpdates(store, versions));
-  }
-
-  private void applyUpdates(List<RowUpdate> updates) {
+    List<RowUpdate> updates = rows.toUpdates(store, versions);
     merger.mergeUpdates(updates);
     store.prepareForLocalWrites();
     updates.forEach(copies::addRow);
@@ -206,12 +203,6 @@ final class PendingSchema {
                 && column.id().equals(Names.normalize(drop.column()))));
     savePendingRows.run();
     List<ColumnConversion> converted = listConversions(table, droppedColumns);
-    List<RowUpdate> defaults =
-        conversions.listDefaultUpdates(
-            requireNonNull(store.getCatalog().findTableById(table.getId())), converted, versions);
-    if (!defaults.isEmpty()) {
-      applyUpdates(defaults);
-    }
     executeStatement(alteration);
     publishConversions(converted);
     if (table.isLocal() && alteration instanceof SchemaStatement.RenameTable rename) {

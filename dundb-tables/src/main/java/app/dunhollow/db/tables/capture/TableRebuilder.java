@@ -152,7 +152,7 @@ final class TableRebuilder {
         : typed;
   }
 
-  /** A row without a value for a plainly copied column must not show that column's new default. */
+  /** A row without a value for a copied column must not show that column's new default. */
   private AbsentValues computeAbsentValues() {
     Map<String, String> present = source.getColumnHistory().absentValues().literals();
     Map<String, String> literals = new HashMap<>();
@@ -165,7 +165,12 @@ final class TableRebuilder {
       String formerSql = source.getAbsentValueSql(former);
       boolean isNull = formerSql.isEmpty() || formerSql.equalsIgnoreCase("NULL");
       boolean keepsValue =
-          copy.sourceColumns().containsKey(target.getStoredId(column))
+          (copy.sourceColumns().containsKey(target.getStoredId(column))
+                  || (!isNull
+                      && former.affinity() == column.affinity()
+                      && source
+                          .getStoredId(former)
+                          .equals(copy.convertedColumns().get(target.getStoredId(column)))))
               && !(isNull && rebuilt.notNull())
               && (former.isCounter() || !rebuilt.isCounter());
       String sql = keepsValue ? formerSql : rebuilt.getConstantDefaultSql();
@@ -177,18 +182,16 @@ final class TableRebuilder {
     return new AbsentValues(literals);
   }
 
-  /** Returns by column id the dropped columns from which the copy computes that column. */
-  private Map<String, CopyDifferences.DroppedInputs> listDroppedInputs() {
+  /** Returns by column id the dropped columns from which the copy computes each new column. */
+  private Map<String, Set<String>> listDroppedInputs() {
     Set<String> droppedIds = new HashSet<>();
     listDroppedColumns().forEach(column -> droppedIds.add(source.getStoredId(column)));
-    Map<String, CopyDifferences.DroppedInputs> inputs = new HashMap<>();
+    Map<String, Set<String>> inputs = new HashMap<>();
     for (Column column : target.getValueColumns()) {
       Set<String> storedIds =
           new HashSet<>(copy.inputs().getOrDefault(target.getStoredId(column), Set.of()));
       storedIds.retainAll(droppedIds);
-      inputs.put(
-          column.id(),
-          new CopyDifferences.DroppedInputs(storedIds, findSourceColumn(column) == null));
+      inputs.put(column.id(), findSourceColumn(column) == null ? storedIds : Set.of());
     }
     return inputs;
   }

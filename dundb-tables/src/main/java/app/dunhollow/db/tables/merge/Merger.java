@@ -171,6 +171,7 @@ public final class Merger {
         isOwnAuthor,
         store.getConnection(),
         conflicts,
+        unconverted,
         changedRows);
   }
 

@@ -27,6 +27,7 @@ final class RowBatchMerge {
   private final OwnAuthors isOwnAuthor;
   private final EqualWrites equalWrites;
   private final ConflictLog conflicts;
+  private final UnconvertedValues unconverted;
   private final ChangedRows changedRows;
   private final LostWrites lostWrites;
 
@@ -38,6 +39,7 @@ final class RowBatchMerge {
       OwnAuthors isOwnAuthor,
       SqlConnection connection,
       ConflictLog conflicts,
+      UnconvertedValues unconverted,
       ChangedRows changedRows) {
     this.changedRows = changedRows;
     this.table = table;
@@ -46,6 +48,7 @@ final class RowBatchMerge {
     equalWrites = new EqualWrites(connection);
     lostWrites = new LostWrites(connection);
     this.conflicts = conflicts;
+    this.unconverted = unconverted;
   }
 
   boolean hasFoundStoredRow() {
@@ -132,6 +135,9 @@ final class RowBatchMerge {
       equalWrites.writeVersions(tableId, row.key(), equal);
     }
     Map<String, @Nullable Object> ownValues = losses.getOwnValues();
+    if (ownValues.isEmpty()) {
+      ownValues = unconverted.findRevertedUpdates(definition, before, after);
+    }
     if (!ownValues.isEmpty() && before.base().kind() != Base.Kind.NONE) {
       recordConflict(definition, row.withState(after), ownValues);
     }

@@ -40,7 +40,7 @@ final class CopyQueryParser {
       (CLAUSES + " JOIN NATURAL LEFT RIGHT FULL INNER CROSS INDEXED NOT ON USING").split(" ");
 
   /** The common tables of one WITH clause, by their lower-case names. */
-  private record Scope(Map<String, CommonTable> tables, @Nullable Scope outer) {}
+  private record Scope(Map<String, CommonTable> tables, TokenStream start, @Nullable Scope outer) {}
 
   private static final class CommonTable {
     final Scope scope;
@@ -80,7 +80,7 @@ final class CopyQueryParser {
   }
 
   private static Scope readCommonTables(TokenStream tokens, @Nullable Scope outer) {
-    Scope scope = new Scope(new HashMap<>(), outer);
+    Scope scope = new Scope(new HashMap<>(), tokens.copyStream(), outer);
     if (tokens.accept("WITH", "RECURSIVE") || tokens.accept("WITH")) {
       do {
         String name = Names.normalize(tokens.next().value());
@@ -175,7 +175,7 @@ final class CopyQueryParser {
       CommonTable common =
           tokens.getIndex() == startIndex + 1 ? findCommonTable(scope, name) : null;
       if (common != null) {
-        queries.addAll(readCommonTable(common));
+        queries.addAll(readCommonTable(name, common));
       } else if (catalog.findDefinition(name) instanceof Definition.View view) {
         queries.addAll(readView(view, scope));
       } else {
@@ -197,7 +197,7 @@ final class CopyQueryParser {
     }
   }
 
-  private List<Nested> readCommonTable(CommonTable table) {
+  private List<Nested> readCommonTable(String name, CommonTable table) {
     if (table.queries != null) {
       return table.queries;
     }
@@ -210,7 +210,15 @@ final class CopyQueryParser {
     tokens.skipUntil("(");
     tokens.next();
     List<Nested> queries = new ArrayList<>();
-    for (CopyQuery query : readQuery(tokens, table.scope)) {
+    for (CopyQuery body : readQuery(tokens, table.scope)) {
+      CopyQuery query =
+          new CopyQuery(
+              body.source(),
+              body.item(),
+              body.layout(),
+              body.terms(),
+              body.names(),
+              body.isPlain() && canAddColumn(name, table.scope));
       if (names.isEmpty()) {
         queries.add(new Nested(query, query.names(), -1, null));
       } else if (names.size() == query.terms().size()) {
@@ -219,6 +227,22 @@ final class CopyQueryParser {
     }
     table.queries = queries;
     return queries;
+  }
+
+  /**
+   * Returns false if a second reference to the common table {@code name} could notice a new column.
+   */
+  private static boolean canAddColumn(String name, Scope scope) {
+    int occurrenceCount = 0;
+    boolean readsAllColumns = false;
+    for (TokenStream tokens = scope.start().copyStream(); !tokens.isAtEnd(); ) {
+      Token token = tokens.next();
+      occurrenceCount +=
+          Names.normalize(token.value()).equals(name) && !tokens.startsWith(".") ? 1 : 0;
+      readsAllColumns |=
+          token.matches("NATURAL") || (token.matches("*") && tokens.peek().matchesAny(",", "FROM"));
+    }
+    return occurrenceCount <= 2 || !readsAllColumns;
   }
 
   private List<Nested> readView(Definition.View view, Scope scope) {

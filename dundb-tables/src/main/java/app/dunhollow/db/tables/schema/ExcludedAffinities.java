@@ -3,6 +3,7 @@ package app.dunhollow.db.tables.schema;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.Token;
 import app.dunhollow.db.tables.sql.TokenStream;
+import java.util.Set;
 
 /**
  * Gives the values of an upsert's {@code excluded} row the affinities of their columns. SQLite
@@ -11,10 +12,17 @@ import app.dunhollow.db.tables.sql.TokenStream;
 final class ExcludedAffinities {
   private ExcludedAffinities() {}
 
-  /** Returns the ON CONFLICT clauses {@code sql} with converted references to {@code excluded}. */
-  static String convertReferences(String sql, CatalogTable table) {
+  /**
+   * Returns the ON CONFLICT clauses {@code upsertSql} with converted references to {@code
+   * excluded}.
+   */
+  static String convertReferences(String upsertSql, CatalogTable table) {
+    if (!table.hasAssignedKey()) {
+      return upsertSql;
+    }
+    String sql = ResultAliases.addAliases(upsertSql, Set.of("excluded"), name -> null);
     TextEdits edits = new TextEdits();
-    for (TokenStream tokens = new TokenStream(sql); table.hasAssignedKey() && !tokens.isAtEnd(); ) {
+    for (TokenStream tokens = new TokenStream(sql); !tokens.isAtEnd(); ) {
       int startIndex = tokens.getIndex();
       TokenStream part = tokens.copyStream();
       tokens.skipUntil("SET", ",", "WHERE", "ON", "RETURNING");
@@ -36,7 +44,7 @@ final class ExcludedAffinities {
             && token.isIdentifier()
             && table.getDefinition().findColumn("excluded") == null) {
           // A subquery has a table of that name.
-          return sql;
+          return upsertSql;
         }
       }
       if (!tokens.isAtEnd()) {

@@ -43,11 +43,12 @@ public record TableCopy(
     Map<String, Set<String>> inputs) {
 
   /**
-   * Returns null unless {@code statement} is a copy. The result does not depend on any row.
+   * Returns a copy for each table whose key {@code statement} copies. The result does not depend on
+   * any row.
    *
    * @param keepsKeys takes the source, and returns whether an omitted key is copied from it
    */
-  public static @Nullable TableCopy parse(
+  public static List<TableCopy> parse(
       ParsedStatement statement,
       Catalog catalog,
       Predicate<String> canCompile,
@@ -56,6 +57,7 @@ public record TableCopy(
     List<CopyQuery> queries =
         CopyQueryParser.listQueries(
             statement.sql().substring(0, clauses.sourceEnd()), clauses.sourceStart(), catalog);
+    Map<CatalogTable, TableCopy> copies = new LinkedHashMap<>();
     for (CopyQuery query : queries) {
       TableCopy copy =
           parseQuery(
@@ -70,10 +72,10 @@ public record TableCopy(
             other.terms().forEach(term -> copy.addInputs("", term.listInputIds(catalog)));
           }
         }
-        return copy;
+        copies.putIfAbsent(query.source(), copy);
       }
     }
-    return null;
+    return new ArrayList<>(copies.values());
   }
 
   /** Returns a query for the source of the INSERT {@code statement} after {@code edit}. */

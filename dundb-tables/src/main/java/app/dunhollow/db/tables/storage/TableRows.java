@@ -196,6 +196,17 @@ public final class TableRows {
     return requireNonNull(shownValues).isInsertDefault(column, value);
   }
 
+  /** Returns what one of {@link CatalogTable#getDroppedColumns} shows in a row without a value. */
+  public @Nullable Object getAbsentValue(Column dropped) {
+    return ShownValues.evaluateConstant(
+        connection,
+        requireNonNull(table)
+            .getColumnHistory()
+            .absentValues()
+            .literals()
+            .getOrDefault(dropped.id(), dropped.getConstantDefaultSql()));
+  }
+
   public int computeChecksum(ByteString key, RowState state) {
     return RowChecksums.computeChecksum(tableHash, key, state);
   }

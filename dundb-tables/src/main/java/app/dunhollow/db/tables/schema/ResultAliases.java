@@ -1,7 +1,5 @@
-package app.dunhollow.db.tables.capture;
+package app.dunhollow.db.tables.schema;
 
-import app.dunhollow.db.tables.schema.Catalog;
-import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ResultColumn;
 import app.dunhollow.db.tables.sql.Token;
@@ -15,12 +13,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a result such as {@code old.id} in a derived table of a trigger its name as an alias,
- * because {@link AppTrigger} replaces the reference.
+ * Gives a result such as {@code old.id} or {@code excluded.id} in a derived table its name as an
+ * alias, before an expression replaces the reference.
  */
-final class ResultAliases {
+public final class ResultAliases {
   private static final String[] CLAUSE_KEYWORDS =
       "SELECT FROM WHERE GROUP HAVING ORDER LIMIT SET".split(" ", -1);
 
@@ -44,19 +44,23 @@ final class ResultAliases {
   }
 
   private final String sql;
-  private final Catalog catalog;
+  private final Set<String> qualifiers;
+  private final Function<String, @Nullable CatalogTable> findTable;
   private final List<Token> tokens = new ArrayList<>();
   private final Deque<Scope> outerScopes = new ArrayDeque<>();
   private final Map<Integer, String> insertions = new TreeMap<>();
   private Scope scope = new Scope();
 
-  private ResultAliases(String sql, Catalog catalog) {
+  private ResultAliases(
+      String sql, Set<String> qualifiers, Function<String, @Nullable CatalogTable> findTable) {
+    this.qualifiers = qualifiers;
     this.sql = sql;
-    this.catalog = catalog;
+    this.findTable = findTable;
   }
 
-  static String addAliases(String sql, Catalog catalog) {
-    ResultAliases aliases = new ResultAliases(sql, catalog);
+  public static String addAliases(
+      String sql, Set<String> qualifiers, Function<String, @Nullable CatalogTable> findTable) {
+    ResultAliases aliases = new ResultAliases(sql, qualifiers, findTable);
     for (TokenStream stream = new TokenStream(sql); !stream.isAtEnd(); ) {
       aliases.tokens.add(stream.next());
     }
@@ -98,7 +102,7 @@ final class ResultAliases {
       }
       scope.clause = getName(index);
     } else if (token.isIdentifier() && !previous.matches(".")) {
-      CatalogTable table = startsSource ? catalog.findTable(getName(index)) : null;
+      CatalogTable table = startsSource ? findTable.apply(getName(index)) : null;
       if (table != null) {
         table.getDefinition().columns().forEach(column -> scope.sourceColumns.add(column.id()));
       }
@@ -119,7 +123,7 @@ final class ResultAliases {
       }
     } else if (scope.namesColumns
         && scope.clause.equals("select")
-        && (name.equals("old") || name.equals("new"))
+        && qualifiers.contains(name)
         && previous.matchesAny("SELECT", "DISTINCT", "ALL", ",")
         && (getToken(index + 3).matchesAny(CLAUSE_KEYWORDS)
             || getToken(index + 3).matchesAny(",", ")", "UNION", "EXCEPT", "INTERSECT"))) {
