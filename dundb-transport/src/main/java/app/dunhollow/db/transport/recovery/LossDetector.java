@@ -18,11 +18,20 @@ final class LossDetector {
 
   private static final int MAX_LOST_PACKETS = 1_024;
 
+  /** Exceeds the interval of pings, and the round trip of an uncongested path. */
+  private static final long MAX_ACK_GAP_MICROS = 2_500_000;
+
   private final NavigableMap<Long, SentPacket> packets = new TreeMap<>();
 
   /** The latest overtaken packets. An acknowledgement shows that one was only reordered. */
   private final NavigableMap<Long, SentPacket> lostPackets = new TreeMap<>();
 
+  private long lastAckMicros = Long.MIN_VALUE;
+
+  /** The latest interval of over {@link #MAX_ACK_GAP_MICROS} without an acknowledgement. */
+  private long gapStartMicros = Long.MIN_VALUE;
+
+  private long gapEndMicros = Long.MIN_VALUE;
   private long observedReorderingMicros;
   private final RttEstimator rtt;
   private long bytesInFlight;
@@ -85,6 +94,9 @@ final class LossDetector {
       }
       reordered.clear();
     }
+    if (!acknowledged.isEmpty()) {
+      recordAckArrival(nowMicros);
+    }
     for (SentPacket packet : acknowledged) {
       removePacket(packet);
       packet.path().recordAcknowledgement(packet.number());
@@ -98,7 +110,7 @@ final class LossDetector {
               rtt.getSmoothedMicros());
       largestAcknowledged = Math.max(largestAcknowledged, packet.number());
       if (packet.number() == ack.getTimedPacket()) {
-        rtt.addSample(nowMicros - packet.sentMicros() - Math.max(0, ack.getDelayMicros()));
+        rtt.addSample(nowMicros - packet.sentMicros() - computeStallMicros(packet) - Math.max(0, ack.getDelayMicros()));
       }
     }
     return acknowledged;
@@ -172,6 +184,23 @@ final class LossDetector {
   /** Returns the size of the packets in flight whose number is at least {@code number}. */
   long countBytesFrom(long number) {
     return packets.tailMap(number).values().stream().mapToLong(SentPacket::byteCount).sum();
+  }
+
+  private void recordAckArrival(long nowMicros) {
+    if (nowMicros - MAX_ACK_GAP_MICROS > lastAckMicros) {
+      gapStartMicros = lastAckMicros;
+      gapEndMicros = nowMicros;
+    }
+    lastAckMicros = nowMicros;
+  }
+
+  /**
+   * Returns how long {@code packet} waited in a path that delivered nothing. As part of the round
+   * trip, that time would lengthen the timeouts that detect the next failure.
+   */
+  private long computeStallMicros(SentPacket packet) {
+    long startMicros = Math.max(gapStartMicros, packet.sentMicros()) + MAX_ACK_GAP_MICROS;
+    return Math.max(startMicros, gapEndMicros) - startMicros;
   }
 
   private void removePacket(SentPacket packet) {

@@ -13,6 +13,9 @@ final class TrainMeter {
 
   private static final int MIN_TRIMMED_GAP_COUNT = 5;
 
+  /** The gap before a smaller packet measures only the jitter. */
+  private static final int MIN_PACKET_BYTES = 400;
+
   private record Gap(int byteCount, long micros) {}
 
   private final List<Gap> gaps = new ArrayList<>(0);
@@ -24,7 +27,7 @@ final class TrainMeter {
     if (arrivalMicros - lastGapEndMicros > MAX_TRAIN_GAP_MICROS) {
       gaps.clear();
     }
-    if (inTrain && previousNumber >= 0 && number == previousNumber + 1) {
+    if (inTrain && packetBytes >= MIN_PACKET_BYTES && previousNumber >= 0 && number == previousNumber + 1) {
       if (gaps.size() == MAX_GAP_COUNT) {
         gaps.remove(0);
       }

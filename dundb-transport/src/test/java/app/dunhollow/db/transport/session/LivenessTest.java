@@ -64,6 +64,21 @@ class LivenessTest extends SlowLinkFixture {
   }
 
   @Test
+  void acknowledgementThatAStallDelayedDoesNotPostponeTheNextSuspicion() {
+    selectProtocol(Protocol.STREAM);
+    connectClient();
+    getLink(client, server).stallAfterBytes(0);
+    getAccepted().stream.sendMessage(REPLY);
+    scheduler.advanceTime(8_000);
+    virtualNetwork.healAllLinks();
+    waitUntil(() -> !getAccepted().suspected, ROUND_TRIP_MILLIS);
+
+    virtualNetwork.isolateMachine(client.transport);
+
+    waitUntil(() -> getAccepted().suspected, 7_000);
+  }
+
+  @Test
   void connectionThatResumesAfterAStallDoesNotStallAgain() {
     selectProtocol(Protocol.STREAM);
     RecordedStream opened = connectClient();
