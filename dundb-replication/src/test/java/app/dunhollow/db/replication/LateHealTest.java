@@ -144,6 +144,36 @@ class LateHealTest {
     assertTimelyConvergence(group, members);
   }
 
+  @Test
+  @ExpectedToFail("Over TCP, each new connection takes a further round trip")
+  void fortyWritersConvergeWithoutUdp() {
+    TestGroup group = new TestGroup(3, 900);
+    group.network.blockDatagrams();
+    group.useRelay();
+    List<TestMachine> members = group.addMembers(40);
+    members.forEach(member -> group.network.isolateMachine(member.transport));
+    members.forEach(member -> member.writeRows("row of " + member.identity.getId(), 5, 1_000));
+    group.waitUntilQuiet();
+
+    group.network.healAllLinks();
+
+    assertTimelyConvergence(group, members);
+  }
+
+  @Test
+  @ExpectedToFail("In a group of over 64 devices, a device below a host dials no member")
+  void hostedDeviceOfAClassroomDialsAMemberThatCannotDialIt() {
+    TestGroup group = new TestGroup(1, 50);
+    group.addMembers(64).forEach(TestMachine::powerOff);
+    TestMachine member = group.addMember();
+    member.transport.setDirectlyReachable(false);
+
+    group.partition(List.of(group.founder), group.hosts);
+    member.writeRow("row");
+
+    group.assertConvergence(LIMIT_MILLIS, List.of(group.founder, member));
+  }
+
   private static List<TestMachine> addRankedMembers(TestGroup group, int memberCount) {
     List<TestMachine> members = group.addMembers(memberCount);
     members.sort(Comparator.comparing(member -> member.identity.getId()));
@@ -163,6 +193,7 @@ class LateHealTest {
   private static void assertTimelyConvergence(TestGroup group, List<TestMachine> devices) {
     long startMillis = group.scheduler.getMonotonicMillis();
     group.assertConvergence(MEASUREMENT_TIMEOUT_MILLIS, devices);
+    System.out.println("OUT "+new Throwable().getStackTrace()[1].getMethodName()+" "+(group.scheduler.getMonotonicMillis() - startMillis));
     assertThat(group.scheduler.getMonotonicMillis() - startMillis)
         .as("milliseconds until convergence")
         .isLessThanOrEqualTo(LIMIT_MILLIS);
