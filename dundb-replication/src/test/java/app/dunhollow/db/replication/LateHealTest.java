@@ -1,5 +1,7 @@
 package app.dunhollow.db.replication;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.net.Address;
@@ -77,10 +79,10 @@ class LateHealTest {
     }
   }
 
-  @Test
-  @ExpectedToFail("A machine requests a corrupt record for 10 s before it replaces it")
-  void writeConvergesAlthoughNoPeerHoldsItsCorruptRecord() {
-    TestGroup group = new TestGroup(0, 50);
+  @ParameterizedTest
+  @ValueSource(longs = {50, 900})
+  void writeConvergesAlthoughNoPeerHoldsItsCorruptRecord(long delayMillis) {
+    TestGroup group = new TestGroup(0, delayMillis);
     TestMachine member = group.addMember();
     group.network.isolateMachine(member.transport);
     member.writeRow("row");
@@ -145,13 +147,15 @@ class LateHealTest {
   }
 
   @Test
-  @ExpectedToFail("Over TCP, each new connection takes a further round trip")
+  @ExpectedToFail("Over TCP, connections and their slow start take further round trips")
   void fortyWritersConvergeWithoutUdp() {
     TestGroup group = new TestGroup(3, 900);
     group.network.blockDatagrams();
+    group.network.emulateSlowStart(14_480);
     group.useRelay();
     List<TestMachine> members = group.addMembers(40);
     members.forEach(member -> group.network.isolateMachine(member.transport));
+    members.get(0).writeRows("backlog", 500, 4_000);
     members.forEach(member -> member.writeRows("row of " + member.identity.getId(), 5, 1_000));
     group.waitUntilQuiet();
 
@@ -193,7 +197,6 @@ class LateHealTest {
   private static void assertTimelyConvergence(TestGroup group, List<TestMachine> devices) {
     long startMillis = group.scheduler.getMonotonicMillis();
     group.assertConvergence(MEASUREMENT_TIMEOUT_MILLIS, devices);
-    System.out.println("OUT "+new Throwable().getStackTrace()[1].getMethodName()+" "+(group.scheduler.getMonotonicMillis() - startMillis));
     assertThat(group.scheduler.getMonotonicMillis() - startMillis)
         .as("milliseconds until convergence")
         .isLessThanOrEqualTo(LIMIT_MILLIS);

@@ -87,6 +87,13 @@ public final class FetchScheduler {
         && download.sources.stream().anyMatch(source -> source.peer.equals(peer));
   }
 
+  /** Returns whether a source has not reported that it lacks the missing objects of {@code id}. */
+  boolean hasPossibleSource(ObjectSetId id) {
+    Download download = downloads.get(id);
+    return download != null
+        && download.sources.stream().anyMatch(source -> !Bitmaps.subtract(download.objects.listMissing(), source.unavailable).isEmpty());
+  }
+
   /** Ignores an object that arrives after its download has ended. */
   public void handleReply(Channel peer, ObjectReply reply) {
     if (!isSource(peer, reply.getSet())) {

@@ -30,6 +30,9 @@ public final class RecordRepair {
   private static final long REQUEST_INTERVAL_MILLIS = 2_000;
   private static final int MAX_ATTEMPT_COUNT = 5;
 
+  /** A pending repair starts further dials, whose peers connect within this many attempts. */
+  private static final int MIN_ATTEMPT_COUNT = 2;
+
   /** A writer that awaits a content key can neither get the record nor build a snapshot. */
   private static final long SLOW_REQUEST_INTERVAL_MILLIS = 60_000;
 
@@ -46,6 +49,7 @@ public final class RecordRepair {
    */
   private final SortedMap<ByteString, @Nullable ObjectSet> setsByKey = new TreeMap<>(Bytes.ORDER);
 
+  private List<Channel> requestedPeers = List.of();
   private long nextRequestMillis;
   private int attemptCount;
   private long membershipVersion;
@@ -107,6 +111,9 @@ public final class RecordRepair {
                   ? REQUEST_INTERVAL_MILLIS
                   : SLOW_REQUEST_INTERVAL_MILLIS);
       List<ByteString> lostKeys = new ArrayList<>(setsByKey.keySet());
+      if (attemptCount >= MIN_ATTEMPT_COUNT && !hasPossibleSource(listPeers.get())) {
+        attemptCount = Math.max(attemptCount, MAX_ATTEMPT_COUNT);
+      }
       if (++attemptCount <= MAX_ATTEMPT_COUNT) {
         lostKeys.removeIf(key -> setsByKey.get(key) != null);
       }
@@ -115,8 +122,15 @@ public final class RecordRepair {
       } catch (CorruptRecordException predecessorFailure) {
         scheduleRepair(predecessorFailure);
       }
-      listPeers.get().forEach(this::requestRecords);
+      requestedPeers = listPeers.get();
+      requestedPeers.forEach(this::requestRecords);
     }
+  }
+
+  /** Returns false if each of {@code peers} has answered that it lacks every record. */
+  private boolean hasPossibleSource(List<Channel> peers) {
+    return !requestedPeers.containsAll(peers)
+        || setsByKey.values().stream().anyMatch(objects -> objects != null && fetchScheduler.hasPossibleSource(objects.getId()));
   }
 
   private void requestRecords(Channel channel) {
