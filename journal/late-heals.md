@@ -24,6 +24,8 @@ Times after a fix are rounded up to the check's 500 ms. The first six fixes were
   devices of that host's groups dial all members.
 - **A membership proof in the opening message** would save the round trip of a peer that has missed the caller's
   admission (82937 and 94664 had one). It is 3-5 KB per attempt and peer, which is most of a second at 1 Mbit/s.
+- **A new TCP attempt beside one that has been pending for 2 s** let seed 5000572 (11.1 s) pass, but a heal of a one-way cut
+  then started a second session (`DialingTest`).
 
 ## What remains
 

@@ -1,7 +1,5 @@
 package app.dunhollow.db.replication;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.net.Address;
@@ -9,6 +7,8 @@ import app.dunhollow.db.transport.virtual.Impairments;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Heals that miss the 10-second limit of promise 4; docs/guarantees.md lists them. */

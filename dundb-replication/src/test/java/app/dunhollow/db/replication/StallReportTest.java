@@ -3,11 +3,11 @@ package app.dunhollow.db.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.store.RecordType;
 import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.packet.PacketListener;
 import app.dunhollow.db.transport.packet.Requests;
-import com.google.protobuf.ByteString;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -94,13 +94,13 @@ class StallReportTest {
   void peerThatCannotSendItsLogIsReported() {
     TestGroup group = new TestGroup(0, 50);
     TestMachine member = group.addMember();
+    // A writer would replace the record before the report is due.
+    TestMachine reader = group.addMember(group.founder, Role.READER);
     member.powerOff();
-    long position =
-        group.founder.replica.appendCommit(ByteString.copyFromUtf8("row"), false).position();
-    group.founder.replica.flush();
+    group.founder.writeRow("row");
+    group.waitUntilQuiet();
     group.founder.powerOff();
-    group.founder.disk.corruptRecord(RecordType.LOG.createKey(position));
-    group.founder.start();
+    CorruptRecords.restartWithCorruptRecord(reader, CorruptRecords.findLastItemKey(reader));
     member.start();
 
     assertReport(group, member, "SYNC_STALLED", "corrupt");

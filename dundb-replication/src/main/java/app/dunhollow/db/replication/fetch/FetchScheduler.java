@@ -91,7 +91,11 @@ public final class FetchScheduler {
   boolean hasPossibleSource(ObjectSetId id) {
     Download download = downloads.get(id);
     return download != null
-        && download.sources.stream().anyMatch(source -> !Bitmaps.subtract(download.objects.listMissing(), source.unavailable).isEmpty());
+        && download.sources.stream()
+            .anyMatch(
+                source ->
+                    !Bitmaps.subtract(download.objects.listMissing(), source.unavailable)
+                        .isEmpty());
   }
 
   /** Ignores an object that arrives after its download has ended. */

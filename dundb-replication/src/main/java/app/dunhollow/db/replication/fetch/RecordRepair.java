@@ -111,7 +111,10 @@ public final class RecordRepair {
                   ? REQUEST_INTERVAL_MILLIS
                   : SLOW_REQUEST_INTERVAL_MILLIS);
       List<ByteString> lostKeys = new ArrayList<>(setsByKey.keySet());
-      if (attemptCount >= MIN_ATTEMPT_COUNT && !hasPossibleSource(listPeers.get())) {
+      // Only a writer can recover from its own rows, without discarding data.
+      if (attemptCount >= MIN_ATTEMPT_COUNT
+          && state.canBuildSnapshot()
+          && !hasPossibleSource(listPeers.get())) {
         attemptCount = Math.max(attemptCount, MAX_ATTEMPT_COUNT);
       }
       if (++attemptCount <= MAX_ATTEMPT_COUNT) {
@@ -130,7 +133,9 @@ public final class RecordRepair {
   /** Returns false if each of {@code peers} has answered that it lacks every record. */
   private boolean hasPossibleSource(List<Channel> peers) {
     return !requestedPeers.containsAll(peers)
-        || setsByKey.values().stream().anyMatch(objects -> objects != null && fetchScheduler.hasPossibleSource(objects.getId()));
+        || setsByKey.values().stream()
+            .anyMatch(
+                objects -> objects != null && fetchScheduler.hasPossibleSource(objects.getId()));
   }
 
   private void requestRecords(Channel channel) {

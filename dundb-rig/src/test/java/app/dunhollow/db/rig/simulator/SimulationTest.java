@@ -68,7 +68,7 @@ class SimulationTest {
   @ExpectedToFail("Some heals exceed their budget while links stay cut")
   void everySeedWithAnOpenFailurePasses() {
     assertThat(
-            LongStream.of(5000572, 5000955, 5003902, 7000938, 7001561, 8000411, 8001915, 8002001)
+            LongStream.of(5000572, 5000955, 5003902, 7000938, 7001561, 8000411, 8002001)
                 .parallel()
                 .mapToObj(
                     seed ->

@@ -110,7 +110,11 @@ final class LossDetector {
               rtt.getSmoothedMicros());
       largestAcknowledged = Math.max(largestAcknowledged, packet.number());
       if (packet.number() == ack.getTimedPacket()) {
-        rtt.addSample(nowMicros - packet.sentMicros() - computeStallMicros(packet) - Math.max(0, ack.getDelayMicros()));
+        rtt.addSample(
+            nowMicros
+                - packet.sentMicros()
+                - computeStallMicros(packet)
+                - Math.max(0, ack.getDelayMicros()));
       }
     }
     return acknowledged;

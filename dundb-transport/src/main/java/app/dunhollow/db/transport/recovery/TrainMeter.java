@@ -27,7 +27,10 @@ final class TrainMeter {
     if (arrivalMicros - lastGapEndMicros > MAX_TRAIN_GAP_MICROS) {
       gaps.clear();
     }
-    if (inTrain && packetBytes >= MIN_PACKET_BYTES && previousNumber >= 0 && number == previousNumber + 1) {
+    if (inTrain
+        && packetBytes >= MIN_PACKET_BYTES
+        && previousNumber >= 0
+        && number == previousNumber + 1) {
       if (gaps.size() == MAX_GAP_COUNT) {
         gaps.remove(0);
       }
