@@ -108,6 +108,8 @@ class BackupRestoreTest {
         devices.restartDevice(name).execute(INSERT_CHORE, "unsent " + name + round);
         expectedTitles.add("unsent " + name + round);
         devices.getDevice(name).close();
+        // Without the stop record, as after a crash, the change of owner counts as a restore.
+        Files.delete(devices.getDirectory(name).resolve("restore-stop-record"));
         try (Stream<Path> files = Files.walk(devices.getDirectory(name))) {
           for (Path file : files.toList()) {
             Files.setOwner(file, Files.getOwner(file));
