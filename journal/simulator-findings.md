@@ -279,11 +279,11 @@ These seeds fail on commit 8f49daf2. Only the first cause was confirmed by an ex
 | Seeds | Invariant | Finding |
 | --- | --- | --- |
 | 2091668, 2042864 | `QUIESCENCE` | `VirtualConnection` answers data for a closed socket with no reset. After a long stall, connections that both ends had closed still held 3.7 and 21.8 MB for links of 1 Mbit/s. With those buffers discarded at the heal, both seeds pass. The first guess, a collapsed congestion window, was wrong. |
-| 2046545 | `QUIESCENCE` | Two relayed devices at 900 ms, one without UDP, each report a stall and dial again every 3.8 s. Each dial ends a session of the other. |
-| 2021616 | `QUIESCENCE` | A former host with an erased disk dials another former host every 8.6 s, which refuses it as no member. |
-| 2012397 | `JOIN_COMPLETES` | The only writer was restored to a time before it added the hosts and invited. It dials no host, and the hosts need its snapshot. |
-| 2042452 | `JOIN_COMPLETES` | The inviter was erased, and the host truncated its corrupt log. It parks the joiner, because it lacks commits that the inviter held. |
-| 2084104 | `JOIN_COMPLETES` | The joiner awaits a content key. Two devices were erased, and the only synced one is unconfirmed. |
+| 2046545 | `QUIESCENCE` | Two relayed devices at 900 ms, one without UDP, each report a stall and dial again every 3.8 s. Each dial ends a session of the other. Every heal met its limit, and both end caught up; the loop costs about 430 payload bytes per second. 400 directed runs reproduced it neither there nor on the final code, so it may remain, and has no test. |
+| 2021616 | `QUIESCENCE` | A former host with an erased disk dials another former host every 8.6 s, which refuses it as no member. It holds only the founding record, and a host dials while it has a parked join. Those joiners wait for an invitation that a removed device never delivered. The retry is intended, and breaks no promise. |
+| 2012397 | `JOIN_COMPLETES` | The only writer was restored to a time before it added the hosts and invited. It dials no host, and the hosts need its snapshot. [Open](bug-join-awaits-restored-writer.md). |
+| 2042452 | `JOIN_COMPLETES` | The inviter was erased, and the host truncated its corrupt log. It parks the joiner, because it lacks commits that the inviter held. No member remains and the last copy is destroyed, so an open gate would break promise 2. |
+| 2084104 | `JOIN_COMPLETES` | The joiner awaits a content key. Two devices were erased, and the only synced one is unconfirmed. The joiner used a revoked invitation, and no confirmed member remains to grant a key, so no promise applies. |
 
 ## Planted faults
 
@@ -330,7 +330,7 @@ seeds.
 
 | Invariant | Seeds | Cause |
 | --- | --- | --- |
-| `TIMELY_CONVERGENCE` | 2056381, 2058015, 2060004 | Not diagnosed. The heals had not ended 60 s after their limit. |
+| `TIMELY_CONVERGENCE` | 2056381, 2058015, 2060004 | The heals had not ended 60 s after their limit. The second is [fixed](bug-snapshot-hides-readmission.md); the others are [open](bug-relayed-members-not-dialed.md). |
 | | 55 others | Not diagnosed. Half of them ended within 12 s. Earlier ones mostly had a large backlog that [several slow hops store and forward](heal-slack.md#what-remains). |
 | `QUIESCENCE` | 2042864, 2091668 | The virtual network lets a closed connection drain its buffer. |
 | | 2021616, 2046545 | Two former hosts, or two relayed devices, keep dialing each other. |

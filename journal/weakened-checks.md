@@ -1,7 +1,8 @@
 # Review of the weakened checks
 
 A model that wrote none of these checks reviewed them. *Run* means that it ran the check. *Code* means that it only read the
-check, and *docs* that it only read a description. The narrowed checks have had no second reviewer.
+check, and *docs* that it only read a description. A second model compared the simulator's checks with commit c2f66d6c,
+and reviewed the rows from `HealBudget` on. A *coverage gap* relaxes no assertion, but leaves that behaviour untested.
 
 | Subject | Result | Basis | Reason |
 | --- | --- | --- | --- |
@@ -28,14 +29,14 @@ check, and *docs* that it only read a description. The narrowed checks have had 
 | `FanOutTest` allows 3 s with packet loss | Necessary | Code | A repeated packet needs 1.5 s at that delay, and a second repetition 2.5 s. The lossless case allows 1 s. |
 | Tests that depend on the platform | Necessary | Code | Each condition names a facility that the test uses. CI does not fail on a skipped test. |
 | A permanent invalid-snapshot error was not replayed | Covered | Code | `SnapshotInstallationTest` asserts that a later snapshot ends the error. Seed 2939 is not analysed. |
-| `HealBudget` allows 11.7 s for a computed 10.1 s | **Open** | Code | It adds the backlog's time to 10 s. Some heals exceed even that. |
-| Seeds that failed and later passed | **Open** | Docs | They replay only on their commits, and were not analysed. Eight such rows are in `regression-seeds.csv`. |
-| A closed virtual socket sends no reset | **Open** | Code | It causes false failures of `QUIESCENCE`. |
-| The simulator omits processing time, TCP loss, relays, RocksDB and quotas | **Open** | Docs | Only the fault test and unit tests can cover those. |
-| CI's fault test is one small round on TCP | **Open** | Code | The one-hour and power-loss results predate UDP. |
-| The fault test omits removals during joins, some disk losses and direct connections | **Open** | Docs | Not added. Host storage beyond the memory's size is not measured. |
-| Reported heal times omit joining devices | **Open** | Docs | The manual states the omission. The checker allows joiners 60 s. |
-| The benchmarks' load was reduced | **Open** | Code | The manual states the intervals. The former load was not measured again. |
-| Surviving and uncovered mutants | **Open** | Docs | Mutation testing was not repeated. |
-| JmDNS and the proxy and WebSocket client decoders are not fuzzed | **Open** | Code | `SocketFuzzTest` covers only a listening port. |
-| `LostValuePropertyTest` exempts a restored device's later writes that return in a snapshot | **Open** | Run | Without the exemption, 5 of 40 seeds fail, each with an unlisted increment. Neither the backup nor the snapshot holds a discarded value, so that device cannot list it, and the loss is silent. With it, 150 seeds pass. See [the bug](bug-restored-device-unlisted-increment.md). |
+| `HealBudget` allows 11.7 s for a computed 10.1 s | Bug marked | Run | The extension hides heals that miss 10 s. A backlog of 3.6 s converged after 12.3 s; `StalledGroupTest` has it as an expected failure. The budget stays, so that the simulator can find other failures. |
+| Seeds that failed and later passed | **Partly open** | Run | Eight seeds of commit 8f49daf2 were replayed and [analysed](simulator-findings.md#open-liveness-failures). Four showed bugs that still existed. The eight rows marked "not analysed" in `regression-seeds.csv` may hide others. |
+| A closed virtual socket sends no reset | No exemption | Code | Abandoned data keeps using the link, which is harsher than TCP. It can only add failures. |
+| The simulator omits processing time, TCP loss, relays, RocksDB and quotas | **Coverage gap** | Docs | Only the fault test and unit tests can cover those. |
+| CI's fault test is one small round on TCP | **Coverage gap** | Code | The one-hour and power-loss results predate UDP. |
+| The fault test omits removals during joins, some disk losses and direct connections | **Coverage gap** | Docs | Not added. Host storage beyond the memory's size is not measured. |
+| Reported heal times omit joining devices | Test added | Run | In 60 simulated heals at 900 ms, a joiner of a small group had the latest row within 7.4 s; `StalledGroupTest` requires 10 s. A joiner is not yet a member, and downloads the whole group. The 14.7 s were not measured again. |
+| The benchmarks' load was reduced | **Coverage gap** | Code | The manual states the intervals. The former load was not measured again. |
+| Surviving and uncovered mutants | **Coverage gap** | Docs | Mutation testing was not repeated. |
+| JmDNS and the proxy and WebSocket client decoders are not fuzzed | **Coverage gap** | Code | `SocketFuzzTest` covers only a listening port. |
+| `LostValuePropertyTest` exempts a restored device's later writes that return in a snapshot | Removed | Code | [The bug](bug-restored-device-unlisted-increment.md) is fixed. |

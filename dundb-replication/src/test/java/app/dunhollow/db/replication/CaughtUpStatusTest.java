@@ -3,7 +3,10 @@ package app.dunhollow.db.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code caughtUp} and {@code SYNC_STALLED} follow the connections that can deliver entries. */
 class CaughtUpStatusTest {
@@ -55,6 +58,31 @@ class CaughtUpStatusTest {
     group.assertWithin(TIMEOUT_MILLIS, () -> member.getStatus().caughtUp());
 
     assertThat(member.getStatus().connectedPeerCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void stalledStandbyPeerStillDelaysCaughtUp(boolean backlogReported) {
+    TestGroup group = new TestGroup(0, 900);
+    TestMachine writer = group.addMember();
+    TestMachine member = group.addMember();
+    if (backlogReported) {
+      writer.transport.getUplink().setBytesPerSecond(125_000);
+      writer.writeRows("large", 1, 3_000_000);
+      group.assertWithin(2_000, () -> !member.getStatus().caughtUp());
+    }
+    group.getLink(writer, member).stallAfterBytes(0);
+    group.getLink(writer, group.founder).stallAfterBytes(0);
+    writer.writeRow("row");
+    long exchange = backlogReported ? 0 : member.replica.requestExchange();
+    BooleanSupplier isCaughtUp = () -> member.getStatus().isCaughtUpSince(exchange);
+
+    // After 2,000 ms, the session is stalled but not yet suspected.
+    assertThat(group.scheduler.runUntil(isCaughtUp, 2_000)).isFalse();
+
+    group.network.healAllLinks();
+    group.assertWithin(TIMEOUT_MILLIS, isCaughtUp);
+    assertThat(member.disk.getRows().size()).isEqualTo(writer.disk.getRows().size());
   }
 
   @Test

@@ -27,6 +27,41 @@ class LogApplierTest {
   }
 
   @Test
+  void removalEndsTheBlockingOfJoinsByACommitAheadOfItsHistory() {
+    TestMachine author = group.addMember();
+    group.founder.writeRow("secret");
+    author.writeRow(TestDisk.COUNT_PREFIX + Long.MAX_VALUE);
+    group.waitUntilQuiet();
+    author.powerOff();
+    group.founder.removeDevice(author);
+    group.founder.writeRow(TestDisk.DELETE_PREFIX + "secret");
+    group.waitUntilQuiet();
+
+    TestMachine joiner = group.startJoin(group.founder.createInvitation());
+
+    group.assertWithin(120_000, joiner::isWritable);
+    group.assertConvergence(30_000, List.of(group.founder, joiner));
+  }
+
+  @Test
+  void removedAuthorsCommitAheadOfItsHistoryIsAppliedOnceEnoughCommitsExist() {
+    TestMachine author = group.addMember();
+    String earlyRow = TestDisk.COUNT_PREFIX + 10;
+    group.founder.writeRow("secret");
+    author.writeRow(earlyRow);
+    group.waitUntilQuiet();
+    group.founder.removeDevice(author);
+    group.founder.writeRow(TestDisk.DELETE_PREFIX + "secret");
+    TestMachine joiner = group.addMember();
+    assertThat(joiner.disk.getRows()).doesNotContain(earlyRow);
+
+    group.founder.writeRows("later", 10, 0);
+
+    group.assertConvergence(30_000, List.of(group.founder, joiner));
+    assertThat(joiner.disk.getRows()).contains(earlyRow);
+  }
+
+  @Test
   void everyDeferredCommitSurvivesARestart() {
     List<TestMachine> members = group.addMembers(2);
     group.founder.writeRow(TestDisk.COUNT_PREFIX + 4);

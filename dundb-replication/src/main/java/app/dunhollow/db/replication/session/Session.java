@@ -128,6 +128,7 @@ public final class Session implements ChannelHandler {
     orderedMessages = receiving.messages();
     filter = receiving.filter();
     snapshotReceiver = receiving.snapshots();
+    snapshotReceiver.setPeerRemovalListener(() -> removedByOwnLog = true);
     receiver = receiving.log();
     refusedItems = sending.refusedItems();
     exchange = createExchange.apply(this);

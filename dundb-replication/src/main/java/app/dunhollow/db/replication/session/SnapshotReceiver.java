@@ -31,6 +31,7 @@ public final class SnapshotReceiver {
   private final OrderedMessages messages;
   private @Nullable StagedControls stagedControls;
   private ObjectSetId optionalSetId = ObjectSetId.getDefaultInstance();
+  private Runnable onPeerRemoval = () -> {};
 
   public SnapshotReceiver(
       ReplicaState state,
@@ -51,6 +52,11 @@ public final class SnapshotReceiver {
     this.filter = filter;
     this.sender = sender;
     this.messages = messages;
+  }
+
+  /** {@code listener} runs when the control records of an offer end the peer's membership. */
+  void setPeerRemovalListener(Runnable listener) {
+    onPeerRemoval = listener;
   }
 
   boolean hasStagedControls() {
@@ -82,7 +88,7 @@ public final class SnapshotReceiver {
             .allMatch(tip -> !tip.chain().control() || controls.containsEntry(tip)),
         "Control records of the snapshot are missing");
     if (state.findUnknownCommits(manifest).isEmpty() || !acceptsLogItem(manifest, controls)) {
-      state.appendControls(controls);
+      detectPeerRemoval(() -> state.appendControls(controls));
       manifest.getFrontier().forEach(sender::markHeldByPeer);
       messages.declineOffer(manifest.getSetId());
       return;
@@ -96,7 +102,7 @@ public final class SnapshotReceiver {
             ? () -> {}
             : new EarlyInstallation(state, snapshot, key, channel::queueTask)::handleStoredChunks,
         () -> {
-          appendSnapshot(snapshot, controls, key);
+          detectPeerRemoval(() -> appendSnapshot(snapshot, controls, key));
           messages.resume();
         });
   }
@@ -161,6 +167,14 @@ public final class SnapshotReceiver {
     return !state.getMembership().isDeleted()
         && state.getMembership().acceptsCommit(manifest.getAuthor(), false, channel.getPeer())
         && quota.findExcess(channel.getPeer(), addedBytes) == null;
+  }
+
+  private void detectPeerRemoval(Runnable appendItems) {
+    boolean wasMember = state.isTrusted(channel.getPeer());
+    appendItems.run();
+    if (wasMember && !state.isTrusted(channel.getPeer())) {
+      onPeerRemoval.run();
+    }
   }
 
   private StagedControls getStagedControls() {

@@ -297,6 +297,9 @@ public final class LogApplier {
       awaitedCommitCount =
           awaitedCommitCount == null ? commitCount : commitCount.min(awaitedCommitCount);
       deferItem(position, ByteString.EMPTY);
+      if (position != DETACHED_POSITION && isRemoved.test(entry.getAuthor())) {
+        laterFormats.skipCommit(entry.getId(), position);
+      }
       return;
     }
     markApplied(position);
