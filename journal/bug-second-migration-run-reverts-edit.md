@@ -11,3 +11,5 @@
 - **Cost:** The edit is also listed if the other run has filled an unrelated column that this device's row lacked.
 - **Failed attempt:** Writing such defaults gave conflicts for rows whose edits had long been synced, as a model that tested
   the fix showed (`#repeatedMigrationListsNoSyncedEdit`).
+- **Still open:** If the editor's result equals the column's default, the older input wins, and the edit is only listed
+  (`#rebuildWithTheLaterInputWinsIfItsResultIsTheDefault`, expected to fail).

@@ -6,7 +6,7 @@ and reviewed the rows from `HealBudget` on. A *coverage gap* relaxes no assertio
 
 | Subject | Result | Basis | Reason |
 | --- | --- | --- | --- |
-| `SimulationTest` omitted the failing seeds | Removed | Run | Three run as one expected failure. |
+| `SimulationTest` omitted the failing seeds | Removed | Run | Those with late heals run as one expected failure. |
 | The expiry check excluded a fast inviter with hosts | Removed | Run | The lifetime counts from the delivery, as documented, plus the 5 s margin of the correction. |
 | A removal directly after a write skipped the key check | Already removed | Code | The check uses the control records before the write's position. |
 | The combined-features test of `DifferentialTest` required 5 commits instead of 30 | Removed | Run | It runs further statements until more than 30 have committed. 150 seeds pass. |

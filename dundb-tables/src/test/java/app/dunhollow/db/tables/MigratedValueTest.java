@@ -18,10 +18,26 @@ class MigratedValueTest extends TwoDeviceFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void rebuildWithTheLaterInputWins(boolean isFirstEditor) {
+    assertLaterInputWins(isFirstEditor, "status");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rebuildWithTheLaterInputWinsOverAnUnrelatedDefault(boolean isFirstEditor) {
+    assertLaterInputWins(isFirstEditor, "status DEFAULT 'other'");
+  }
+
+  @Test
+  @ExpectedToFail("A computed value that equals the column's default is not written")
+  void rebuildWithTheLaterInputWinsIfItsResultIsTheDefault() {
+    assertLaterInputWins(false, "status DEFAULT 'open'");
+  }
+
+  private void assertLaterInputWins(boolean isFirstEditor, String columnDefinition) {
     executeSynced(CHORES_WITH_FLAGS);
     (isFirstEditor ? first : second).execute("UPDATE t SET done = 0");
     for (TestDevice device : List.of(first, second)) {
-      rebuildTable(device, "status", "iif(done, 'done', 'open') FROM t");
+      rebuildTable(device, columnDefinition, "iif(done, 'done', 'open') FROM t");
     }
     assertSyncedRows("SELECT status FROM t", "[[open], [open]]");
   }
