@@ -51,7 +51,7 @@ version starts with 1.25 times the lowest of four samples. Its rows were measure
 
 **Not solved:** the last two rows. No feedback exists during the first round trip, so a window that fills
 20 Mbit/s at once overshoots a much slower path. The transfer survives, but idle streams would reconnect.
-`CongestionWindowTest` shows that the queue then settles below 700 ms. A slow start would avoid the
+A test of that transport showed that the queue then settled below 700 ms. A slow start would avoid the
 overshoot and cost every large join at 900 ms several round trips.
 
 ## Registration

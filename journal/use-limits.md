@@ -107,7 +107,7 @@ forever: new hosts parked the request, and a restarted admitter waited for a hos
 expired.
 
 That became a regression when device links got a default limit of one use. A device with a stale host list, such as the one
-in an app's credential, named former hosts, and its new link was rejected (`ReplacedAdmittersTest`: with 1 of 1, 2 of 3 and
+in an app's credential, named former hosts, and its new link was rejected (tested with 1 of 1, 2 of 3 and
 3 of 3 hosts replaced). Only the last option was built.
 
 | Option | Assessment |
