@@ -52,6 +52,7 @@ public final class Channel implements StreamListener {
   private long sentBytes;
   private @Nullable Long peerClockOffsetMillis;
   private boolean peerTimePending;
+  private @Nullable MachineId peerActingId;
 
   /** The wall time minus the monotonic time when this side last reported its clock. */
   private volatile long reportedClockOffsetMillis = Long.MIN_VALUE / 2;
@@ -179,7 +180,20 @@ public final class Channel implements StreamListener {
     return refusal;
   }
 
+  /**
+   * Returns the id whose role vouches for the peer's commits. A removed copy of a device can answer
+   * under the original's key.
+   */
+  public MachineId getForwarder() {
+    return peerActingId != null && getState().getMembership().isRemoved(peerActingId)
+        ? peerActingId
+        : getPeer();
+  }
+
   public void sendMessage(SyncMessage.Builder message) {
+    if (message.hasState() && !connected && !getState().getMachine().keys().isEmpty()) {
+      message.setActingDeviceId(getState().getSelf().bytes());
+    }
     Clock clock = getState().getMachine().environment().clock();
     boolean hasClockJumped =
         Math.abs(clock.getWallMillis() - clock.getMonotonicMillis() - reportedClockOffsetMillis)
@@ -252,6 +266,9 @@ public final class Channel implements StreamListener {
           if (message.hasWallMillis()) {
             peerClockOffsetMillis = message.getWallMillis() - getNowMillis();
             peerTimePending = true;
+          }
+          if (message.getActingDeviceId().size() == MachineId.LENGTH) {
+            peerActingId = new MachineId(message.getActingDeviceId());
           }
           recordPeerTime();
           getExchanges().handleMessage(message);

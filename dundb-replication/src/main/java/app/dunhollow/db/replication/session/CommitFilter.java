@@ -134,7 +134,7 @@ public final class CommitFilter {
     boolean fromDonor = state.getGate().getPhase() == GateRecord.Phase.JOINING;
     if (firstRefusedHashes.containsKey(author)
         || (!fromDonor
-            && ((!membership.acceptsCommit(author, needsAdmin, channel.getPeer())
+            && ((!membership.acceptsCommit(author, needsAdmin, channel.getForwarder())
                     && !receipts.isVouched(hash))
                 || isRemovedCopy(membership)))) {
       reportOwed |= firstRefusedHashes.putIfAbsent(author, hash) == null;
@@ -207,7 +207,7 @@ public final class CommitFilter {
             .anyMatch(
                 author ->
                     membership.isTrustedForwarder(author)
-                        || membership.isTrustedForwarder(channel.getPeer()))
+                        || membership.isTrustedForwarder(channel.getForwarder()))
         || (!isRemovedCopy(membership)
             && firstRefusedHashes.values().stream().anyMatch(receipts::isVouched))
         || (invalidSnapshot != null && state.findUnknownCommits(invalidSnapshot).isEmpty())

@@ -165,7 +165,7 @@ public final class SnapshotReceiver {
     checkSignature(manifest);
     long addedBytes = manifest.getByteCount() - state.getLog().getLastItem().getTotalCommitBytes();
     return !state.getMembership().isDeleted()
-        && state.getMembership().acceptsCommit(manifest.getAuthor(), false, channel.getPeer())
+        && state.getMembership().acceptsCommit(manifest.getAuthor(), false, channel.getForwarder())
         && quota.findExcess(channel.getPeer(), addedBytes) == null;
   }
 

@@ -12,6 +12,8 @@ import app.dunhollow.db.replication.invitation.IssuedInvitation;
 import app.dunhollow.db.replication.keys.KeyRing;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a device may read after its removal, and how it returns. */
@@ -183,6 +185,29 @@ class FormerMemberTest {
 
     assertThat(copy.getStatus().state()).isEqualTo(JoinState.REMOVED);
     assertThat(copy.disk.getRows()).doesNotContain("secret");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyDeliversUnderTheOriginalsKeyOnlyAsAMember(boolean removed) {
+    TestMachine partner = group.addMember();
+    TestMachine copy = group.startRestored(founder, founder.disk);
+    group.waitUntilQuiet();
+    copy.powerOff();
+    if (removed) {
+      founder.replica.removeDevice(copy.restoredKey.identity.getId());
+    }
+    group.waitUntilQuiet();
+    founder.powerOff();
+    group.network.isolateMachine(copy.restoredKey.transport);
+
+    copy.start();
+    copy.writeRow("late");
+    partner.restartWith(partner.disk.copy());
+    group.waitUntilQuiet();
+
+    assertThat(copy.isWritable()).isEqualTo(!removed);
+    assertThat(partner.disk.getRows().contains("late")).isEqualTo(!removed);
   }
 
   @Test
