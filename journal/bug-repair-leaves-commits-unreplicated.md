@@ -6,8 +6,9 @@
   - A salvage kept a split commit that lacked a part. The replay then marked it as unapplied, and the log was truncated.
   - A former writer got a placeholder entry, which only a writer can deliver.
   - A snapshot returned the detached commits, but named only the last one.
-- **Fix:** A salvage treats a commit that lacks a part as lost. A former writer gets a placeholder only if its log has lost a
+- **Fix:** A salvage treats a commit that lacks a part as lost. A former writer gets a placeholder only if its log has lost an own
   commit, and no marker file says that peers held all of its own. A detached entry that the log contains proves the same for its parents.
 - **Test:** `RepairedStatusTest`, `LogRecoveryTest.detachedOwnCommitsThatASnapshotContainsAreReplicated`.
 - **Cost:** An empty file per group in which the device cannot write.
-- **Limits:** If a former writer with undelivered commits loses a commit, it counts one as unreplicated until it can write again.
+- **Limits:** If a former writer with undelivered commits loses one of its own, it counts that as unreplicated until it can write
+  again, because its rows may be the last copy.

@@ -1,5 +1,8 @@
 package app.dunhollow.db.tables;
 
+import app.dunhollow.db.tables.row.Version;
+import app.dunhollow.db.tables.row.Increments;
+import java.util.HashSet;
 import static app.dunhollow.db.tables.storage.SqlErrors.runUntilDamage;
 import static java.util.Objects.requireNonNull;
 
@@ -62,7 +65,7 @@ public final class DatabaseSalvage implements AutoCloseable {
   private boolean hasAllProperties;
   private long copiedRowCount;
   private boolean hasWithheldChanges;
-  private boolean hasAddedRows;
+  private boolean hasAddedOwnChange;
 
   /** The methods that copy need an empty {@code target}. */
   public DatabaseSalvage(Path sourceFile, GroupDatabase target, Environment environment) {
@@ -96,13 +99,11 @@ public final class DatabaseSalvage implements AutoCloseable {
 
   /** Like {@link #mergeIntactRows}, but returns whether the target has changed. */
   public boolean addMissingRows() {
-    mergeRows(/* listsConflicts= */ true);
-    return hasAddedRows;
+    ChecksumTotals checksums = target.getTableStore().getChecksums(); long initialSum = checksums.getCombinedSum(); mergeRows(/* listsConflicts= */ true); return checksums.getCombinedSum() != initialSum;
   }
 
-  /** Returns whether a merge has changed the target's rows or schema. */
-  public boolean hasAddedRows() {
-    return hasAddedRows;
+  /** Returns whether a merge may have added a change by this device. */
+ public boolean hasAddedOwnChange() { return hasAddedOwnChange;
   }
 
   /** Runs {@code merge}, which applies this device's commits, and lists their values that lose. */
@@ -146,8 +147,6 @@ public final class DatabaseSalvage implements AutoCloseable {
   }
 
   private boolean mergeRows(boolean listsConflicts) {
-    ChecksumTotals checksums = target.getTableStore().getChecksums();
-    long initialSum = checksums.getCombinedSum();
     AtomicBoolean hasSkipped = new AtomicBoolean();
     Consumer<Runnable> runStep = step -> hasSkipped.compareAndSet(false, !runUntilDamage(step));
     runStep.accept(
@@ -169,7 +168,7 @@ public final class DatabaseSalvage implements AutoCloseable {
                     });
           }
           hasWithheldChanges = incomplete.withholdTransactions();
-          changes.removeIf(incomplete::isWithheld);
+          changes.removeIf(incomplete::isWithheld); changes.removeAll(new HashSet<>(target.getTableStore().getCatalog().getChanges())); hasAddedOwnChange |= changes.stream().anyMatch(change -> isOwnVersion(change.version()));
           target.getTableStore().mergeSchema(changes);
           for (ByteString tableId : tableIds) {
             hasSkipped.compareAndSet(
@@ -177,7 +176,7 @@ public final class DatabaseSalvage implements AutoCloseable {
           }
         });
     target.getTableStore().updateDroppedTables();
-    hasAddedRows |= checksums.getCombinedSum() != initialSum;
+    
     return !hasSkipped.get();
   }
 
@@ -360,15 +359,26 @@ public final class DatabaseSalvage implements AutoCloseable {
     return rows.scanIntactStates(
         (key, state) -> {
           copiedRowCount++;
-          RowState delivered = incomplete.removeWithheldChanges(tableId, key, state);
-          target
-              .getMerger()
+          RowState delivered = incomplete.removeWithheldChanges(tableId, key, state); hasAddedOwnChange = hasAddedOwnChange || addsOwnChange(tableId, key, delivered); target.getMerger()
               .mergeSortedRows(
                   tableId, List.of(KeyedRow.fromEncodedKey(key, delivered)), causality);
           if (listsConflicts) {
             incomplete.recordConflict(rows, key, state, conflicts);
           }
         });
+  }
+
+  /** The version of a row's increments names only one of their authors. */
+  private boolean addsOwnChange(ByteString tableId, ByteString key, RowState state) {
+    RowState held = target.getTableStore().getRows(tableId).readState(key);
+    return (state.base().winsOver(held.base()) && isOwnVersion(state.base().version()))
+        || held.merge(state).cells().entrySet().stream()
+            .filter(cell -> !cell.getValue().equals(held.cells().get(cell.getKey())))
+            .anyMatch(cell -> cell.getKey().equals(Increments.COLUMN_ID) || isOwnVersion(cell.getValue().version()));
+  }
+
+  private boolean isOwnVersion(Version version) {
+    return target.getOwnAuthors().test(version.author());
   }
 
   /** Visits the two columns of {@code selectionSql}; returns false if it had to skip a page. */

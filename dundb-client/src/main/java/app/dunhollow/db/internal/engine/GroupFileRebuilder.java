@@ -262,7 +262,7 @@ record GroupFileRebuilder(Machine machine, GroupId groupId, Path file, GroupFile
     }
     boolean rowsIntact = rebuild.rebuildTables(logIntact) || salvage.mergeIntactRows();
     if (!logIntact && !new DeliveryMarker(file).isPresent()) {
-      rebuild.recordFormerWritersLoss(salvage.hasAddedRows());
+      rebuild.recordFormerWritersLoss(salvage.hasAddedOwnChange());
     }
     if (!rowsIntact || Files.exists(WalRecovery.getLossMarker(file))) {
       recoverWrites(copy, file, salvage, target, () -> false);

@@ -1,5 +1,8 @@
 package app.dunhollow.db.internal.engine;
 
+import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.store.RecordType;
+import app.dunhollow.db.replication.store.RecordStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.InvitationOptions;
@@ -45,14 +48,23 @@ class RepairedStatusTest extends VirtualGroupFixture {
 
   @Test
   void deviceThatLeftOfflineDeliversItsWritesAfterARepair() throws Exception {
-    leaveOfflineAndSalvage();
+    leaveOffline();
 
-    assertThat(founder.queryColumn(SELECT_ITEMS)).containsExactly("rent=amount-10", "unsent=1");
-    assertThat(writer.engine.getStatus().unreplicatedCommitCount()).isZero();
+ assertDeliveredAfterSalvage();
   }
 
   @Test
-  void pendingJoinContinuesAfterARepair() throws Exception {
+  void deviceThatLeftOfflineIsReplicatedAfterTheLossOfAnotherMembersCommit() throws Exception {
+    founder.execute("INSERT INTO files (id) VALUES ('foreign')");
+    RecordStore store = new RecordStore(writer.database);
+    store.deleteRecord(RecordType.LOG.createKey(new EntryLog(store).getEnd()));
+    leaveOffline();
+    store.commit();
+
+    assertDeliveredAfterSalvage();
+  }
+
+  @Test void pendingJoinContinuesAfterARepair() throws Exception {
     Invitation invitation =
         Invitation.parse(
             founder.engine.getMembership().createInvitation(InvitationOptions.DEFAULT).text());
@@ -67,15 +79,13 @@ class RepairedStatusTest extends VirtualGroupFixture {
     assertAllDevicesHave("rent=amount-10");
   }
 
-  private void leaveOfflineAndSalvage() throws IOException {
+  private void leaveOffline() {
     founder.stop();
     writer.execute("INSERT INTO items (id, amount) VALUES ('unsent', '1')");
-    writer.engine.getMembership().editMembership(MembershipEditor::createLeave);
-    scheduler.advanceTime(30_000);
-    writer.stop();
-    restartWithSalvage();
-    founder.start();
-    scheduler.advanceTime(120_000);
+    writer.engine.getMembership().editMembership(MembershipEditor::createLeave); scheduler.advanceTime(30_000); }
+
+private void assertDeliveredAfterSalvage() throws IOException { writer.stop(); restartWithSalvage(); founder.start(); scheduler.advanceTime(120_000);
+assertThat(founder.queryColumn(SELECT_ITEMS)).containsExactly("rent=amount-10", "unsent=1"); assertThat(writer.engine.getStatus().unreplicatedCommitCount()).isZero();
   }
 
   private void restartWithSalvage() throws IOException {

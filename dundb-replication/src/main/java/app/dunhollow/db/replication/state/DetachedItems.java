@@ -255,6 +255,21 @@ public final class DetachedItems {
     }
   }
 
+  /** Returns whether a detached commit of this device follows one that is stored nowhere here. */
+  boolean lacksOwnParent() {
+    Set<EntryId> missingIds = new HashSet<>();
+    for (long number = 1; number <= state.getGate().getLastDetachedNumber(); number++) {
+      DetachedItem item = readItem(RecordType.DETACHED.createKey(number));
+      if (item != null) {
+        EntryId.fromMessages(item.getIdsList()).forEach(missingIds::remove);
+        if (!item.getEntry().isEmpty()) {
+          missingIds.addAll(Entry.parse(state.getGroupId(), item.getEntry()).getParents());
+        }
+      }
+    }
+    return missingIds.stream().anyMatch(id -> state.listOwnChains(false).contains(id.chain()) && !state.getAncestry().containsEntry(id));
+  }
+
   /** Applies to rebuilt tables the detached items that the former tables held. */
   void replayItems() {
     LogApplier applier = requireNonNull(state.getApplier());

@@ -95,15 +95,15 @@ public final class TableRebuild {
   }
 
   /**
-   * Appends the placeholder of a former writer whose salvaged log lacks a commit. Only a writer can
+   * Appends the placeholder of a former writer whose salvaged log lacks an own commit. Only a writer can
    * deliver one, so it needs evidence of a loss.
    *
-   * @param hasSalvagedRows whether the former tables held a change that the log lacks
+   * @param hasSalvagedRows whether the former tables held an own change that the log lacks
    */
   public void recordFormerWritersLoss(boolean hasSalvagedRows) {
     ReplicaState state = loadState();
     if (state.hasFounding()
-        && (hasSalvagedRows || state.getGate().getLastDetachedNumber() > 0)
+        && (hasSalvagedRows || state.getDetachedItems().lacksOwnParent())
         && state.getMembership().couldCommit(state.getSelf(), false)
         && !state.getMembership().isWriter(state.getSelf())
         && !state.getMembership().isDeleted()) {
