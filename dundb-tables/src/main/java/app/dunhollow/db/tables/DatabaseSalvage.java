@@ -1,8 +1,5 @@
 package app.dunhollow.db.tables;
 
-import app.dunhollow.db.tables.row.Version;
-import app.dunhollow.db.tables.row.Increments;
-import java.util.HashSet;
 import static app.dunhollow.db.tables.storage.SqlErrors.runUntilDamage;
 import static java.util.Objects.requireNonNull;
 
@@ -13,9 +10,11 @@ import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.tables.merge.ConflictLog;
 import app.dunhollow.db.tables.merge.IncompleteTransactions;
 import app.dunhollow.db.tables.merge.SnapshotCausality;
+import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.row.RowState;
+import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.schema.SchemaOverride;
@@ -36,6 +35,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -99,11 +99,15 @@ public final class DatabaseSalvage implements AutoCloseable {
 
   /** Like {@link #mergeIntactRows}, but returns whether the target has changed. */
   public boolean addMissingRows() {
-    ChecksumTotals checksums = target.getTableStore().getChecksums(); long initialSum = checksums.getCombinedSum(); mergeRows(/* listsConflicts= */ true); return checksums.getCombinedSum() != initialSum;
+    ChecksumTotals checksums = target.getTableStore().getChecksums();
+    long initialSum = checksums.getCombinedSum();
+    mergeRows(/* listsConflicts= */ true);
+    return checksums.getCombinedSum() != initialSum;
   }
 
   /** Returns whether a merge may have added a change by this device. */
- public boolean hasAddedOwnChange() { return hasAddedOwnChange;
+  public boolean hasAddedOwnChange() {
+    return hasAddedOwnChange;
   }
 
   /** Runs {@code merge}, which applies this device's commits, and lists their values that lose. */
@@ -168,7 +172,9 @@ public final class DatabaseSalvage implements AutoCloseable {
                     });
           }
           hasWithheldChanges = incomplete.withholdTransactions();
-          changes.removeIf(incomplete::isWithheld); changes.removeAll(new HashSet<>(target.getTableStore().getCatalog().getChanges())); hasAddedOwnChange |= changes.stream().anyMatch(change -> isOwnVersion(change.version()));
+          changes.removeIf(incomplete::isWithheld);
+          changes.removeAll(new HashSet<>(target.getTableStore().getCatalog().getChanges()));
+          hasAddedOwnChange |= changes.stream().anyMatch(change -> isOwnVersion(change.version()));
           target.getTableStore().mergeSchema(changes);
           for (ByteString tableId : tableIds) {
             hasSkipped.compareAndSet(
@@ -176,7 +182,7 @@ public final class DatabaseSalvage implements AutoCloseable {
           }
         });
     target.getTableStore().updateDroppedTables();
-    
+
     return !hasSkipped.get();
   }
 
@@ -359,7 +365,10 @@ public final class DatabaseSalvage implements AutoCloseable {
     return rows.scanIntactStates(
         (key, state) -> {
           copiedRowCount++;
-          RowState delivered = incomplete.removeWithheldChanges(tableId, key, state); hasAddedOwnChange = hasAddedOwnChange || addsOwnChange(tableId, key, delivered); target.getMerger()
+          RowState delivered = incomplete.removeWithheldChanges(tableId, key, state);
+          hasAddedOwnChange = hasAddedOwnChange || addsOwnChange(tableId, key, delivered);
+          target
+              .getMerger()
               .mergeSortedRows(
                   tableId, List.of(KeyedRow.fromEncodedKey(key, delivered)), causality);
           if (listsConflicts) {
@@ -374,7 +383,10 @@ public final class DatabaseSalvage implements AutoCloseable {
     return (state.base().winsOver(held.base()) && isOwnVersion(state.base().version()))
         || held.merge(state).cells().entrySet().stream()
             .filter(cell -> !cell.getValue().equals(held.cells().get(cell.getKey())))
-            .anyMatch(cell -> cell.getKey().equals(Increments.COLUMN_ID) || isOwnVersion(cell.getValue().version()));
+            .anyMatch(
+                cell ->
+                    cell.getKey().equals(Increments.COLUMN_ID)
+                        || isOwnVersion(cell.getValue().version()));
   }
 
   private boolean isOwnVersion(Version version) {

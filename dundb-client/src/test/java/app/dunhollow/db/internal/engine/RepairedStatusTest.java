@@ -1,14 +1,14 @@
 package app.dunhollow.db.internal.engine;
 
-import app.dunhollow.db.replication.log.EntryLog;
-import app.dunhollow.db.replication.store.RecordType;
-import app.dunhollow.db.replication.store.RecordStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.InvitationOptions;
 import app.dunhollow.db.Role;
 import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.membership.MembershipEditor;
+import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.replication.store.RecordType;
 import app.dunhollow.db.tables.storage.WalRecovery;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,7 +50,7 @@ class RepairedStatusTest extends VirtualGroupFixture {
   void deviceThatLeftOfflineDeliversItsWritesAfterARepair() throws Exception {
     leaveOffline();
 
- assertDeliveredAfterSalvage();
+    assertDeliveredAfterSalvage();
   }
 
   @Test
@@ -64,7 +64,8 @@ class RepairedStatusTest extends VirtualGroupFixture {
     assertDeliveredAfterSalvage();
   }
 
-  @Test void pendingJoinContinuesAfterARepair() throws Exception {
+  @Test
+  void pendingJoinContinuesAfterARepair() throws Exception {
     Invitation invitation =
         Invitation.parse(
             founder.engine.getMembership().createInvitation(InvitationOptions.DEFAULT).text());
@@ -82,10 +83,17 @@ class RepairedStatusTest extends VirtualGroupFixture {
   private void leaveOffline() {
     founder.stop();
     writer.execute("INSERT INTO items (id, amount) VALUES ('unsent', '1')");
-    writer.engine.getMembership().editMembership(MembershipEditor::createLeave); scheduler.advanceTime(30_000); }
+    writer.engine.getMembership().editMembership(MembershipEditor::createLeave);
+    scheduler.advanceTime(30_000);
+  }
 
-private void assertDeliveredAfterSalvage() throws IOException { writer.stop(); restartWithSalvage(); founder.start(); scheduler.advanceTime(120_000);
-assertThat(founder.queryColumn(SELECT_ITEMS)).containsExactly("rent=amount-10", "unsent=1"); assertThat(writer.engine.getStatus().unreplicatedCommitCount()).isZero();
+  private void assertDeliveredAfterSalvage() throws IOException {
+    writer.stop();
+    restartWithSalvage();
+    founder.start();
+    scheduler.advanceTime(120_000);
+    assertThat(founder.queryColumn(SELECT_ITEMS)).containsExactly("rent=amount-10", "unsent=1");
+    assertThat(writer.engine.getStatus().unreplicatedCommitCount()).isZero();
   }
 
   private void restartWithSalvage() throws IOException {

@@ -267,7 +267,11 @@ public final class DetachedItems {
         }
       }
     }
-    return missingIds.stream().anyMatch(id -> state.listOwnChains(false).contains(id.chain()) && !state.getAncestry().containsEntry(id));
+    return missingIds.stream()
+        .anyMatch(
+            id ->
+                state.listOwnChains(false).contains(id.chain())
+                    && !state.getAncestry().containsEntry(id));
   }
 
   /** Applies to rebuilt tables the detached items that the former tables held. */

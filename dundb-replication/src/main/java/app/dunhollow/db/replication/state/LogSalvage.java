@@ -19,13 +19,14 @@ import app.dunhollow.db.replication.store.RecordType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Derives a log and its index again from the stored items, when unknown ones are missing. The items
  * before the first gap stay. Later control records stay if they are valid without the missing ones,
- * and all other items become {@link DetachedItems}.
+ * as do a removed device's own commits. All other items become {@link DetachedItems}.
  */
 final class LogSalvage {
   /** Limits the memory of one store commit. */
@@ -36,6 +37,8 @@ final class LogSalvage {
   private final Gate gate;
   private final SnapshotStore snapshots;
   private final Membership membership;
+  private final Machine machine;
+  private boolean isRemoved;
 
   /** Every record of {@code store} must match its checksum. */
   LogSalvage(Machine process, GroupId groupId, RecordStore store) {
@@ -45,6 +48,7 @@ final class LogSalvage {
     if (gate.getFounding().isEmpty()) {
       throw StorageException.forDamage("The store has lost its founding record", null);
     }
+    machine = gate.selectKey(process);
     snapshots = new SnapshotStore(groupId, store);
     membership = new Membership(Founding.parseTrusted(gate.getFounding()));
   }
@@ -61,6 +65,7 @@ final class LogSalvage {
           });
     }
     positions.removeIf(this::deleteIncompleteCommit);
+    isRemoved = hasOwnRemoval(positions);
     List.of(
             RecordType.BRANCH,
             RecordType.INDEX,
@@ -113,6 +118,27 @@ final class LogSalvage {
     return true;
   }
 
+  private boolean hasOwnRemoval(Set<Long> positions) {
+    Membership complete = membership.copy();
+    for (long position : positions) {
+      LogItem item = readItem(position);
+      Entry entry = item.getEntry().isEmpty() ? null : Entry.parse(groupId, item.getEntry());
+      if (entry != null
+          && entry.isControl()
+          && complete.acceptsRecord(entry.getAuthor(), entry.getPayload())) {
+        ReplicaState.addControlItem(complete, item);
+      }
+    }
+    return complete.isRemoved(machine.identity().getId());
+  }
+
+  /** A peer ends the session at this device's departure, so its commits must stay before that. */
+  private boolean staysAfterGap(Entry entry) {
+    return entry.isControl()
+        ? membership.acceptsRecord(entry.getAuthor(), entry.getPayload())
+        : isRemoved && machine.hasKey(entry.getAuthor());
+  }
+
   /** Returns the end of the longest prefix that has no gap and is causally closed. */
   private long findPrefixEnd() {
     long prefixEnd = 0;
@@ -128,10 +154,7 @@ final class LogSalvage {
   /** Returns the item to detach, or null. */
   private DetachedItem.@Nullable Builder appendEntry(EntryLog log, LogItem item, boolean inPrefix) {
     Entry entry = Entry.parse(groupId, item.getEntry());
-    if (!inPrefix
-        && !(entry.isControl()
-            && log.getAncestry().holdsParents(entry)
-            && membership.acceptsRecord(entry.getAuthor(), entry.getPayload()))) {
+    if (!inPrefix && !(log.getAncestry().holdsParents(entry) && staysAfterGap(entry))) {
       return DetachedItem.newBuilder().addIds(entry.getId().toMessage()).setEntry(item.getEntry());
     }
     if (!log.getAncestry().containsEntry(entry.getId())) {

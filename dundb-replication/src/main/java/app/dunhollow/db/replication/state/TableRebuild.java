@@ -95,8 +95,8 @@ public final class TableRebuild {
   }
 
   /**
-   * Appends the placeholder of a former writer whose salvaged log lacks an own commit. Only a writer can
-   * deliver one, so it needs evidence of a loss.
+   * Appends the placeholder of a former writer whose salvaged log lacks an own commit. Only a
+   * writer can deliver one, so it needs evidence of a loss.
    *
    * @param hasSalvagedRows whether the former tables held an own change that the log lacks
    */
