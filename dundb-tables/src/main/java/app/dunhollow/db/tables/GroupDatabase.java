@@ -445,6 +445,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
       SchemaRecovery.saveLocalRoots(store);
       catalogWithSavedRoots = store.getCatalog();
     }
+    store.getManifests().deleteReplicated();
     keyValues.writeChanges(store.getChecksums().addRecord(changes, groupName));
     if (merger.hasLargeWrite()) {
       checkpointer.commitWithoutCheckpoint();

@@ -150,6 +150,16 @@ class TableRepairTest extends VirtualGroupFixture {
   }
 
   @Test
+  void transactionThatUpdatedAWithheldRowIsWithheldToo() throws Exception {
+    loseCommitsAndRootPage(
+        "files",
+        "INSERT INTO items (id, amount) VALUES ('a', '1'); INSERT INTO files (id) VALUES ('receipt')",
+        "UPDATE items SET amount = '2' WHERE id = 'a'; INSERT INTO items (id, amount) VALUES ('b', '1')");
+    assertAllDevicesHave("rent=amount-10");
+    assertThat(writer.engine.getReader().getConflicts()).hasSize(2);
+  }
+
+  @Test
   void transactionWithALostTombstoneIsWithheldWithItsSchemaChange() throws Exception {
     loseCommitsAndRootPage(
         "_dundb_hidden",
@@ -166,9 +176,10 @@ class TableRepairTest extends VirtualGroupFixture {
     for (int count = 0; count < 3; count++) {
       writer.execute("INSERT INTO files (id) VALUES (uuid()), (uuid())");
     }
+    writer.stop();
     assertThat(
             writer.queryFile("SELECT count(*) FROM _dundb_properties WHERE name GLOB 'manifest:*'"))
-        .isEqualTo(1);
+        .isZero();
   }
 
   /** Runs each of {@code scripts} as an unsent transaction, damages the file, and syncs. */

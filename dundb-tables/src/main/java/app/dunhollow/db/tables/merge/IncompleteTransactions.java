@@ -78,11 +78,12 @@ public final class IncompleteTransactions {
 
   /** Returns whether a transaction is incomplete. */
   public boolean withholdTransactions() {
-    for (List<TransactionManifest.Change> changes : transactions) {
-      if (!changes.stream().allMatch(this::hasChange)) {
-        changes.forEach(this::withholdChange);
-      }
-    }
+    // A withheld insert or running total also removes the changes of later transactions.
+    int previousCount;
+    do {
+      previousCount = transactions.size();
+      transactions.removeIf(this::withholdIfIncomplete);
+    } while (transactions.size() < previousCount);
     return !withheldVersions.isEmpty() || !withheldSchemaVersions.isEmpty();
   }
 
@@ -137,6 +138,14 @@ public final class IncompleteTransactions {
           key,
           values);
     }
+  }
+
+  private boolean withholdIfIncomplete(List<TransactionManifest.Change> changes) {
+    if (changes.stream().allMatch(this::hasChange)) {
+      return false;
+    }
+    changes.forEach(this::withholdChange);
+    return true;
   }
 
   private void withholdChange(TransactionManifest.Change change) {

@@ -18,9 +18,17 @@ public final class ManifestStore {
     this.store = store;
   }
 
-  /** Lets the next manifest replace the stored ones, whose commits a peer holds. */
+  /** Lets the next commit delete the stored manifests, whose transactions a peer holds. */
   public void markReplicated() {
     replicated = true;
+  }
+
+  /** Call before each commit. */
+  public void deleteReplicated() {
+    if (replicated) {
+      deleteManifests(Long.MAX_VALUE);
+      replicated = false;
+    }
   }
 
   /** Stores {@code manifest} in the open transaction, unless it has only one change. */
@@ -28,6 +36,7 @@ public final class ManifestStore {
     if (manifest.getChangeCount() <= 1) {
       return;
     }
+    deleteReplicated();
     SqlConnection connection = store.getConnection();
     ByteString content = manifest.toByteString();
     long startOffset =
@@ -38,12 +47,17 @@ public final class ManifestStore {
                 instanceof Long offset
             ? offset
             : 0;
-    connection.execute(
-        "DELETE FROM _dundb_properties WHERE name BETWEEN ? AND ?",
-        PROPERTY_PREFIX,
-        toPropertyName(replicated ? startOffset : Math.max(0, startOffset - MAX_RETAINED_BYTES)));
+    deleteManifests(Math.max(0, startOffset - MAX_RETAINED_BYTES));
     store.writeProperty(toPropertyName(startOffset + content.size()), content);
-    replicated = false;
+  }
+
+  private void deleteManifests(long endOffset) {
+    store
+        .getConnection()
+        .execute(
+            "DELETE FROM _dundb_properties WHERE name BETWEEN ? AND ?",
+            PROPERTY_PREFIX,
+            toPropertyName(endOffset));
   }
 
   private static String toPropertyName(long endOffset) {
