@@ -13,6 +13,8 @@ import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.state.SnapshotRequirement;
 import com.google.protobuf.ByteString;
+import app.dunhollow.db.replication.log.EntryId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DeletedValueFilter {
   private final ReplicaState state;
+  private final SessionTable sessions;
   private final SnapshotDemand snapshotDemand;
   private final MachineId peer;
   private final Consumer<ObjLongConsumer<ChainId>> peerSequences;
@@ -35,10 +38,12 @@ public final class DeletedValueFilter {
   /** {@code peerSequences} visits what the peer is known to hold. */
   DeletedValueFilter(
       ReplicaState state,
+      SessionTable sessions,
       SnapshotDemand snapshotDemand,
       MachineId peer,
       Consumer<ObjLongConsumer<ChainId>> peerSequences) {
     this.state = state;
+    this.sessions = sessions;
     this.snapshotDemand = snapshotDemand;
     this.peer = peer;
     this.peerSequences = peerSequences;
@@ -88,7 +93,7 @@ public final class DeletedValueFilter {
     InvitationRecord invitation = requireNonNull(findInvitation());
     if (!SnapshotRequirement.isMetByFrontier(invitation, state.getAncestry().getTipsAfter(0))) {
       // A peer that is known only by its proof has yet to send the deletions.
-      return !(metByPeerTables || isMetByPeer(invitation))
+      return !(isMetByPeer(invitation) || (metByPeerTables && !isMetByConnectedPeers(invitation)))
           || (!state.isHost() && !state.isTrusted(peer));
     }
     if (isMetByPeer(invitation) && !state.canBuildSnapshot()) {
@@ -100,6 +105,15 @@ public final class DeletedValueFilter {
 
   private boolean isMetByPeer(InvitationRecord invitation) {
     return SnapshotRequirement.isMetBySequences(invitation, peerSequences);
+  }
+
+  /** Returns whether this log will meet the requirement once it has what its peers have named. */
+  private boolean isMetByConnectedPeers(InvitationRecord invitation) {
+    List<EntryId> tips = new ArrayList<>(state.getAncestry().getTipsAfter(0));
+    for (Session session : sessions) {
+      tips.addAll(session.getSender().getUnknownPeerTips());
+    }
+    return SnapshotRequirement.isMetByFrontier(invitation, tips);
   }
 
   private @Nullable InvitationRecord findInvitation() {
