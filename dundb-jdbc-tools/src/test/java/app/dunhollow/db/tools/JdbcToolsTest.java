@@ -20,6 +20,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import javax.sql.DataSource;
+import org.jooq.DSLContext;
+import org.jooq.SQLDialect;
+import org.jooq.impl.DSL;
+import org.sqlite.SQLiteDataSource;
 import kotlin.Unit;
 import liquibase.Contexts;
 import liquibase.Liquibase;
@@ -45,6 +50,8 @@ class JdbcToolsTest {
   private static final long TIMEOUT_SECONDS = 60;
   private static final String CREATE_TASKS =
       "CREATE TABLE tasks (id INTEGER PRIMARY KEY AUTOINCREMENT, title VARCHAR(80) NOT NULL UNIQUE)";
+  private static final String ADD_DONE_COLUMN =
+      "addColumn: {tableName: notes, columns: [column: {name: done, type: int}]}";
 
   @TempDir Path directory;
   private final List<Device> devices = new ArrayList<>();
@@ -79,21 +86,44 @@ class JdbcToolsTest {
   }
 
   @Test
-  @ExpectedToFail("Liquibase recreates the table from metadata that lacks them")
-  void liquibaseKeepsTheGeneratedColumnsAndConstraintsOfAChangedTable() throws Exception {
-    assertAdditionKeepsTheDefinition(
-        "addColumn: {tableName: notes, columns: [column: {name: done, type: int}]}");
+  void liquibaseRemovesTheSameConstraintsAsOnPlainSqlite() throws Exception {
+    SQLiteDataSource plainSource = new SQLiteDataSource();
+    plainSource.setUrl("jdbc:sqlite:" + directory.resolve("plain.db"));
+    for (DataSource source : List.of(plainSource, founder.getDataSource())) {
+      DSLContext context = DSL.using(source, SQLDialect.SQLITE);
+      context.execute(
+          "CREATE TABLE notes (id INTEGER PRIMARY KEY, title TEXT UNIQUE CHECK (title > '') COLLATE NOCASE, label TEXT AS (upper(title)))");
+      context.execute(
+          "CREATE TRIGGER notes_guard BEFORE INSERT ON notes BEGIN SELECT RAISE(ABORT, 'Refused'); END");
+
+      updateWithLiquibase(source, createChangelog(ADD_DONE_COLUMN));
+
+      context.execute("INSERT INTO notes (title) VALUES (''), ('a'), ('a'), ('A')");
+      assertThat(
+              context
+                  .fetchSingle("SELECT count(*), sum(title = 'a'), count(label), count(done) FROM notes")
+                  .into(Integer[].class))
+          .containsExactly(4, 2, 0, 0);
+    }
+  }
+
+  @Test
+  void liquibaseKeepsTheColumnsOfAPartialIndex() throws Exception {
+    founder.execute("CREATE TABLE notes (id INTEGER PRIMARY KEY, title TEXT, rank INTEGER)");
+    founder.execute("CREATE UNIQUE INDEX notes_title ON notes (title) WHERE rank > 0");
+
+    updateWithLiquibase(founder, createChangelog(ADD_DONE_COLUMN));
+
+    founder.execute("INSERT INTO notes (title, rank) VALUES ('Cook', 1), ('Sweep', 2)");
+    assertThatThrownBy(() -> founder.execute("INSERT INTO notes (title, rank) VALUES ('Cook', 3)"))
+        .hasMessageContaining("UNIQUE");
   }
 
   @Test
   void liquibaseSqlChangeKeepsGeneratedColumnsAndConstraints() throws Exception {
-    assertAdditionKeepsTheDefinition("sql: {sql: ALTER TABLE notes ADD done INT}");
-  }
-
-  private void assertAdditionKeepsTheDefinition(String change) throws Exception {
     founder.execute(
         "CREATE TABLE notes (id INTEGER PRIMARY KEY, title TEXT UNIQUE CHECK (title > ''), label TEXT AS (upper(title)))");
-    updateWithLiquibase(founder, createChangelog(change));
+    updateWithLiquibase(founder, createChangelog("sql: {sql: ALTER TABLE notes ADD done INT}"));
     assertThat(founder.getSchema())
         .filteredOn(sql -> sql.contains("notes"))
         .singleElement()
@@ -363,13 +393,17 @@ class JdbcToolsTest {
 
   @SuppressWarnings("deprecation")
   private void updateWithLiquibase(Group group, String changelog) throws Exception {
+    updateWithLiquibase(group.getDataSource(), changelog);
+  }
+
+  private void updateWithLiquibase(DataSource source, String changelog) throws Exception {
     Path scripts = Files.createTempDirectory(directory, "scripts");
     Files.writeString(scripts.resolve("changelog.yaml"), changelog);
     try (Liquibase liquibase =
         new Liquibase(
             "changelog.yaml",
             new DirectoryResourceAccessor(scripts),
-            new JdbcConnection(group.getDataSource().getConnection()))) {
+            new JdbcConnection(source.getConnection()))) {
       liquibase.update(new Contexts());
     }
   }

@@ -301,7 +301,7 @@ final class JdbcDatabaseMetaData extends JdbcObject<DatabaseMetaData> {
         column.generator() != null ? "YES" : "NO");
   }
 
-  private static void addIndex(MetadataRows rows, CatalogTable table, DeclaredSchema.Index index) {
+  private void addIndex(MetadataRows rows, CatalogTable table, DeclaredSchema.Index index) {
     int position = 0;
     for (int columnIndex : index.columnIndexes()) {
       rows.addRow(
@@ -317,7 +317,7 @@ final class JdbcDatabaseMetaData extends JdbcObject<DatabaseMetaData> {
           null,
           0,
           0,
-          index.condition());
+          connection.getMigrationTool().formatIndexCondition(index.condition()));
     }
   }
 

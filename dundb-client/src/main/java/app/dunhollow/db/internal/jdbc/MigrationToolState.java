@@ -34,6 +34,11 @@ final class MigrationToolState {
     return hasUsedHistoryTable && defaultSql != null ? "( " + defaultSql + " )" : defaultSql;
   }
 
+  /** Returns an index's FILTER_CONDITION, with which Liquibase would replace each of its columns. */
+  @Nullable String formatIndexCondition(@Nullable String conditionSql) {
+    return hasUsedHistoryTable ? null : conditionSql;
+  }
+
   /** Call before each write. */
   void prepareTransaction(EngineTransaction transaction) {
     if (hasUsedHistoryTable) {
