@@ -67,6 +67,25 @@ class GroupOpeningTest {
     }
   }
 
+  @Test
+  void groupsOfARestoredDirectoryWaitUntilItsNewKeyIsSaved() throws Exception {
+    String groupId = devices.foundGroup().getId();
+    devices.getDevice("founder").close();
+    Directories.copyTree(devices.getDirectory("founder"), devices.getDirectory("copy"));
+    Path blockingDirectory =
+        Files.createDirectories(devices.getDirectory("copy").resolve("key-generations.tmp/child"));
+
+    Device device = devices.openDevice("copy");
+
+    assertThatThrownBy(() -> device.getGroup(groupId)).hasMessageContaining("key-generations");
+    assertThatThrownBy(() -> device.createGroup("Second", TestDevices.SCHEMA))
+        .hasMessageContaining("key-generations");
+    Files.delete(blockingDirectory);
+    device.getGroup(groupId).execute(INSERT_CHORE, "Cook");
+    assertThat(devices.getDirectory("copy").resolve("key-generations")).exists();
+    assertThat(queryColumn(devices.restartDevice("copy"), SELECT_TITLES)).containsExactly("Cook");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void walRestoresAGroupWhoseDatabaseFileIsLost(boolean truncated) throws Exception {

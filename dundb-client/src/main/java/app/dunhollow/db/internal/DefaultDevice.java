@@ -85,7 +85,7 @@ public final class DefaultDevice implements Device {
       resources.addResource(network::close);
       machine = network.createMachine(environment).withDiskCreatedAt(restoredAtMillis);
       NativeLibraries.loadLibraries(directory.getPath().resolve("native"));
-      registry = new GroupRegistry(machine, files, executors, options.fleet);
+      registry = new GroupRegistry(machine, keys, files, executors, options.fleet);
       resources.addResource(registry::close);
       registry.resumeGroups(groupIds);
       keys.selectListeningKey(listUsedKeys());

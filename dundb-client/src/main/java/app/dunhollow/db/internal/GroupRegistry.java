@@ -12,6 +12,7 @@ import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.internal.engine.GroupEngine;
 import app.dunhollow.db.internal.events.CallbackExecutors;
 import app.dunhollow.db.internal.files.GroupFiles;
+import app.dunhollow.db.internal.files.KeyGenerations;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.engine.Replica;
 import app.dunhollow.db.replication.fleet.FleetCredential;
@@ -41,6 +42,7 @@ final class GroupRegistry {
   private static final int REOPEN_DELAY_FACTOR = 10;
 
   private final Machine machine;
+  private final KeyGenerations keys;
   private final GroupFiles files;
   private final CallbackExecutors executors;
   private final @Nullable FleetCredential fleet;
@@ -57,10 +59,12 @@ final class GroupRegistry {
 
   GroupRegistry(
       Machine machine,
+      KeyGenerations keys,
       GroupFiles files,
       CallbackExecutors executors,
       @Nullable FleetCredential fleet) {
     this.machine = machine;
+    this.keys = keys;
     this.files = files;
     this.executors = executors;
     this.fleet = fleet;
@@ -287,6 +291,7 @@ final class GroupRegistry {
   }
 
   private DefaultGroup openGroup(GroupId groupId) {
+    keys.saveKeys();
     return new DefaultGroup(
         this,
         executors,

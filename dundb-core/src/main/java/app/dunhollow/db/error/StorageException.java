@@ -1,5 +1,8 @@
 package app.dunhollow.db.error;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +27,11 @@ public final class StorageException extends DunDbException {
 
   public static StorageException forFailure(String message, @Nullable Throwable cause) {
     return new StorageException(ErrorCode.STORAGE_FAILURE, message, cause, false);
+  }
+
+  /** An {@link IOException} has no error number, so the space at {@code path} identifies a full disk. */
+  public static StorageException forFileOperation(String message, IOException cause, Path path) {
+    return path.toFile().getUsableSpace() == 0 && Files.exists(path) ? forFullDisk(message, cause) : forFailure(message, cause);
   }
 
   /** Reports stored content that is missing or inconsistent, as opposed to a failed I/O call. */

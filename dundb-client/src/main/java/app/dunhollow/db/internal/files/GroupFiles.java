@@ -165,10 +165,7 @@ public final class GroupFiles {
     try {
       operation.run();
     } catch (IOException e) {
-      String message = "Cannot access " + directory + ": " + e;
-      throw directory.toFile().getUsableSpace() == 0 && Files.isDirectory(directory)
-          ? StorageException.forFullDisk(message, e)
-          : StorageException.forFailure(message, e);
+      throw StorageException.forFileOperation("Cannot access " + directory + ": " + e, e, directory);
     }
   }
 }

@@ -31,17 +31,20 @@ public final class KeyGenerations {
   private static final Pattern RECORD =
       Pattern.compile("1 (-?[0-9]{1,18}) ([0-9]{1,9}) ([0-9a-f ]+)\n");
 
+  private final Path directory;
   private final Path file;
   private final Identity firstKey;
   private final List<String> salts = new ArrayList<>();
   private long restoredAtMillis;
   private int listeningIndex;
+  private boolean hasUnsavedKey;
 
   /**
    * Loads the keys, and adds one if {@code latestRestoreMillis} is new. 0 stands for no restore.
    */
   public KeyGenerations(
       Path directory, Identity firstKey, long latestRestoreMillis, Random random) {
+    this.directory = directory;
     file = directory.resolve("key-generations");
     this.firstKey = firstKey;
     if (Files.exists(file)) {
@@ -50,7 +53,24 @@ public final class KeyGenerations {
     if (latestRestoreMillis != restoredAtMillis) {
       restoredAtMillis = latestRestoreMillis;
       salts.add(Hex.toHexString(Bytes.generateRandom(random, SALT_LENGTH).toByteArray()));
+      try {
+        writeFile();
+      } catch (StorageException e) {
+        // saveKeys repeats the write, and reports its failure.
+        hasUnsavedKey = true;
+      }
+    }
+  }
+
+  /**
+   * Call before a group uses the keys, because a restart loses a key that is not saved.
+   *
+   * @throws StorageException if the newest key still cannot be saved
+   */
+  public synchronized void saveKeys() {
+    if (hasUnsavedKey) {
       writeFile();
+      hasUnsavedKey = false;
     }
   }
 
@@ -79,13 +99,14 @@ public final class KeyGenerations {
   }
 
   /** Assigns the configured port to the oldest of {@code usedKeys}, else to the newest key. */
-  public void selectListeningKey(Set<MachineId> usedKeys) {
+  public synchronized void selectListeningKey(Set<MachineId> usedKeys) {
     List<Identity> keys = listKeys();
     int index = 0;
     while (index < salts.size() && !usedKeys.contains(keys.get(index).getId())) {
       index++;
     }
-    if (index != listeningIndex) {
+    // While a key is unsaved, no group is open, so usedKeys is incomplete.
+    if (index != listeningIndex && !hasUnsavedKey) {
       listeningIndex = index;
       writeFile();
     }
@@ -112,7 +133,7 @@ public final class KeyGenerations {
     try {
       PrivateFiles.writeAtomically(file, record.getBytes(StandardCharsets.US_ASCII));
     } catch (IOException e) {
-      throw StorageException.forFailure("Cannot write " + file + ": " + e, e);
+      throw StorageException.forFileOperation("Cannot write " + file + ": " + e, e, directory);
     }
   }
 }
