@@ -29,9 +29,14 @@ public final class StorageException extends DunDbException {
     return new StorageException(ErrorCode.STORAGE_FAILURE, message, cause, false);
   }
 
-  /** An {@link IOException} has no error number, so the space at {@code path} identifies a full disk. */
+  /**
+   * An {@link IOException} has no error number, so the space at {@code path} identifies a full
+   * disk.
+   */
   public static StorageException forFileOperation(String message, IOException cause, Path path) {
-    return path.toFile().getUsableSpace() == 0 && Files.exists(path) ? forFullDisk(message, cause) : forFailure(message, cause);
+    return path.toFile().getUsableSpace() == 0 && Files.exists(path)
+        ? forFullDisk(message, cause)
+        : forFailure(message, cause);
   }
 
   /** Reports stored content that is missing or inconsistent, as opposed to a failed I/O call. */

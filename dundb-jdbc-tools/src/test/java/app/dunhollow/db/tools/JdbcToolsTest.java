@@ -21,10 +21,6 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import javax.sql.DataSource;
-import org.jooq.DSLContext;
-import org.jooq.SQLDialect;
-import org.jooq.impl.DSL;
-import org.sqlite.SQLiteDataSource;
 import kotlin.Unit;
 import liquibase.Contexts;
 import liquibase.Liquibase;
@@ -33,7 +29,10 @@ import liquibase.resource.DirectoryResourceAccessor;
 import org.flywaydb.core.Flyway;
 import org.hibernate.SessionFactory;
 import org.hibernate.cfg.Configuration;
+import org.jooq.DSLContext;
+import org.jooq.SQLDialect;
 import org.jooq.codegen.GenerationTool;
+import org.jooq.impl.DSL;
 import org.jooq.meta.jaxb.Database;
 import org.jooq.meta.jaxb.Generator;
 import org.jooq.meta.jaxb.Logging;
@@ -43,7 +42,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.sqlite.SQLiteDataSource;
 
 /** Runs each unmodified tool on two devices of one group. */
 class JdbcToolsTest {
@@ -101,7 +100,8 @@ class JdbcToolsTest {
       context.execute("INSERT INTO notes (title) VALUES (''), ('a'), ('a'), ('A')");
       assertThat(
               context
-                  .fetchSingle("SELECT count(*), sum(title = 'a'), count(label), count(done) FROM notes")
+                  .fetchSingle(
+                      "SELECT count(*), sum(title = 'a'), count(label), count(done) FROM notes")
                   .into(Integer[].class))
           .containsExactly(4, 2, 0, 0);
     }

@@ -198,6 +198,55 @@ class StorageReceiptTest {
     assertThat(group.founder.disk.getRows()).contains("insert", "update");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 100, false", "2, 100, false", "1, 100, true", "2, 300, true"})
+  void readersDeliverTheCommitsThatAWriterHoldsInsideASnapshot(
+      int readerCount, int commitCount, boolean hasLateCommit) {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine author = group.addMember(group.founder, Role.ADMIN);
+    TestMachine writer = group.addMember();
+    List<TestMachine> readers = connectThroughReaders(group, writer, readerCount);
+    TestMachine holder = readers.get(0);
+    List<TestMachine> otherReaders = readers.subList(1, readerCount);
+    otherReaders.forEach(TestMachine::powerOff);
+    group.separateFromFounderAndHosts(List.of(author, holder));
+    for (int index = 0; index < commitCount; index++) {
+      author.writeRows("held" + index, 1, 4_000);
+      group.scheduler.advanceTime(500);
+    }
+    group.waitUntilQuiet();
+    writer.restartWith(new TestDisk());
+    writer.replica.join(author.createInvitation());
+    group.waitUntilQuiet();
+    assertThat(writer.disk.installedSnapshotCount).isOne();
+    writer.powerOff();
+    if (hasLateCommit) {
+      author.writeRow("late");
+      group.assertWithin(TIMEOUT_MILLIS, () -> holder.disk.getRows().contains("late"));
+    }
+    author.powerOff();
+    holder.powerOff();
+    group.founder.removeDevice(author);
+    // The writer learns of the removal, but none of its rows reaches the founder.
+    writer.start();
+    group.network.healLinks(group.founder.transport, writer.transport);
+    group.assertWithin(
+        TIMEOUT_MILLIS, () -> writer.replica.getMembership().isRemoved(author.identity.getId()));
+    group.separateFromFounderAndHosts(List.of(writer));
+    group.waitUntilQuiet();
+    assertThat(group.founder.disk.getRows()).hasSize(1);
+
+    group.network.healLinks(group.founder.transport, readers.get(readerCount - 1).transport);
+    readers.forEach(TestMachine::start);
+
+    group.assertWithin(
+        TIMEOUT_MILLIS, () -> group.founder.disk.getRows().size() == commitCount + 1);
+    group.waitUntilQuiet();
+    assertThat(group.founder.disk.getRows())
+        .doesNotContain("late")
+        .isEqualTo(writer.disk.getRows());
+  }
+
   /** Leaves one path from {@code writer} to the founder and the hosts, and returns its readers. */
   private static List<TestMachine> connectThroughReaders(
       TestGroup group, TestMachine writer, int readerCount) {

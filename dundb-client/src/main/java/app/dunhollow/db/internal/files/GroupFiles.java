@@ -165,7 +165,8 @@ public final class GroupFiles {
     try {
       operation.run();
     } catch (IOException e) {
-      throw StorageException.forFileOperation("Cannot access " + directory + ": " + e, e, directory);
+      throw StorageException.forFileOperation(
+          "Cannot access " + directory + ": " + e, e, directory);
     }
   }
 }

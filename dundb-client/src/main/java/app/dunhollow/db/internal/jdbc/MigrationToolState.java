@@ -34,7 +34,9 @@ final class MigrationToolState {
     return hasUsedHistoryTable && defaultSql != null ? "( " + defaultSql + " )" : defaultSql;
   }
 
-  /** Returns an index's FILTER_CONDITION, with which Liquibase would replace each of its columns. */
+  /**
+   * Returns an index's FILTER_CONDITION, with which Liquibase would replace each of its columns.
+   */
   @Nullable String formatIndexCondition(@Nullable String conditionSql) {
     return hasUsedHistoryTable ? null : conditionSql;
   }

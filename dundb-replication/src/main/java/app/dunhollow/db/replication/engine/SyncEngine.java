@@ -460,7 +460,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
       case FORGET_QUERY -> forgetAttempt.handleQuery(session, message.getForgetQuery());
       case FORGET_REPLY -> forgetAttempt.handleReply(session, message.getForgetReply());
       case RECEIPT_REQUEST -> receipts.handleRequest(session, message.getReceiptRequest());
-      case ANCESTRY_PROOF -> receipts.getProofs().verifyProof(message.getAncestryProof());
+      case ANCESTRY_PROOF -> receipts.handleProof(message.getAncestryProof());
       case STORAGE_RECEIPT -> receipts.handleReceipt(message.getStorageReceipt());
       case DIGESTS -> digests.handleAnnouncement(session, message.getDigests());
       case HISTORY_REQUEST -> history.answerRequest(session, message.getHistoryRequest());

@@ -6,8 +6,10 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryHeader;
+import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.proto.AncestryProof;
 import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.StorageReceipt;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
@@ -18,11 +20,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Proves that a present writer held a former writer's commits, by the held tips in one of its own.
- * Unlike a {@link StorageReceipts receipt}, that needs no connection to the writer.
+ * Proves that a present writer held a former writer's commits, by the held tips in one of its own,
+ * which needs no connection to the writer, or by the commit tips in its {@link StorageReceipts
+ * receipt}.
  */
 public final class AncestryProofs {
   /** Bounds one proof to about 12 MB, and the hashes of all verified ones. */
@@ -50,8 +54,12 @@ public final class AncestryProofs {
                 proof.hashes().contains(hash) && state.getMembership().isWriter(proof.writer()));
   }
 
-  /** Returns a proof for commits of {@code author} from log {@code startPosition} on, or null. */
-  @Nullable AncestryProof createProof(MachineId author, long startPosition) {
+  /**
+   * Returns a proof for commits of {@code author} from log {@code startPosition} on, or null.
+   * {@code receipts} are those of present writers.
+   */
+  @Nullable AncestryProof createProof(
+      MachineId author, long startPosition, List<StorageReceipt> receipts) {
     List<ByteString> headers = new ArrayList<>();
     Map<ByteString, Integer> countsByTip = new HashMap<>();
     long endPosition = state.getAncestry().getLastPosition(new ChainId(author, false));
@@ -73,17 +81,20 @@ public final class AncestryProofs {
             : 1;
     AncestryProof.Builder proof = AncestryProof.newBuilder();
     int provedCount = 0;
+    for (StorageReceipt receipt : receipts) {
+      int count = countProvedCommits(listHeldTips(receipt), countsByTip);
+      if (count > provedCount) {
+        provedCount = count;
+        proof.setReceipt(receipt);
+      }
+    }
     for (; position <= state.getLog().getEnd() && provedCount < headers.size(); position++) {
       Entry commit = findCommit(position);
       if (commit != null && state.getMembership().isWriter(commit.getAuthor())) {
-        int count =
-            commit.getHeldTips().stream()
-                .mapToInt(tip -> countsByTip.getOrDefault(tip, 0))
-                .max()
-                .orElse(0);
+        int count = countProvedCommits(commit.getHeldTips(), countsByTip);
         if (count > provedCount) {
           provedCount = count;
-          proof.setWriterHeader(commit.toHeader());
+          proof.clearReceipt().setWriterHeader(commit.toHeader());
         }
       }
     }
@@ -95,6 +106,17 @@ public final class AncestryProofs {
     return proof.addAllHeaders(headers.subList(0, provedCount)).build();
   }
 
+  private static int countProvedCommits(
+      List<ByteString> heldTips, Map<ByteString, Integer> countsByTip) {
+    return heldTips.stream().mapToInt(tip -> countsByTip.getOrDefault(tip, 0)).max().orElse(0);
+  }
+
+  private static List<ByteString> listHeldTips(StorageReceipt receipt) {
+    return EntryId.fromMessages(receipt.getCommitTipsList()).stream()
+        .map(tip -> Entry.toHeldTip(tip.hash()))
+        .collect(Collectors.toList());
+  }
+
   private @Nullable Entry findCommit(long position) {
     LogItem item = state.getLog().findIntactItem(position);
     Entry entry =
@@ -104,18 +126,26 @@ public final class AncestryProofs {
     return entry == null || entry.isControl() ? null : entry;
   }
 
-  /** Records the headers of {@code proof} that its writer's held tips name or descend from. */
-  public void verifyProof(AncestryProof proof) {
+  /**
+   * Records the headers of {@code proof} that its writer's held tips name or descend from. The
+   * caller has verified the signature of a present writer's receipt in it.
+   */
+  void verifyProof(AncestryProof proof) {
     checkInput(
         proof.getHeadersCount() <= MAX_COMMIT_COUNT,
         "AncestryProof has more than " + MAX_COMMIT_COUNT + " headers");
-    EntryHeader commit = new EntryHeader(state.getGroupId(), proof.getWriterHeader());
-    if (!state.hasFounding() || !state.getMembership().isWriter(commit.getAuthor())) {
+    EntryHeader commit =
+        proof.hasReceipt() ? null : new EntryHeader(state.getGroupId(), proof.getWriterHeader());
+    MachineId writer =
+        commit == null ? new MachineId(proof.getReceipt().getSigner()) : commit.getAuthor();
+    if (!state.hasFounding() || !state.getMembership().isWriter(writer)) {
       return;
     }
-    checkInput(commit.hasValidSignature(), "AncestryProof has an invalid signature");
+    checkInput(
+        commit == null || commit.hasValidSignature(), "AncestryProof has an invalid signature");
 
-    Set<ByteString> heldTips = new HashSet<>(commit.getHeldTips());
+    Set<ByteString> heldTips =
+        new HashSet<>(commit == null ? listHeldTips(proof.getReceipt()) : commit.getHeldTips());
     Set<ByteString> parentHashes = new HashSet<>();
     Set<ByteString> hashes = new HashSet<>();
     for (int index = proof.getHeadersCount() - 1; index >= 0; index--) {
@@ -127,7 +157,7 @@ public final class AncestryProofs {
       }
     }
 
-    VerifiedProof verified = new VerifiedProof(commit.getAuthor(), hashes);
+    VerifiedProof verified = new VerifiedProof(writer, hashes);
     if (hashes.isEmpty() || verifiedProofs.contains(verified)) {
       return;
     }

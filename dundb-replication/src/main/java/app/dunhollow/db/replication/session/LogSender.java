@@ -101,7 +101,8 @@ public final class LogSender {
     this.offers = offers;
     this.allowance = new QuotaAllowance(state.getGroupId());
     this.deletedValues =
-        new DeletedValueFilter(state, sessions, snapshotDemand, channel.getPeer(), this::visitPeerSequences);
+        new DeletedValueFilter(
+            state, sessions, snapshotDemand, channel.getPeer(), this::visitPeerSequences);
     this.peerCoverage = new Coverage(log.getAncestry());
   }
 

@@ -16,12 +16,13 @@ import app.dunhollow.db.replication.proto.ReceiptRequest;
 import app.dunhollow.db.replication.proto.StorageReceipt;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.state.ReplicaState;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,10 @@ public final class RefusedItems {
   private final Set<StorageReceipt> sentReceipts = new HashSet<>(0);
 
   /** One for each author with refused commits. */
-  private final List<ReceiptRequest> receiptRequests = new ArrayList<>(0);
+  private final Map<MachineId, ReceiptRequest> receiptRequests = new LinkedHashMap<>(0);
+
+  /** The receipts with commit tips from which a proof was attempted. */
+  private final Set<StorageReceipt> examinedReceipts = new HashSet<>(0);
 
   /** The first refused item of each author. */
   private Map<MachineId, LogItem> firstItems = Map.of();
@@ -83,8 +87,8 @@ public final class RefusedItems {
     receiptRequests.clear();
     unprovedItems = new HashMap<>(refusedItems);
     unprovedItems.values().removeIf(item -> item.getSnapshotSlot() != 0);
-    sendProofs();
     refusedItems.forEach(this::addReceiptRequest);
+    sendProofs();
     if (!state.getMembership().isTrustedForwarder(peer)) {
       return;
     }
@@ -122,14 +126,11 @@ public final class RefusedItems {
 
   /** Runs after each commit, and so after the end of any other session. */
   public void update(PeerInstance peerInstance) {
-    // The commits that another reader has proved may still be arriving.
-    if (proofLogEnd < state.getLog().getEnd()
-        && unprovedItems.values().stream()
-            .anyMatch(item -> receipts.getProofs().coversEntry(item.getHash()))
-        && loop.isDue(proofRetryMillis)) {
+    if (unprovedItems.entrySet().stream()
+        .anyMatch(item -> isProofDue(item.getKey(), item.getValue()))) {
       sendProofs();
     }
-    receiptRequests.forEach(this::sendReceipt);
+    receiptRequests.values().forEach(this::sendReceipt);
 
     Membership membership = state.getMembership();
     if (firstItems.isEmpty()
@@ -152,6 +153,25 @@ public final class RefusedItems {
     }
   }
 
+  private boolean isProofDue(MachineId author, LogItem firstItem) {
+    List<StorageReceipt> tipReceipts = listTipReceipts(author);
+    // The commits that a receipt names, or another reader has proved, may still be arriving.
+    return !examinedReceipts.containsAll(tipReceipts)
+        || (proofLogEnd < state.getLog().getEnd()
+            && (!tipReceipts.isEmpty() || receipts.getProofs().coversEntry(firstItem.getHash()))
+            && loop.isDue(proofRetryMillis));
+  }
+
+  /** Returns the receipts of the writers that may hold commits of {@code author} in a snapshot. */
+  private List<StorageReceipt> listTipReceipts(MachineId author) {
+    ReceiptRequest request = receiptRequests.get(author);
+    return request == null
+        ? List.of()
+        : receipts.listReceipts(request).stream()
+            .filter(receipt -> receipt.getCommitTipsCount() > 0)
+            .collect(Collectors.toList());
+  }
+
   private void sendProofs() {
     proofLogEnd = state.getLog().getEnd();
     proofRetryMillis = loop.getNowMillis() + PROOF_RETRY_MILLIS;
@@ -159,8 +179,12 @@ public final class RefusedItems {
   }
 
   private boolean trySendProof(MachineId author, LogItem firstItem) {
+    List<StorageReceipt> tipReceipts = listTipReceipts(author);
+    examinedReceipts.addAll(tipReceipts);
     AncestryProof proof =
-        receipts.getProofs().createProof(author, firstItem.getPosition().getPosition());
+        receipts
+            .getProofs()
+            .createProof(author, firstItem.getPosition().getPosition(), tipReceipts);
     if (proof != null) {
       receipts.getProofs().verifyProof(proof);
       channel.sendMessage(SyncMessage.newBuilder().setAncestryProof(proof));
@@ -171,13 +195,15 @@ public final class RefusedItems {
   /** The peer refuses the commits past the request's limit in its next session. */
   private void addReceiptRequest(MachineId author, LogItem firstItem) {
     if (firstItem.getSnapshotSlot() != 0) {
-      receiptRequests.add(createSnapshotRequest(firstItem));
+      receiptRequests.put(author, createSnapshotRequest(firstItem));
       return;
     }
 
     ChainId chain = new ChainId(author, false);
     ReceiptRequest.Builder request =
-        ReceiptRequest.newBuilder().setRequiredCount(1).setRequester(state.getSelf().bytes());
+        ReceiptRequest.newBuilder()
+            .setAcceptsCommitTips(true)
+            .setRequester(state.getSelf().bytes());
     long endPosition = state.getAncestry().getLastPosition(chain);
     for (long position = firstItem.getPosition().getPosition();
         position <= endPosition && request.getEntriesCount() < StorageReceipts.MAX_ENTRY_COUNT;
@@ -188,7 +214,7 @@ public final class RefusedItems {
       }
     }
     if (request.getEntriesCount() > 0) {
-      receiptRequests.add(request.build());
+      receiptRequests.put(author, request.build());
     }
   }
 

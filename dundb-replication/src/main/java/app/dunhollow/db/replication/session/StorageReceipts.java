@@ -6,6 +6,7 @@ import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.proto.AncestryProof;
 import app.dunhollow.db.replication.proto.EntryReference;
 import app.dunhollow.db.replication.proto.ReceiptRequest;
 import app.dunhollow.db.replication.proto.StorageReceipt;
@@ -52,7 +53,7 @@ public final class StorageReceipts {
     proofs = new AncestryProofs(state);
   }
 
-  public AncestryProofs getProofs() {
+  AncestryProofs getProofs() {
     return proofs;
   }
 
@@ -108,6 +109,13 @@ public final class StorageReceipts {
     }
   }
 
+  public void handleProof(AncestryProof proof) {
+    if (proof.hasReceipt()) {
+      handleReceipt(proof.getReceipt());
+    }
+    proofs.verifyProof(proof);
+  }
+
   /** Signs and forwards what is due. The log must be durable. */
   public void sendPending() {
     requests.forEach(
@@ -140,6 +148,13 @@ public final class StorageReceipts {
       return;
     }
 
+    List<EntryId> commitTips = List.of();
+    if (request.getAcceptsCommitTips() && heldCount == 0) {
+      if (entries.isEmpty() || !state.getAncestry().mayContainEntry(entries.get(0))) {
+        return;
+      }
+      commitTips = state.getAncestry().getTips(entries.get(0).chain());
+    }
     List<EntryId> controlTips = state.getAncestry().getTipsAfter(0);
     controlTips.removeIf(tip -> !tip.chain().control());
     StorageReceipt unsigned =
@@ -147,6 +162,7 @@ public final class StorageReceipts {
             .setRequest(request)
             .setHeldCount(heldCount)
             .addAllControlTips(EntryId.toMessages(controlTips))
+            .addAllCommitTips(EntryId.toMessages(commitTips))
             .setSigner(state.getSelf().bytes())
             .build();
     ByteString signature = state.getMachine().identity().signHash(computeHash(unsigned));

@@ -86,8 +86,9 @@ class ModifiedPeerTest {
     }
   }
 
-  @Test
-  void forgedStorageReceiptIsRefused() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forgedStorageReceiptIsRefused(boolean insideProof) {
     EntryId commitId = Entry.parse(group.groupId, signCommit(member, Entry.KIND_COMMIT)).getId();
     StorageReceipt.Builder receipt =
         StorageReceipt.newBuilder()
@@ -99,7 +100,12 @@ class ModifiedPeerTest {
     ModifiedPeer peer =
         new ModifiedPeer(group, member, target, ModifiedPeer.createSessionOpening());
 
-    peer.sendMessage(SyncMessage.newBuilder().setStorageReceipt(receipt).build().toByteString());
+    SyncMessage.Builder message =
+        insideProof
+            ? SyncMessage.newBuilder()
+                .setAncestryProof(AncestryProof.newBuilder().setReceipt(receipt))
+            : SyncMessage.newBuilder().setStorageReceipt(receipt);
+    peer.sendMessage(message.build().toByteString());
 
     assertThat(peer.receivedMessages)
         .anyMatch(reply -> reply.getRefusal().getMessage().contains("invalid signature"));
