@@ -6,6 +6,6 @@
 - **Cause:** [An earlier fix](bug-reader-stalls-after-lost-snapshot.md) lets a peer without the deletions send its commits to such a
   reader, because they may be lost everywhere. The host did so although a connected member had named them.
 - **Fix:** `DeletedValueFilter` waits while the tips of the connected peers meet the invitation's requirement.
-- **Test:** `DeletedValuesTest.hostThatIsCatchingUpWithholdsItsPrefixFromAReaderWithACorruptSnapshot`.
+- **Test:** `TruncatedReaderTest.hostThatIsCatchingUpWithholdsItsPrefixFromAReaderWithACorruptSnapshot`.
 - **Cost:** The reader gets nothing from that peer until it has caught up. A host that reaches no holder of the deletions is still
   [a stale host](deleted-values.md#what-no-rule-can-provide).

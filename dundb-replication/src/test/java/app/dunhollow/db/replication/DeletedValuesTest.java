@@ -301,40 +301,6 @@ class DeletedValuesTest {
   }
 
   @Test
-  void hostThatIsCatchingUpWithholdsItsPrefixFromAReaderWithACorruptSnapshot() {
-    TestGroup group = new TestGroup(1, 50);
-    TestMachine host = group.hosts.get(0);
-    group.waitUntilQuiet();
-    TestDisk diskBeforeSecrets = host.disk.copy();
-    group.founder.writeRows("secret", 10, 10);
-    group.waitUntilQuiet();
-    TestDisk diskWithSecrets = host.disk.copy();
-    host.powerOff();
-    group.founder.writeRows("row", 50, 5_000);
-    group.founder.writeRow(TestDisk.DELETE_PREFIX + "secret");
-    TestMachine reader = group.addMember(group.founder, Role.READER);
-    reader.powerOff();
-    reader.disk.corruptRecord(RecordType.CHUNK.createKey(1, 1));
-    group.partition(List.of(reader), List.of(group.founder));
-    group.founder.powerOff();
-    // The reader fails to send its snapshot to the host, and truncates its log.
-    host.restartWith(diskBeforeSecrets);
-    reader.start();
-    group.scheduler.advanceTime(70_000);
-    reader.powerOff();
-
-    host.restartWith(diskWithSecrets);
-    group.founder.transport.getUplink().setBytesPerSecond(20_000);
-    group.founder.start();
-    group.founder.writeRow("later row");
-    group.scheduler.advanceTime(1_000);
-    reader.start();
-
-    group.assertWithin(300_000, () -> reader.disk.getRows().contains("later row"));
-    assertSyncWithoutSecrets(group, reader);
-  }
-
-  @Test
   void readerWithoutASnapshotContinuesOnceTheMemberHasOneFromElsewhere() {
     TestGroup group = new TestGroup(0, 50);
     TestMachine reader = group.addMember(group.founder, Role.READER);
