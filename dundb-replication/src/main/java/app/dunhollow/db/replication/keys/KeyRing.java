@@ -146,6 +146,7 @@ public final class KeyRing {
           holders.getHeadKeys().stream()
               .map(ContentKey::getId)
               .filter(keyId -> holders.isConfinedTo(keyId, entitled))
+              .filter(access::followsAllRemovals)
               .max(Comparator.comparingInt(holders::getRecipientCount))
               .orElse(null);
       selectionVersion = access.getVersion();
@@ -163,7 +164,8 @@ public final class KeyRing {
     Set<MachineId> recipients = access.getRecipients();
     recipients.add(self);
     return editor.createKeyRecord(
-        List.of(ContentKey.generate(random).createShares(recipients, getHeadKeys(), random)));
+        List.of(ContentKey.generate(random).createShares(recipients, getHeadKeys(), random)),
+        access.listRemovalIds());
   }
 
   /** Returns whether {@link #createGrantRecord} would return a record. Cheap if it would not. */

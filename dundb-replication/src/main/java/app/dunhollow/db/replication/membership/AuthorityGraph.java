@@ -51,6 +51,9 @@ final class AuthorityGraph {
   /** In arrival order. */
   final List<Proposal> proposals = new ArrayList<>(0);
 
+  /** The revocations that name a device other than their author, in arrival order. */
+  final Map<ByteString, Revocation> removalsByRecord = new LinkedHashMap<>(0);
+
   /** See {@link KeyLinks}. */
   final Map<DeviceGrant, DeviceGrant> oldGrantsByLinkedGrant = new LinkedHashMap<>();
 

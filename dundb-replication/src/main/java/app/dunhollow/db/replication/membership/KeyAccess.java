@@ -27,6 +27,9 @@ public final class KeyAccess {
    */
   public record Distribution(MachineId author, KeyShares shares, boolean reliable) {}
 
+  /** Keeps a rotation within the size limit of a control record. */
+  private static final int MAX_REMOVAL_COUNT = 2_000;
+
   private final Membership membership;
   private final AuthorityGraph graph;
 
@@ -64,6 +67,24 @@ public final class KeyAccess {
    */
   public Set<MachineId> getEntitledHolders() {
     return listEntitled(true);
+  }
+
+  /** Returns the record ids of the latest removals, which a rotation must name. */
+  public List<ByteString> listRemovalIds() {
+    List<ByteString> ids = new ArrayList<>(graph.removalsByRecord.keySet());
+    return ids.subList(Math.max(0, ids.size() - MAX_REMOVAL_COUNT), ids.size());
+  }
+
+  /**
+   * Returns whether {@code keyId} was created after every removal. A member may have granted an
+   * earlier key to a removed device, in a record that this machine lacks.
+   */
+  public boolean followsAllRemovals(ByteString keyId) {
+    return graph.keys.stream()
+        .filter(node -> node.shares().getKeyId().equals(keyId))
+        .limit(1)
+        .map(node -> new HashSet<>(node.source().content.getKeys().getRemovalRecordsList()))
+        .allMatch(removalIds -> removalIds.containsAll(listRemovalIds()));
   }
 
   /** Returns the entitled holders other than exhausted invitations, which need no new keys. */

@@ -103,9 +103,14 @@ public final class MembershipEditor {
 
   /** Distributes content keys. Needs a member, which may be unconfirmed. */
   public ByteString createKeyRecord(List<KeyShares> keys) {
+    return createKeyRecord(keys, List.of());
+  }
+
+  /** Creates a key record that has no effect without the records {@code removalIds}. */
+  public ByteString createKeyRecord(List<KeyShares> keys, List<ByteString> removalIds) {
     return membership
         .createRecordBuilder(getPossiblyUnconfirmedAuthority(Role.READER, "Distributing keys"))
-        .setKeys(KeyRecord.newBuilder().addAllKeys(keys))
+        .setKeys(KeyRecord.newBuilder().addAllKeys(keys).addAllRemovalRecords(removalIds))
         .build()
         .toByteString();
   }

@@ -10,6 +10,7 @@ import app.dunhollow.db.replication.membership.wire.ControlRecord;
 import app.dunhollow.db.replication.membership.wire.EndorsementRecord;
 import app.dunhollow.db.replication.membership.wire.HostListRecord;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
+import app.dunhollow.db.replication.membership.wire.KeyRecord;
 import app.dunhollow.db.replication.membership.wire.KeyShares;
 import app.dunhollow.db.replication.membership.wire.RecoveryKeyRecord;
 import app.dunhollow.db.replication.membership.wire.RevocationReceipt;
@@ -131,12 +132,7 @@ final class RecordLinker {
               .reportedDistributors
               .computeIfAbsent(record.author, device -> new HashSet<>())
               .add(new MachineId(content.getInvalidShare().getDistributor()));
-      case KEYS -> {
-        attachRecord(record, findAuthority(record, Role.READER));
-        // Other devices rely on a valid key record that names a writer's role.
-        record.requiredRole = Role.WRITER;
-        addKeys(record, content.getKeys().getKeysList());
-      }
+      case KEYS -> linkKeys(record, content.getKeys());
       case FLEET_CHANGE -> {
         Authority authority = findAuthority(record, Role.ADMIN);
         GroupHosting hosting = new GroupHosting(graph.groupId, content.getFleetChange());
@@ -160,6 +156,14 @@ final class RecordLinker {
                           .add(record.author));
       case ACTION_NOT_SET -> throw new IllegalArgumentException("unknown action");
     }
+  }
+
+  private void linkKeys(RecordNode record, KeyRecord content) throws UnknownIdException {
+    findAllById(graph.removalsByRecord, content.getRemovalRecordsList());
+    attachRecord(record, findAuthority(record, Role.READER));
+    // Other devices rely on a valid key record that names a writer's role.
+    record.requiredRole = Role.WRITER;
+    addKeys(record, content.getKeysList());
   }
 
   private void linkInvitation(RecordNode record, InvitationRecord terms) throws UnknownIdException {
@@ -329,6 +333,9 @@ final class RecordLinker {
         new Revocation(
             record, author, devices, roles, invitations, new HashSet<>(content.getSeenList()));
     graph.revocations.add(revocation);
+    if (devices.stream().anyMatch(grant -> !grant.device.equals(record.author))) {
+      graph.removalsByRecord.put(record.id, revocation);
+    }
     return revocation;
   }
 

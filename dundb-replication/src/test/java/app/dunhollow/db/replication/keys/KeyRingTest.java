@@ -36,6 +36,47 @@ class KeyRingTest {
   }
 
   @Test
+  void memberGrantsNoLaterKeyToADeviceWhoseRemovalAHostWithholds() {
+    ControlReplica writer = group.addMember(founder, Role.WRITER);
+    ControlReplica member = group.addMember(founder, Role.WRITER);
+    ControlReplica removed = group.addMember(founder, Role.WRITER);
+    ControlGroup.syncAll(founder, writer, member, removed);
+    founder.applyEdit(editor -> editor.createDeviceRemoval(removed.identity.getId()));
+    writer.syncFrom(founder);
+    ByteString rotation = writer.getKeyRing().createRotationRecord(group.random);
+    writer.appendRecord(rotation);
+
+    // The rotation is in another chain than the removal, so a host can forward it alone.
+    member.membership.addRecord(
+        ByteString.fromHex("01".repeat(32)), writer.identity.getId(), rotation);
+    member.grantKeys();
+    removed.syncFrom(member);
+
+    assertThat(removed.holdsKey(writer.prepareEncryptionKey())).isFalse();
+  }
+
+  @Test
+  void writerReplacesAKeyThatWasGrantedConcurrentlyWithARemoval() {
+    ControlReplica writer = group.addMember(founder, Role.WRITER);
+    ControlReplica member = group.addMember(founder, Role.WRITER);
+    // This removal revokes the open invitations, so that the writer's key is sealed to none.
+    ControlReplica earlier = group.addMember(founder, Role.WRITER);
+    founder.applyEdit(editor -> editor.createDeviceRemoval(earlier.identity.getId()));
+    ControlGroup.syncAll(founder, writer, member);
+    writer.appendRecord(writer.getKeyRing().createRotationRecord(group.random));
+    ControlReplica removed = group.addMember(founder, Role.WRITER);
+    member.syncFrom(writer);
+    member.syncFrom(founder);
+    member.grantKeys();
+    removed.syncFrom(member);
+
+    founder.applyEdit(editor -> editor.createDeviceRemoval(removed.identity.getId()));
+    writer.syncFrom(founder);
+
+    assertThat(removed.holdsKey(writer.prepareEncryptionKey())).isFalse();
+  }
+
+  @Test
   void admissionsNeedNeitherRotationNorGrant() {
     ByteString keyId = founder.prepareEncryptionKey();
     ControlReplica member = group.addMember(founder, Role.WRITER);
