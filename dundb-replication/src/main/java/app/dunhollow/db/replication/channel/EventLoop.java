@@ -9,6 +9,9 @@ import java.util.concurrent.Executor;
  * engine. Each pass asks again for every deadline that it still needs, so none is ever cancelled.
  */
 public final class EventLoop implements Executor {
+  /** An OutOfMemoryError on the timer's thread can lose its task. */
+  private static final long LOST_TIMER_TIMEOUT_MILLIS = 1_000;
+
   private final Environment environment;
   private final Executor executor;
   private boolean topologyChanged = true;
@@ -55,6 +58,10 @@ public final class EventLoop implements Executor {
   /** Has no effect if {@code deadlineMillis} has passed. */
   public void runAgainBy(long deadlineMillis) {
     long nowMillis = getNowMillis();
+    if (timerMillis < nowMillis - LOST_TIMER_TIMEOUT_MILLIS) {
+      timer = () -> {};
+      timerMillis = Long.MAX_VALUE;
+    }
     if (deadlineMillis > nowMillis && deadlineMillis < timerMillis) {
       cancelTimer();
       timerMillis = deadlineMillis;
