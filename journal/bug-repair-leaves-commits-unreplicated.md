@@ -10,5 +10,6 @@
   commit, and no marker file says that peers held all of its own. A detached entry that the log contains proves the same for its parents.
 - **Test:** `RepairedStatusTest`, `LogRecoveryTest.detachedOwnCommitsThatASnapshotContainsAreReplicated`.
 - **Cost:** An empty file per group in which the device cannot write.
-- **Limits:** If a former writer with undelivered commits loses one of its own, it counts that as unreplicated until it can write
-  again, because its rows may be the last copy.
+- **Still open:** A former writer cannot deliver a placeholder. So the rows of a destroyed commit of its own, and of all later ones, wait
+  until it can write again. A device that learns of its demotion or removal only after a repair stays unreplicated.
+  `RepairedStatusTest` has both expected failures.

@@ -13,6 +13,7 @@ import app.dunhollow.db.tables.storage.WalRecovery;
 import java.io.IOException;
 import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After the salvage of its log, a device delivers its writes and reports that. */
 class RepairedStatusTest extends VirtualGroupFixture {
@@ -78,6 +79,52 @@ class RepairedStatusTest extends VirtualGroupFixture {
     scheduler.advanceTime(60_000);
 
     assertAllDevicesHave("rent=amount-10");
+  }
+
+  @Test
+  @ExpectedToFail("Only a snapshot can carry the rows, and a former writer cannot build one")
+  void deviceThatLeftOfflineDeliversTheRowsOfADestroyedCommit() throws Exception {
+    leaveOfflineWithADestroyedCommit();
+
+    assertThat(founder.queryColumn(SELECT_ITEMS)).contains("first=1", "unsent=1");
+  }
+
+  @Test
+  void newJoinDeliversTheRowsOfADepartedDevicesDestroyedCommit() throws Exception {
+    leaveOfflineWithADestroyedCommit();
+
+    writer.engine.joinGroup(
+        Invitation.parse(
+            founder.engine.getMembership().createInvitation(InvitationOptions.DEFAULT).text()));
+    scheduler.advanceTime(120_000);
+
+    assertThat(founder.queryColumn(SELECT_ITEMS)).contains("first=1", "unsent=1");
+  }
+
+  @Test
+  @ExpectedToFail("The repair appends a writer's placeholder before the demotion arrives")
+  void memberThatWasDemotedWhileStoppedIsReplicatedAfterARepair() throws Exception {
+    String memberId = writer.engine.getStatus().memberId();
+    writer.stop();
+    founder.engine.getMembership().changeRole(memberId, Role.READER);
+    restartWithSalvage();
+    scheduler.advanceTime(120_000);
+
+    assertReplicated();
+  }
+
+  private void leaveOfflineWithADestroyedCommit() throws IOException {
+    network.isolateMachine(writer.transport);
+    RecordStore store = new RecordStore(writer.database);
+    store.deleteRecord(RecordType.LOG.createKey(new EntryLog(store).getEnd() + 1));
+    writer.execute("INSERT INTO items (id, amount) VALUES ('first', '1')");
+    leaveOffline();
+    store.commit();
+    writer.stop();
+    network.healAllLinks();
+    restartWithSalvage();
+    founder.start();
+    scheduler.advanceTime(120_000);
   }
 
   private void leaveOffline() {
