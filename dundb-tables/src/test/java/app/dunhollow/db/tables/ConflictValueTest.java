@@ -65,6 +65,20 @@ class ConflictValueTest extends TwoDeviceFixture {
   }
 
   @Test
+  void nonzeroValueDoesNotEqualTheDefaultTrue() {
+    for (TestDevice device : List.of(first, second)) {
+      clock.wallMillis += 1000;
+      device.execute(
+          "CREATE TABLE alarms (id INTEGER PRIMARY KEY, repeats INTEGER DEFAULT TRUE)",
+          "INSERT OR IGNORE INTO alarms VALUES (1, " + clock.wallMillis + ")");
+    }
+
+    second.receiveFrom(first);
+
+    assertThat(listConflicts(second)).containsExactly("OVERWRITTEN [1]");
+  }
+
+  @Test
   void deletedRowWithOnlyDefaultsIsListedByItsKey() {
     createMenus("TEXT");
     second.execute("INSERT OR IGNORE INTO menus (day) VALUES (1)");

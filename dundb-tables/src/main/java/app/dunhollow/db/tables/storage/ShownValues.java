@@ -46,7 +46,7 @@ final class ShownValues {
     // The CAST gives the comparison the affinity of the column.
     return connection.queryValue(
             String.format(
-                "SELECT 1 WHERE ?1 IS %1$s OR (CAST(?1 AS %2$s) = ?1 AND CAST(?1 AS %2$s) = %1$s)",
+                "SELECT 1 WHERE ?1 IS (SELECT %1$s) OR (CAST(?1 AS %2$s) = ?1 AND CAST(?1 AS %2$s) = %1$s)",
                 sql, column.affinity()),
             value)
         != null;
