@@ -156,23 +156,24 @@ public final class ReinstatementProbe {
   private void endRemoval(ByteString readmittingInvitationId) {
     Gate gate = state.getGate();
     Invitation readmittingInvitation = gate.findInvitation(readmittingInvitationId);
-    if (readmittingInvitation == null) {
+    if (readmittingInvitationId.isEmpty()) {
       gate.markReinstated();
       gate.clearRejoinRejection();
-      // A device that was restored to before its readmission lacks that invitation.
-      if (gate.isRemovedByOther() && readmittingInvitationId.isEmpty()) {
+      if (gate.isRemovedByOther()) {
         appendDeparture();
         if (state.getMembership().getRole(state.getSelf()) == null) {
           gate.markSendOnly();
         }
       }
-    } else if (state
-        .listSyncedGrantIds()
-        .containsAll(Readmissions.listGrantIds(state.getMembership(), state.getSelf()))) {
+    } else if (readmittingInvitation != null
+        && state
+            .listSyncedGrantIds()
+            .containsAll(Readmissions.listGrantIds(state.getMembership(), state.getSelf()))) {
       state.beginJoin(readmittingInvitation);
     } else {
       // The log may hold an unsent record that voids the new admission, and a joiner sends none.
-      // So the device syncs first, and RejectedRejoin then resumes the join.
+      // A device that was restored to before its readmission lacks that invitation. Either syncs
+      // first, and RejectedRejoin then ends a rejection.
       gate.markReinstated();
     }
   }

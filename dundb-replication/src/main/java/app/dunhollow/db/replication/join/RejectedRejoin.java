@@ -2,7 +2,6 @@ package app.dunhollow.db.replication.join;
 
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.membership.Readmissions;
-import app.dunhollow.db.replication.session.Session;
 import app.dunhollow.db.replication.session.SessionTable;
 import app.dunhollow.db.replication.state.Gate;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -20,7 +19,8 @@ public final class RejectedRejoin {
     Gate gate = state.getGate();
     if (!gate.isSynced()
         || !gate.isRejected()
-        || state.getMembership().getRole(state.getSelf()) == null) {
+        || state.getMembership().getRole(state.getSelf()) == null
+        || !isRoleConfirmed(state, sessions)) {
       return null;
     }
     Invitation invitation =
@@ -29,14 +29,13 @@ public final class RejectedRejoin {
                 state.getMembership(), state.getSelf(), state.listSyncedGrantIds()));
     if (invitation == null) {
       gate.clearRejoinRejection();
-      return null;
     }
-    // The log may lack the record that caused the rejection, so a peer must confirm the role.
-    for (Session session : sessions) {
-      if (session.isSource() && session.isCaughtUp() && !state.getMembership().isDeleted()) {
-        return invitation;
-      }
-    }
-    return null;
+    return invitation;
+  }
+
+  /** The log may lack the record that caused the rejection, and the rows of the inviter. */
+  private static boolean isRoleConfirmed(ReplicaState state, SessionTable sessions) {
+    return !state.getMembership().isDeleted()
+        && sessions.stream().anyMatch(session -> session.isSource() && session.isCaughtUp());
   }
 }

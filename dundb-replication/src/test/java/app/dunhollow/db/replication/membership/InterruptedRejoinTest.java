@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.replication.JoinState;
+import app.dunhollow.db.replication.TestDisk;
 import app.dunhollow.db.replication.TestGroup;
 import app.dunhollow.db.replication.TestMachine;
 import app.dunhollow.db.replication.invitation.Invitation;
@@ -102,6 +103,26 @@ class InterruptedRejoinTest {
     confirmDevice();
 
     assertJoinCompletes();
+  }
+
+  @Test
+  void rejectedCopyOfAReadmittedDeviceSyncsBeforeItsGateOpens() {
+    endMembership(false);
+    TestDisk backup = device.disk.copy();
+    device.replica.join(
+        founder.createInvitation(new InvitationOptions(Role.READER, 600_000, 0, false)));
+    group.assertWithin(10_000, () -> device.getStatus().state() == JoinState.READ_ONLY);
+    founder.writeRow("row");
+    Invitation invitation = founder.createInvitation();
+    group.waitUntilQuiet();
+
+    device.restartWith(backup);
+    device.replica.join(invitation);
+
+    group.assertWithin(
+        310_000, () -> device.isWritable() || device.getStatus().state() == JoinState.READ_ONLY);
+    assertThat(device.disk.getRows()).contains("row");
+    assertThat(device.getStatus().state()).isEqualTo(JoinState.READ_ONLY);
   }
 
   private void endMembership(boolean hasLeft) {
