@@ -24,6 +24,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -231,7 +232,9 @@ class NodeProcessTest {
                       ApiClient.getGroupPath(groupId, isQuery ? "query" : "execute"),
                       isQuery ? query : Map.of("statements", List.of(query)))
                   .body()) {
-            assertThat(body.transferTo(OutputStream.nullOutputStream()))
+            byte[] prefix = body.readNBytes(200);
+            assertThat(prefix.length + body.transferTo(OutputStream.nullOutputStream()))
+                .as("length of the body %s", new String(prefix, StandardCharsets.UTF_8))
                 .isBetween(10_000_000L, 10_000_200L);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
