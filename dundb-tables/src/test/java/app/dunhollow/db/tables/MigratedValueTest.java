@@ -215,6 +215,133 @@ class MigratedValueTest extends TwoDeviceFixture {
     assertSyncedRows("SELECT amount FROM t", "[[7]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void editThatAnotherRunRevertsInAnExistingColumnIsListed(boolean isRebuild) {
+    executeSynced(CHORES_WITH_FLAGS);
+    second.execute("UPDATE t SET done = 0");
+    for (TestDevice device : List.of(first, second)) {
+      if (isRebuild) {
+        rebuildTable(device, "trashed", "iif(done, 2, trashed) FROM t");
+      } else {
+        executeScript(device, "UPDATE t SET trashed = 2 WHERE done; ALTER TABLE t DROP done");
+      }
+    }
+    assertSyncedRows("SELECT trashed FROM t", "[[2], [1]]");
+    assertThat(describeConflicts(second)).containsExactly("OVERWRITTEN t[1]{done=0}");
+  }
+
+  @Test
+  void revertedEditIsListedWithTheOtherLossesOfItsRow() {
+    executeSynced(CHORES_WITH_FLAGS);
+    second.execute("UPDATE t SET done = 0");
+    String script =
+        "ALTER TABLE t ADD status; UPDATE t SET status = 'done' WHERE done; UPDATE t SET trashed = %d WHERE id = 1; ALTER TABLE t DROP done";
+    executeScript(second, script.formatted(2));
+    clock.wallMillis += 1000;
+    executeScript(first, script.formatted(3));
+    assertSyncedRows("SELECT status, trashed FROM t WHERE id = 1", "[[done, 3]]");
+    assertThat(describeConflicts(second))
+        .singleElement()
+        .asString()
+        .contains("done=0", "trashed=2");
+  }
+
+  @Test
+  void commitWithAnEditOfAnotherColumnListsNoConvertedEdit() {
+    assertEditOfAnotherColumnListsNothing(false);
+  }
+
+  @Test
+  @ExpectedToFail("A snapshot does not distinguish a migration's UPDATE from an earlier edit")
+  void snapshotWithAnEditOfAnotherColumnListsNoConvertedEdit() {
+    assertEditOfAnotherColumnListsNothing(true);
+  }
+
+  private void assertEditOfAnotherColumnListsNothing(boolean usesSnapshot) {
+    executeSynced(CHORES_WITH_FLAGS);
+    first.execute("UPDATE t SET trashed = 5");
+    second.execute("UPDATE t SET done = 1 WHERE id = 2");
+    clock.wallMillis += 1000;
+    convertOnBoth(false);
+    if (usesSnapshot) {
+      assertThat(TestSnapshot.build(first, 100).installInto(second)).isTrue();
+    }
+    assertSyncedRows("SELECT status, trashed FROM t", "[[done, 5], [done, 5]]");
+    assertThat(describeConflicts(second)).isEmpty();
+  }
+
+  @Test
+  void rebuildsThatConvertEditsOfTwoColumnsListNeither() {
+    editTwoNullColumns();
+    for (TestDevice device : List.of(first, second)) {
+      rebuildTable(device, "minutes, cents", "hours * 60, price * 100 FROM t");
+    }
+    assertBothEditsAreConverted();
+  }
+
+  @Test
+  @ExpectedToFail("The merge does not know from which column an UPDATE has computed a value")
+  void updatesThatConvertEditsOfTwoColumnsListNeither() {
+    editTwoNullColumns();
+    convertTwoColumnsOnBoth("minutes = hours * 60, cents = price * 100");
+    assertBothEditsAreConverted();
+  }
+
+  @Test
+  void updatesThatRevertEditsOfTwoColumnsListBoth() {
+    editTwoNullColumns();
+    convertTwoColumnsOnBoth("minutes = iif(price, NULL, 60), cents = iif(hours, NULL, 200)");
+    assertSyncedRows("SELECT minutes, cents FROM t", "[[60, 200]]");
+    assertThat(describeConflicts(first)).containsExactly("OVERWRITTEN t[1]{hours=1}");
+    assertThat(describeConflicts(second)).containsExactly("OVERWRITTEN t[1]{price=2}");
+  }
+
+  @Test
+  void changedDefaultChangesNoRowOfACastColumn() {
+    executeSynced("CREATE TABLE t (id INTEGER PRIMARY KEY)");
+    second.execute("INSERT INTO t VALUES (2)");
+    first.execute("ALTER TABLE t ADD flag INTEGER DEFAULT 0");
+    rebuildTable(first, "flag BOOLEAN NOT NULL DEFAULT 1", "CAST(flag AS BOOLEAN) FROM t");
+    assertSyncedRows("SELECT flag FROM t", "[[0]]");
+  }
+
+  @Test
+  @ExpectedToFail("The rebuild does not apply its CAST to the former default")
+  void changedDefaultChangesNoRowOfACastTextColumn() {
+    executeSynced("CREATE TABLE t (id INTEGER PRIMARY KEY); INSERT INTO t VALUES (1)");
+    second.execute("INSERT INTO t VALUES (2)");
+    first.execute("ALTER TABLE t ADD size TEXT DEFAULT '1.5'");
+    rebuildTable(first, "size INTEGER DEFAULT 7", "CAST(size AS INTEGER) FROM t");
+    assertSyncedRows("SELECT size FROM t", "[[1], [1]]");
+  }
+
+  private void editTwoNullColumns() {
+    executeSynced(
+        "CREATE TABLE t (id INTEGER PRIMARY KEY, hours, price); INSERT INTO t (id) VALUES (1)");
+    clock.wallMillis += 1000;
+    first.execute("UPDATE t SET hours = 1");
+    clock.wallMillis += 1000;
+    second.execute("UPDATE t SET price = 2");
+    clock.wallMillis += 1000;
+  }
+
+  private void convertTwoColumnsOnBoth(String assignmentsSql) {
+    for (TestDevice device : List.of(first, second)) {
+      executeScript(
+          device,
+          "ALTER TABLE t ADD minutes; ALTER TABLE t ADD cents; UPDATE t SET "
+              + assignmentsSql
+              + "; ALTER TABLE t DROP hours; ALTER TABLE t DROP price");
+    }
+  }
+
+  private void assertBothEditsAreConverted() {
+    assertSyncedRows("SELECT minutes, cents FROM t", "[[60, 200]]");
+    assertThat(describeConflicts(first)).isEmpty();
+    assertThat(describeConflicts(second)).isEmpty();
+  }
+
   private void convertOnBoth(boolean isRebuild) {
     for (TestDevice device : List.of(first, second)) {
       if (isRebuild) {

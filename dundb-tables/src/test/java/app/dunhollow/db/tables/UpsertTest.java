@@ -284,6 +284,12 @@ class UpsertTest extends TwoDeviceFixture {
         "excluded.size IN ('9223372036854775807')",
         "(SELECT name FROM t WHERE name = excluded.name)",
         "(SELECT size FROM (SELECT excluded.size))",
+        "(SELECT size FROM (SELECT (excluded.size)))",
+        "(SELECT size FROM (SELECT 1, ((excluded.size) COLLATE NOCASE), 2))",
+        "(SELECT size FROM (SELECT excluded.size COLLATE NOCASE WHERE size))",
+        "(SELECT size FROM (SELECT (excluded.size) WHERE size))",
+        "(SELECT size FROM (SELECT (excluded.size) - 1, (excluded.size, 1) = (1, 1)))",
+        "(SELECT size FROM (SELECT excluded.size, * FROM (SELECT 9 AS size) WHERE size > 8))",
         "(SELECT excluded.name = 'ANN' FROM t AS excluded)"
       })
   void excludedValueOfTheDeclaredTypeBehavesAsInSqlite(String expression) throws SQLException {

@@ -167,7 +167,7 @@ final class TableRebuilder {
       boolean keepsValue =
           (copy.sourceColumns().containsKey(target.getStoredId(column))
                   || (!isNull
-                      && former.affinity() == column.affinity()
+                      && keepsDefaultInCast(former, formerSql, column)
                       && source
                           .getStoredId(former)
                           .equals(copy.convertedColumns().get(target.getStoredId(column)))))
@@ -180,6 +180,14 @@ final class TableRebuilder {
       }
     }
     return new AbsentValues(literals);
+  }
+
+  /** For an integer, a CAST to a numeric type equals the conversion by that type's affinity. */
+  private static boolean keepsDefaultInCast(Column former, String defaultSql, Column column) {
+    return former.affinity() == column.affinity()
+        || (column.affinity() != Affinity.TEXT
+            && column.affinity() != Affinity.BLOB
+            && defaultSql.matches("(?i)-?[0-9]{1,15}|TRUE|FALSE"));
   }
 
   /** Returns by column id the dropped columns from which the copy computes each new column. */

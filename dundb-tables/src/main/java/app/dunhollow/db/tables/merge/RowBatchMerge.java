@@ -11,6 +11,7 @@ import app.dunhollow.db.tables.storage.SqlConnection;
 import app.dunhollow.db.tables.storage.StoredRow;
 import app.dunhollow.db.tables.storage.TableRows;
 import com.google.protobuf.ByteString;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -134,10 +135,9 @@ final class RowBatchMerge {
     if (!equal.equals(storedEqual)) {
       equalWrites.writeVersions(tableId, row.key(), equal);
     }
-    Map<String, @Nullable Object> ownValues = losses.getOwnValues();
-    if (ownValues.isEmpty()) {
-      ownValues = unconverted.findRevertedUpdates(definition, before, after);
-    }
+    Map<String, @Nullable Object> ownValues = new LinkedHashMap<>(losses.getOwnValues());
+    ownValues.putAll(
+        unconverted.findRevertedUpdates(definition, before, after, ownValues.keySet()));
     if (!ownValues.isEmpty() && before.base().kind() != Base.Kind.NONE) {
       recordConflict(definition, row.withState(after), ownValues);
     }

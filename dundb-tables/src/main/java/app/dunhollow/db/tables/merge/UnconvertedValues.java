@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -66,11 +67,14 @@ final class UnconvertedValues {
   }
 
   /**
-   * Returns this device's updates that its own run of a migration has converted to a default, which
-   * is no write, if the merge adds the result of a run that has not read them.
+   * Returns this device's updates that its own run of a migration has converted to the value that
+   * the row showed, which is no write, if the merge stores the result of a run that has not read
+   * them.
+   *
+   * @param listedIds the columns whose loss the merge lists anyway
    */
   Map<String, @Nullable Object> findRevertedUpdates(
-      CatalogTable table, RowState before, RowState after) {
+      CatalogTable table, RowState before, RowState after, Set<String> listedIds) {
     Map<String, @Nullable Object> values = new HashMap<>();
     for (Column dropped : table.getDroppedColumns()) {
       Cell cell = before.cells().get(dropped.id());
@@ -83,7 +87,12 @@ final class UnconvertedValues {
                 if (run.tableId().equals(table.getId())
                     && run.storedId().equals(dropped.id())
                     && !run.hasReadVersion(cell.version())
-                    && addsValueOfRun(table, before, after, version)) {
+                    && listChangedCells(table, before, after, listedIds).stream()
+                        .filter(
+                            result ->
+                                result.version().author().equals(version.author())
+                                    && !result.version().isAfter(version))
+                        .anyMatch(result -> !convertsOtherUpdate(table, after, result, cell))) {
                   values.put(dropped.id(), cell.value());
                 }
               });
@@ -91,16 +100,41 @@ final class UnconvertedValues {
     return values;
   }
 
-  private static boolean addsValueOfRun(
-      CatalogTable table, RowState before, RowState after, Version runVersion) {
-    return table.getStoredColumns().stream()
-        .filter(column -> before.findVisibleCell(column.id()) == null)
-        .map(column -> after.cells().get(column.id()))
-        .anyMatch(
-            cell ->
-                cell != null
-                    && cell.version().author().equals(runVersion.author())
-                    && !cell.version().isAfter(runVersion));
+  private static List<Cell> listChangedCells(
+      CatalogTable table, RowState before, RowState after, Set<String> excludedIds) {
+    List<Cell> cells = new ArrayList<>();
+    for (Column column : table.getStoredColumns()) {
+      Cell held = before.findVisibleCell(column.id());
+      Cell merged = after.cells().get(column.id());
+      if (merged != null
+          && !excludedIds.contains(column.id())
+          && (held == null || !Objects.equals(held.value(), merged.value()))) {
+        cells.add(merged);
+      }
+    }
+    return cells;
+  }
+
+  /**
+   * Returns whether a rebuild has computed {@code result} from its author's update of another
+   * column, while {@code state} keeps the result of {@code ownUpdate}.
+   */
+  private static boolean convertsOtherUpdate(
+      CatalogTable table, RowState state, Cell result, Cell ownUpdate) {
+    return table.getDroppedColumns().stream()
+            .anyMatch(column -> isDirectSuccessor(result, state.cells().get(column.id())))
+        && table.getStoredColumns().stream()
+            .anyMatch(column -> isDirectSuccessor(state.cells().get(column.id()), ownUpdate));
+  }
+
+  /** A rebuild orders a new column's value directly after the last update of its dropped inputs. */
+  private static boolean isDirectSuccessor(@Nullable Cell result, @Nullable Cell input) {
+    return result != null
+        && input != null
+        && result
+            .version()
+            .equals(
+                input.version().createNext(0, input.version().author(), result.version().salt()));
   }
 
   private Map<Version, ColumnConversion> getRepeatedRuns() {

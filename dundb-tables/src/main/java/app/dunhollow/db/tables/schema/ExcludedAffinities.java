@@ -17,7 +17,7 @@ final class ExcludedAffinities {
    * excluded}.
    */
   static String convertReferences(String upsertSql, CatalogTable table) {
-    if (!table.hasAssignedKey()) {
+    if (!table.hasAssignedKey() || !ResultAliases.canNameResults(upsertSql, Set.of("excluded"))) {
       return upsertSql;
     }
     String sql = ResultAliases.addAliases(upsertSql, Set.of("excluded"), name -> null);

@@ -50,6 +50,7 @@ public final class ResultAliases {
   private final Deque<Scope> outerScopes = new ArrayDeque<>();
   private final Map<Integer, String> insertions = new TreeMap<>();
   private Scope scope = new Scope();
+  private boolean hasUnnamedResult;
 
   private ResultAliases(
       String sql, Set<String> qualifiers, Function<String, @Nullable CatalogTable> findTable) {
@@ -58,7 +59,12 @@ public final class ResultAliases {
     this.findTable = findTable;
   }
 
-  public static String addAliases(
+  /** Returns whether {@link #addAliases} keeps the name of every such result in {@code sql}. */
+  static boolean canNameResults(String sql, Set<String> qualifiers) {
+    return !parseSql(sql, qualifiers, name -> null).hasUnnamedResult;
+  }
+
+  private static ResultAliases parseSql(
       String sql, Set<String> qualifiers, Function<String, @Nullable CatalogTable> findTable) {
     ResultAliases aliases = new ResultAliases(sql, qualifiers, findTable);
     for (TokenStream stream = new TokenStream(sql); !stream.isAtEnd(); ) {
@@ -67,6 +73,12 @@ public final class ResultAliases {
     for (int index = 0; index < aliases.tokens.size(); index++) {
       aliases.readToken(index);
     }
+    return aliases;
+  }
+
+  public static String addAliases(
+      String sql, Set<String> qualifiers, Function<String, @Nullable CatalogTable> findTable) {
+    ResultAliases aliases = parseSql(sql, qualifiers, findTable);
     StringBuilder text = new StringBuilder();
     int offset = 0;
     for (Map.Entry<Integer, String> insertion : aliases.insertions.entrySet()) {
@@ -121,14 +133,39 @@ public final class ResultAliases {
         // An alias takes precedence over a column only if it is the whole term.
         insertions.put(getToken(index).start(), "+");
       }
-    } else if (scope.namesColumns
-        && scope.clause.equals("select")
-        && qualifiers.contains(name)
-        && previous.matchesAny("SELECT", "DISTINCT", "ALL", ",")
-        && (getToken(index + 3).matchesAny(CLAUSE_KEYWORDS)
-            || getToken(index + 3).matchesAny(",", ")", "UNION", "EXCEPT", "INTERSECT"))) {
-      scope.resultEnds.putIfAbsent(getName(index + 2), getToken(index + 2).end());
+    } else if (qualifiers.contains(name)) {
+      readReference(index);
     }
+  }
+
+  /** Records a reference that is a whole result. SQLite ignores its parentheses and COLLATE. */
+  private void readReference(int index) {
+    int startIndex = index;
+    int endIndex = skipCollations(index + 3);
+    Scope owner = scope;
+    for (Scope outer : outerScopes) {
+      if (!getToken(startIndex - 1).matches("(") || !getToken(endIndex).matches(")")) {
+        break;
+      }
+      owner = outer;
+      startIndex--;
+      endIndex = skipCollations(endIndex + 1);
+    }
+    if (owner.namesColumns
+        && owner.clause.equals("select")
+        && getToken(startIndex - 1).matchesAny("SELECT", "DISTINCT", "ALL", ",")
+        && (getToken(endIndex).matchesAny(CLAUSE_KEYWORDS)
+            || getToken(endIndex).matchesAny(",", ")", "UNION", "EXCEPT", "INTERSECT"))) {
+      owner.resultEnds.putIfAbsent(getName(index + 2), getToken(endIndex - 1).end());
+    }
+  }
+
+  private int skipCollations(int startIndex) {
+    int index = startIndex;
+    while (getToken(index).matches("COLLATE")) {
+      index += 2;
+    }
+    return index;
   }
 
   /** Adds the aliases that cannot hide a column of an enclosing query. */
@@ -160,6 +197,7 @@ public final class ResultAliases {
     do {
       ResultColumn result = ResultColumn.readFrom(query);
       if (result.isAsterisk()) {
+        hasUnnamedResult = true;
         return;
       }
       names.add(result.name());
