@@ -107,8 +107,14 @@ public final class KeyGenerations {
     }
     // While a key is unsaved, no group is open, so usedKeys is incomplete.
     if (index != listeningIndex && !hasUnsavedKey) {
+      int savedIndex = listeningIndex;
       listeningIndex = index;
-      writeFile();
+      try {
+        writeFile();
+      } catch (StorageException e) {
+        // The port answers for every key, and the next start or stop repeats the selection.
+        listeningIndex = savedIndex;
+      }
     }
   }
 
