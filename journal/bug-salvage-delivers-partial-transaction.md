@@ -13,5 +13,7 @@
   replicated transaction, which stayed until the next one, caused false conflicts.
 - **Rejected:** Withholding every transaction without a commit would lose intact writes. A row count per version cannot
   tell a destroyed change from an overwritten one.
-- **Limits:** Without its manifest, nothing identifies a transaction. A later commit that survives has what it computed
+- **Open:** Without its manifest, nothing identifies a transaction: `transactionWithADestroyedManifestIsNotDeliveredInPart` and
+  `transactionOfAnEarlierReleaseIsNotDeliveredInPart` are marked as expected to fail.
+- **Limits:** A later commit that survives has what it computed
   from the withheld one, as a counter's running total does.

@@ -22,12 +22,17 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage to the file of a device that has unsent writes, in virtual time. */
 class TableRepairTest extends VirtualGroupFixture {
+  private static final String PAYMENT_SCRIPT =
+      "UPDATE items SET amount = 'paid'; INSERT INTO files (id) VALUES ('receipt')";
+
   @Test
   void rebuildKeepsTheReadableRowsOfLocalTables() throws Exception {
     writer.execute("CREATE LOCAL TABLE drafts (body TEXT)");
@@ -182,13 +187,66 @@ class TableRepairTest extends VirtualGroupFixture {
         .isZero();
   }
 
+  @Test
+  @ExpectedToFail("Only the commit and the manifest identify the changes of a transaction")
+  void transactionWithADestroyedManifestIsNotDeliveredInPart() throws Exception {
+    loseCommits(null, PAYMENT_SCRIPT);
+    zeroPage(writer.file, writer.findRootPage("_dundb_properties"));
+
+    zeroRootPageAndSync("files");
+
+    assertThat(founder.queryColumn(SELECT_ITEMS)).containsExactly("rent=amount-10");
+  }
+
+  @Test
+  @ExpectedToFail("The release with file format 3 stored no manifests")
+  void transactionOfAnEarlierReleaseIsNotDeliveredInPart() throws Exception {
+    loseCommits(null, PAYMENT_SCRIPT);
+    try (Connection connection = writer.openFile();
+        Statement statement = connection.createStatement()) {
+      statement.executeUpdate("DELETE FROM _dundb_properties WHERE name GLOB 'manifest:*'");
+    }
+
+    zeroRootPageAndSync("files");
+
+    assertThat(founder.queryColumn(SELECT_ITEMS)).containsExactly("rent=amount-10");
+  }
+
+  @Test
+  @ExpectedToFail("The salvage keeps the idempotency record of a transaction that it withholds")
+  void retryOfAWithheldTransactionRunsAgain() throws Exception {
+    loseCommits("payment", PAYMENT_SCRIPT);
+    zeroRootPageAndSync("files");
+    assertAllDevicesHave("rent=amount-10");
+
+    runScript("payment", PAYMENT_SCRIPT);
+
+    assertAllDevicesHave("rent=paid");
+  }
+
   /** Runs each of {@code scripts} as an unsent transaction, damages the file, and syncs. */
   private void loseCommitsAndRootPage(String tableName, String... scripts) throws Exception {
+    loseCommits(null, scripts);
+    zeroRootPageAndSync(tableName);
+  }
+
+  private void runScript(String idempotencyKey, String script) {
+    Consumer<EngineTransaction> body =
+        transaction -> List.of(script.split(";", -1)).forEach(transaction::execute);
+    if (idempotencyKey == null) {
+      writer.runQueuedBatches(List.of(body));
+    } else {
+      assertThat(writer.engine.runTransaction(idempotencyKey, body)).isCompleted();
+      scheduler.advanceTime(30_000);
+    }
+  }
+
+  /** Runs {@code scripts} offline, deletes their commits, and leaves both devices stopped. */
+  private void loseCommits(String idempotencyKey, String... scripts) {
     founder.stop();
     long startPosition = new EntryLog(new RecordStore(writer.database)).getEnd() + 1;
     for (String script : scripts) {
-      writer.runQueuedBatches(
-          List.of(transaction -> List.of(script.split(";", -1)).forEach(transaction::execute)));
+      runScript(idempotencyKey, script);
     }
     // The stop stores the log record of the last commit.
     writer.stop();
@@ -200,6 +258,9 @@ class TableRepairTest extends VirtualGroupFixture {
     store.deleteRecords(RecordType.UNSIGNED);
     store.commit();
     writer.stop();
+  }
+
+  private void zeroRootPageAndSync(String tableName) throws Exception {
     zeroPage(writer.file, writer.findRootPage(tableName));
     writer.start();
     founder.start();

@@ -7,6 +7,7 @@ import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.core.state.SnapshotInstaller;
 import app.dunhollow.db.tables.TestDevice;
 import app.dunhollow.db.tables.merge.TableConflict;
+import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A member that catches up from a snapshot gets the conflicts that commits would have given it. */
 class SnapshotConflictTest {
@@ -100,6 +102,37 @@ class SnapshotConflictTest {
         member.database.readCommitted(
             store -> store.getConnection().queryValue("SELECT count(*) FROM _dundb_conflicts"));
     assertThat(conflictCount).isEqualTo(12_000L);
+  }
+
+  @Test
+  void deletedValuesDoNotEnlargeASnapshot() {
+    assertDeletedValuesLeaveTheSnapshot(/* isConcurrent= */ false);
+  }
+
+  @Test
+  @ExpectedToFail("Nothing deletes a loss record, even after its author has listed the conflict")
+  void listedLostValuesOfDeletedRowsDoNotEnlargeASnapshot() {
+    assertDeletedValuesLeaveTheSnapshot(/* isConcurrent= */ true);
+  }
+
+  private void assertDeletedValuesLeaveTheSnapshot(boolean isConcurrent) {
+    int valueBytes = 10_000;
+    member.execute("UPDATE notes SET a = randomblob(" + valueBytes + ")");
+    if (!isConcurrent) {
+      winner.receiveFrom(member);
+      member.commits.clear();
+    }
+    scheduler.advanceTime(10);
+    winner.execute("DELETE FROM notes");
+    member.receiveFrom(winner);
+    assertThat(member.database.listConflicts()).hasSize(isConcurrent ? 2 : 0);
+    scheduler.advanceTime(365 * 86_400_000L);
+    member.execute("INSERT INTO notes VALUES ('k3', 'later', 'later')");
+    winner.receiveFrom(member);
+
+    TestSnapshot snapshot = TestSnapshot.build(winner, CHUNK_BYTES);
+
+    assertThat(ByteString.copyFrom(snapshot.chunks()).size()).isLessThan(valueBytes);
   }
 
   private void writeConcurrently() {
