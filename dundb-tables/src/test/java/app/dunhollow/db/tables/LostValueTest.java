@@ -215,6 +215,18 @@ class LostValueTest extends TwoDeviceFixture {
     assertSyncedRows("SELECT done FROM flags", "[[1]]");
   }
 
+  @Test
+  void fileOfFormatVersion4GetsAMissingTableOfRowLosses() {
+    SqlConnection connection = first.database.getTableStore().getConnection();
+    connection.execute("DROP TABLE _dundb_row_losses");
+    connection.commit();
+    first = first.reopen();
+    write(first, "UPDATE flags SET done = 1");
+    write(second, "UPDATE flags SET done = 2");
+    assertSyncedRows("SELECT done FROM flags", "[[2]]");
+    assertThat(listLosses(first)).hasSize(1);
+  }
+
   private void writeIncrementsAroundADelete() {
     write(first, "UPDATE scores SET points = points + 100");
     exchangeCommits();

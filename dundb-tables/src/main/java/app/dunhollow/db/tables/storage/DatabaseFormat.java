@@ -26,7 +26,7 @@ public final class DatabaseFormat {
           "_dundb_conflicts (id INTEGER PRIMARY KEY AUTOINCREMENT, kind, table_name, key, lost_values, detected_at)",
           "_dundb_properties (name TEXT PRIMARY KEY, value)");
 
-  /** A file of {@link #PREVIOUS_VERSION} lacks them. */
+  /** A file of {@link #PREVIOUS_VERSION} lacks them, and one of {@link #VERSION} may lack the last. */
   private static final List<String> ADDED_TABLES =
       List.of(
           "_dundb_equal_writes (table_id BLOB, key BLOB, versions BLOB NOT NULL, PRIMARY KEY (table_id, key)) WITHOUT ROWID",
@@ -52,6 +52,10 @@ public final class DatabaseFormat {
       connection.commit();
     } else if (version == VERSION_WITHOUT_CHECKSUMS) {
       throw StorageException.forDamage("The rows of format version 2 have no checksums", null);
+    } else {
+      // This writes nothing if the tables exist.
+      ADDED_TABLES.forEach(table -> connection.execute("CREATE TABLE IF NOT EXISTS " + table));
+      connection.commit();
     }
   }
 
