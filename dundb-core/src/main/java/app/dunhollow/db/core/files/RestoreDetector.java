@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -16,8 +15,8 @@ import org.slf4j.LoggerFactory;
  * Detects that a directory was copied or restored from a backup of its files.
  *
  * <p>Each start creates a marker file, and records that file's inode number and change time, which
- * no copy can preserve. A restored disk image preserves both, and is not detected. Nothing is
- * flushed, because a torn record counts as a restore, and a lost one repeats the detection.
+ * no copy can preserve. A restored disk image preserves both, and is not detected. The record is
+ * flushed, because a torn one counts as a restore.
  *
  * <p>A change of the owner or the permissions also alters the change time. So a clean stop creates
  * a stop record, which is identified by its birth time, and which the next start deletes.
@@ -142,9 +141,8 @@ public final class RestoreDetector {
     Path marker = recreateFile(directory.resolve(MARKER_FILE_PREFIX + markerIndex));
     String record =
         "1 " + lossMillis + " " + markerIndex + " " + readFingerprint(marker, "unix:ctime") + "\n";
-    Path temporaryFile = recreateFile(directory.resolve(RECORD_FILE + ".tmp"));
-    Files.write(temporaryFile, record.getBytes(StandardCharsets.US_ASCII));
-    Files.move(temporaryFile, directory.resolve(RECORD_FILE), StandardCopyOption.ATOMIC_MOVE);
+    PrivateFiles.writeAtomically(
+        directory.resolve(RECORD_FILE), record.getBytes(StandardCharsets.US_ASCII));
   }
 
   private static Path recreateFile(Path file) throws IOException {

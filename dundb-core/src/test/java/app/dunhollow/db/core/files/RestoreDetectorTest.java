@@ -8,6 +8,8 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +46,22 @@ class RestoreDetectorTest {
   void copyIsDetectedOnceAndRemembered() {
     assertThat(readLossMillis(copy, 20)).isEqualTo(20);
     assertThat(readLossMillis(copy, 30)).isEqualTo(20);
+  }
+
+  @Test
+  void stopFlushesTheReplacedRecord() throws IOException {
+    assumeTrue(original.getFileSystem().supportedFileAttributeViews().contains("posix"));
+    Path recordingFile = original.resolveSibling("stop.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      RestoreDetector.recordStop(original);
+      recording.dump(recordingFile);
+    }
+
+    assertThat(RecordingFile.readAllEvents(recordingFile))
+        .extracting(event -> event.getString("path"))
+        .contains(original.toString());
   }
 
   @Test

@@ -26,7 +26,9 @@ public final class DatabaseFormat {
           "_dundb_conflicts (id INTEGER PRIMARY KEY AUTOINCREMENT, kind, table_name, key, lost_values, detected_at)",
           "_dundb_properties (name TEXT PRIMARY KEY, value)");
 
-  /** A file of {@link #PREVIOUS_VERSION} lacks them, and one of {@link #VERSION} may lack the last. */
+  /**
+   * A file of {@link #PREVIOUS_VERSION} lacks them, and one of {@link #VERSION} may lack the last.
+   */
   private static final List<String> ADDED_TABLES =
       List.of(
           "_dundb_equal_writes (table_id BLOB, key BLOB, versions BLOB NOT NULL, PRIMARY KEY (table_id, key)) WITHOUT ROWID",
