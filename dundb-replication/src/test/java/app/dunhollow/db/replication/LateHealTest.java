@@ -149,13 +149,26 @@ class LateHealTest {
   @Test
   @ExpectedToFail("Over TCP, connections and their slow start take further round trips")
   void fortyWritersConvergeWithoutUdp() {
+    assertConvergenceWithoutUdp(/* hasSlowStartAndBacklog= */ true);
+  }
+
+  @Test
+  void fortyWritersConvergeWithoutUdpOrSlowStart() {
+    assertConvergenceWithoutUdp(/* hasSlowStartAndBacklog= */ false);
+  }
+
+  private static void assertConvergenceWithoutUdp(boolean hasSlowStartAndBacklog) {
     TestGroup group = new TestGroup(3, 900);
     group.network.blockDatagrams();
-    group.network.emulateSlowStart(14_480);
+    if (hasSlowStartAndBacklog) {
+      group.network.emulateSlowStart(14_480);
+    }
     group.useRelay();
     List<TestMachine> members = group.addMembers(40);
     members.forEach(member -> group.network.isolateMachine(member.transport));
-    members.get(0).writeRows("backlog", 500, 4_000);
+    if (hasSlowStartAndBacklog) {
+      members.get(0).writeRows("backlog", 500, 4_000);
+    }
     members.forEach(member -> member.writeRows("row of " + member.identity.getId(), 5, 1_000));
     group.waitUntilQuiet();
 
