@@ -239,7 +239,7 @@ public final class TestGroup {
         hostList.findHost(original.identity.getId()) != null);
   }
 
-  private TestMachine createMachine(Identity identity, boolean host) {
+  TestMachine createMachine(Identity identity, boolean host) {
     String address = relayed ? "relay+tcp://relay:1" : "machine-" + machineCount++ + ":1";
     return new TestMachine(this, identity, Address.parse(address), host);
   }

@@ -18,6 +18,7 @@ import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.transport.session.SessionNetwork;
 import app.dunhollow.db.transport.virtual.VirtualTransport;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +45,7 @@ public final class TestMachine {
   /** On a host outside the fleet of the founding record: its own host list. */
   HostList secondFleet;
 
-  /** On a restored device: its new key, with a transport of its own. */
+  /** On a restored device: its new key, with a transport and any next key of its own. */
   public TestMachine restoredKey;
 
   long restoredAtMillis = Long.MIN_VALUE;
@@ -73,15 +74,13 @@ public final class TestMachine {
       machine = machine.withDiskCreatedAt(disk.createdAtMillis);
     }
     if (restoredKey != null) {
-      machine = machine.withDiskCreatedAt(restoredAtMillis);
-      restoredKey.network =
-          restoredKey.transport.startProcess(restoredKey.identity, group.environment);
-      restoredKey.network.acceptStreams(new ReplicaRouter(groupId -> replica));
-      machine =
-          machine.withKeys(
-              List.of(
-                  new OpenKey(identity, network),
-                  new OpenKey(restoredKey.identity, restoredKey.network)));
+      List<DeviceKey> keys = new ArrayList<>(List.of(new OpenKey(identity, network)));
+      for (TestMachine key = restoredKey; key != null; key = key.restoredKey) {
+        key.network = key.transport.startProcess(key.identity, group.environment);
+        key.network.acceptStreams(new ReplicaRouter(groupId -> replica));
+        keys.add(new OpenKey(key.identity, key.network));
+      }
+      machine = machine.withDiskCreatedAt(restoredAtMillis).withKeys(keys);
     }
     ReplicaListener listener = new ReplicaListener() {};
     replica =
@@ -99,12 +98,18 @@ public final class TestMachine {
   public void powerOff() {
     transport.powerOff();
     network.close();
-    if (restoredKey != null && restoredKey.network != null) {
-      restoredKey.transport.powerOff();
-      restoredKey.network.close();
+    for (TestMachine key = restoredKey; key != null && key.network != null; key = key.restoredKey) {
+      key.transport.powerOff();
+      key.network.close();
     }
     disk = disk.copy();
     replica.close();
+  }
+
+  /** Gives a stopped, restored device the key of a second restore. */
+  public void addSecondRestore() {
+    restoredKey.restoredKey = group.createMachine(Identity.generate(group.random), false);
+    restoredAtMillis = group.scheduler.getWallMillis();
   }
 
   void setForeground(boolean foreground) {

@@ -9,6 +9,7 @@ import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.membership.KeyLinks;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.CommitsRefused;
 import app.dunhollow.db.replication.proto.DeletionState;
@@ -237,7 +238,7 @@ public final class CommitFilter {
   private boolean isRemovedCopy(Membership membership) {
     return !state.getMachine().keys().isEmpty()
         && membership.isRemoved(state.getSelf())
-        && membership.isRemovedByOther(state.getSelf());
+        && (membership.isRemovedByOther(state.getSelf()) || new KeyLinks(membership).isUnconfirmed(state.getSelf()));
   }
 
   private long getLastCommitPosition(MachineId author) {

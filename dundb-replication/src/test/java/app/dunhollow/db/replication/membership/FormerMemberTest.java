@@ -167,8 +167,9 @@ class FormerMemberTest {
     assertThat(member.getStatus().state()).isEqualTo(JoinState.REMOVED);
   }
 
-  @Test
-  void removedCopyStoresNoRowFromAPeerThatDialsTheOriginalsKey() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removedCopyStoresNoRowFromAPeerThatDialsTheOriginalsKey(boolean copiedAgain) {
     TestMachine partner = group.addMember();
     TestMachine copy = group.startRestored(founder, founder.disk);
     group.waitUntilQuiet();
@@ -179,6 +180,10 @@ class FormerMemberTest {
     founder.powerOff();
     // The copy has published its address for the original's key. Its own key gets no notice.
     group.network.isolateMachine(copy.restoredKey.transport);
+    if (copiedAgain) {
+      copy.addSecondRestore();
+      group.network.isolateMachine(copy.restoredKey.restoredKey.transport);
+    }
     copy.start();
     partner.restartWith(partner.disk.copy());
     group.waitUntilQuiet();
