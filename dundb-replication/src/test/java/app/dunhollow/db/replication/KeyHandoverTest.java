@@ -23,6 +23,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A device that has left grants its keys to the members that lack them, and to nobody else. */
 class KeyHandoverTest {
@@ -198,6 +199,53 @@ class KeyHandoverTest {
 
     assertThat(admin.disk.getRows()).contains("row");
     assertThat(holder.requestForgetRefusal()).isNull();
+  }
+
+  @Test
+  void deviceThatLeavesDeliversItsWritesToAMemberThatNeverKnewIt() {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine admin = group.addMember(group.founder, Role.ADMIN);
+    group.founder.powerOff();
+    TestMachine first = group.addMember(admin, Role.WRITER);
+    TestMachine second = group.addMember(admin, Role.WRITER);
+    admin.powerOff();
+    group.waitUntilQuiet();
+    second.writeRow("row");
+    first.applyEdit(MembershipEditor::createLeave);
+    second.applyEdit(MembershipEditor::createLeave);
+    group.scheduler.advanceTime(1_000);
+    first.powerOff();
+
+    group.founder.start();
+    group.scheduler.advanceTime(120_000);
+
+    assertThat(group.founder.disk.getRows()).contains("row");
+    assertThat(group.founder.replica.getMembership().getRole(second.identity.getId())).isNull();
+    assertThat(second.requestForgetRefusal()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail("With hosts, the check of a removed device covers only its own commits")
+  void removedAuthorAndRemovedHolderCannotBothForgetAHostedGroup() {
+    TestGroup group = new TestGroup(3, 50);
+    TestMachine holder = group.addMember(group.founder, Role.ADMIN);
+    TestMachine author = group.addMember();
+    group.separateFromFounderAndHosts(List.of(author, holder));
+    author.writeRow("row");
+    group.assertWithin(60_000, () -> holder.disk.getRows().contains("row"));
+    holder.removeDevice(author);
+    group.scheduler.advanceTime(30_000);
+    String authorRefusal = author.requestForgetRefusal();
+    author.powerOff();
+    group.founder.removeDevice(holder);
+    group.healAfterQuietPeriod();
+
+    assertThat(
+            group.founder.disk.getRows().contains("row")
+                || authorRefusal != null
+                || holder.requestForgetRefusal() != null)
+        .as("a copy of the row remains")
+        .isTrue();
   }
 
   @Test

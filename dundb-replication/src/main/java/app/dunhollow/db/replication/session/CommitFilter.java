@@ -238,7 +238,8 @@ public final class CommitFilter {
   private boolean isRemovedCopy(Membership membership) {
     return !state.getMachine().keys().isEmpty()
         && membership.isRemoved(state.getSelf())
-        && (membership.isRemovedByOther(state.getSelf()) || new KeyLinks(membership).isUnconfirmed(state.getSelf()));
+        && (membership.isRemovedByOther(state.getSelf())
+            || new KeyLinks(membership).isUnconfirmed(state.getSelf()));
   }
 
   private long getLastCommitPosition(MachineId author) {

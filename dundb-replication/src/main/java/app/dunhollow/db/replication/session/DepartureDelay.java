@@ -53,6 +53,15 @@ final class DepartureDelay {
     return Long.MAX_VALUE;
   }
 
+  /** A proof of membership with the departure would end the session before it delivers commits. */
+  List<LogItem> listControlItemsBeforeDeparture() {
+    findDeparture();
+    List<LogItem> items = new ArrayList<>(state.getLog().readControlItems());
+    items.removeIf(
+        item -> departurePosition != 0 && item.getPosition().getPosition() >= departurePosition);
+    return items;
+  }
+
   private void findDeparture() {
     if (state.isHost() || membershipVersion == state.getMembershipVersion()) {
       return;

@@ -153,7 +153,9 @@ public final class OutgoingHandshake implements ChannelHandler {
         MembershipProof.newBuilder()
             .setFounding(state.getMembership().getFounding().toByteString())
             .build();
-    for (List<ByteString> entries : LogSender.splitEntries(state.getLog().readControlItems())) {
+    for (List<ByteString> entries :
+        LogSender.splitEntries(
+            new DepartureDelay(state, progress).listControlItemsBeforeDeparture())) {
       channel.sendMessage(
           SyncMessage.newBuilder().setProof(last.toBuilder().addAllEntries(entries).setMore(true)));
     }
