@@ -47,7 +47,8 @@ class StoredDataWriter {
   /** Longer than the delays after which a machine builds a snapshot and saves its sync progress. */
   private static final long QUIESCENCE_MILLIS = 5_000;
 
-  private static final Pattern EXCLUDED_PATH = Pattern.compile("librocksdbjni|/LOG|/warm-up/");
+  private static final Pattern EXCLUDED_PATH =
+      Pattern.compile("librocksdbjni|/native/|/LOG|/warm-up/");
 
   @TempDir private Path root;
   private StoredCluster cluster;
