@@ -1,6 +1,5 @@
 package app.dunhollow.db.server.fleet;
 
-
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Endpoint;
