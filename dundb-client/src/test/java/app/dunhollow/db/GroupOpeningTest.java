@@ -23,6 +23,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Starts of a device whose files are incomplete, or whose disk is full. */
 class GroupOpeningTest {
@@ -65,6 +66,28 @@ class GroupOpeningTest {
     } finally {
       process.destroyForcibly().waitFor();
     }
+  }
+
+  @Test
+  @ExpectedToFail("RestoreDetector never retries a failed renewal of its marker")
+  void limitedInvitationSurvivesARestartAfterARestoreOnAFullDisk() throws Exception {
+    String groupId = devices.foundGroup().getId();
+    devices.getDevice("founder").close();
+    Directories.copyTree(devices.getDirectory("founder"), devices.getDirectory("copy"));
+    // A non-empty directory at the temporary path fails the write, as a full disk does.
+    Path blockingDirectory =
+        Files.createDirectories(devices.getDirectory("copy").resolve("restore-record.tmp/child"));
+    Device device = devices.openDevice("copy");
+    Files.delete(blockingDirectory);
+    IssuedInvitation invitation =
+        device.getGroup(groupId).createInvitation(InvitationOptions.DEFAULT.withMaxUses(1));
+
+    devices.restartDevice("copy");
+
+    Group joiner = devices.joinGroup("joiner", invitation);
+    assertThat(joiner.getStatus().state())
+        .as("state with lastError %s", joiner.getStatus().lastError())
+        .isEqualTo(GroupState.WRITABLE);
   }
 
   @Test

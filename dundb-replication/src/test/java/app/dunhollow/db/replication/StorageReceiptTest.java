@@ -198,6 +198,49 @@ class StorageReceiptTest {
     assertThat(group.founder.disk.getRows()).contains("insert", "update");
   }
 
+  @Test
+  @ExpectedToFail(
+      "A reader keeps a removed device's snapshot only with a connected writer's receipt")
+  void readerDeliversTheSnapshotThatAnOfflineWritersUpdateFollows() {
+    assertReaderDeliversOfflineWritersUpdate(/* readerHasSnapshot= */ true);
+  }
+
+  @Test
+  void readerDeliversTheCommitsThatAnOfflineWritersUpdateFollows() {
+    assertReaderDeliversOfflineWritersUpdate(/* readerHasSnapshot= */ false);
+  }
+
+  private static void assertReaderDeliversOfflineWritersUpdate(boolean readerHasSnapshot) {
+    TestGroup group = new TestGroup(0, 50);
+    TestMachine author = group.addMember(group.founder, Role.ADMIN);
+    TestMachine writer = group.addMember();
+    TestMachine reader = group.addMember(group.founder, Role.READER);
+    group.separateFromFounderAndHosts(List.of(author, writer, reader));
+    author.writeRow("insert0");
+    author.writeRows("padding", 100, 4_000);
+    group.waitUntilQuiet();
+    writer.powerOff();
+    if (readerHasSnapshot) {
+      reader.restartWith(new TestDisk());
+      reader.replica.join(
+          author.createInvitation(new InvitationOptions(Role.READER, 600_000, 0, false)));
+      group.waitUntilQuiet();
+      assertThat(reader.disk.installedSnapshotCount).isOne();
+    }
+    author.powerOff();
+    writer.restartWith(writer.disk.copy());
+    writer.writeRow("update");
+    group.waitUntilQuiet();
+    assertThat(reader.disk.getRows()).contains("insert0", "update");
+    writer.powerOff();
+
+    group.founder.removeDevice(author);
+    group.healAfterQuietPeriod();
+
+    assertThat(group.founder.disk.getRows()).as("founder's rows").contains("insert0", "update");
+    assertThat(reader.disk.getRows()).isEqualTo(group.founder.disk.getRows());
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 100, false", "2, 100, false", "1, 100, true", "2, 300, true"})
   void readersDeliverTheCommitsThatAWriterHoldsInsideASnapshot(
