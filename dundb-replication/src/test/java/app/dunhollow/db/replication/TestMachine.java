@@ -106,10 +106,15 @@ public final class TestMachine {
     replica.close();
   }
 
-  /** Gives a stopped, restored device the key of a second restore. */
-  public void addSecondRestore() {
-    restoredKey.restoredKey = group.createMachine(Identity.generate(group.random), false);
+  /** Gives a stopped, restored device the key of a further restore, and returns that key. */
+  public TestMachine addRestoredKey() {
+    TestMachine latest = restoredKey;
+    while (latest.restoredKey != null) {
+      latest = latest.restoredKey;
+    }
+    latest.restoredKey = group.createMachine(Identity.generate(group.random), false);
     restoredAtMillis = group.scheduler.getWallMillis();
+    return latest.restoredKey;
   }
 
   void setForeground(boolean foreground) {

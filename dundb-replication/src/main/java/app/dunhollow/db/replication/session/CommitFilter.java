@@ -3,13 +3,13 @@ package app.dunhollow.db.replication.session;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.DeviceKey;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.RefusedInputException;
-import app.dunhollow.db.replication.membership.KeyLinks;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.CommitsRefused;
 import app.dunhollow.db.replication.proto.DeletionState;
@@ -22,6 +22,7 @@ import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -236,10 +237,16 @@ public final class CommitFilter {
 
   /** A peer that dials an earlier key of a restored device takes it for the original. */
   private boolean isRemovedCopy(Membership membership) {
-    return !state.getMachine().keys().isEmpty()
-        && membership.isRemoved(state.getSelf())
-        && (membership.isRemovedByOther(state.getSelf())
-            || new KeyLinks(membership).isUnconfirmed(state.getSelf()));
+    List<DeviceKey> keys = state.getMachine().keys();
+    if (keys.isEmpty() || !membership.isRemoved(state.getSelf())) {
+      return false;
+    }
+    // After a further restore, the removal names a key between the original's and the present one.
+    return membership.isRemovedByOther(state.getSelf())
+        || (keys.stream().anyMatch(key -> membership.getRole(key.getIdentity().getId()) != null)
+            && keys.stream()
+                .map(key -> key.getIdentity().getId())
+                .anyMatch(id -> membership.isRemoved(id) && membership.isRemovedByOther(id)));
   }
 
   private long getLastCommitPosition(MachineId author) {

@@ -181,8 +181,7 @@ class FormerMemberTest {
     // The copy has published its address for the original's key. Its own key gets no notice.
     group.network.isolateMachine(copy.restoredKey.transport);
     if (copiedAgain) {
-      copy.addSecondRestore();
-      group.network.isolateMachine(copy.restoredKey.restoredKey.transport);
+      group.network.isolateMachine(copy.addRestoredKey().transport);
     }
     copy.start();
     partner.restartWith(partner.disk.copy());
@@ -213,6 +212,33 @@ class FormerMemberTest {
 
     assertThat(copy.isWritable()).isEqualTo(!removed);
     assertThat(partner.disk.getRows().contains("late")).isEqualTo(!removed);
+  }
+
+  @Test
+  void removedCopyThatWasRestoredTwiceMoreStoresNoRow() {
+    TestMachine original = group.addMember();
+    TestMachine writer = group.addMember();
+    TestMachine copy = group.startRestored(original, original.disk);
+    original.powerOff();
+    group.waitUntilQuiet();
+    group.network.isolateMachine(founder.transport);
+    founder.replica.removeDevice(copy.restoredKey.identity.getId());
+    founder.writeRow("secret");
+    for (int index = 0; index < 2; index++) {
+      copy.powerOff();
+      TestMachine key = copy.addRestoredKey();
+      group.network.isolateMachine(founder.transport);
+      copy.start();
+      group.waitUntilQuiet();
+      assertThat(writer.replica.getMembership().isWriter(key.identity.getId())).isTrue();
+    }
+    writer.powerOff();
+
+    group.network.healLinks(founder.transport, copy.transport);
+    group.waitUntilQuiet();
+
+    assertThat(copy.getStatus().state()).isEqualTo(JoinState.REMOVED);
+    assertThat(copy.disk.getRows()).doesNotContain("secret");
   }
 
   @Test
