@@ -3,21 +3,21 @@ package app.dunhollow.db.internal;
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.PeerNetwork;
-import app.dunhollow.db.transport.NettyTransport;
+import app.dunhollow.db.transport.SocketTransport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The sockets of one key of a device. */
 final class DeviceNetwork {
-  private final NettyTransport transport;
+  private final SocketTransport transport;
 
   DeviceNetwork(
       DeviceOptions options,
       @Nullable Address listenAddress,
       Identity identity,
       List<Identity> aliases) {
-    NettyTransport.Builder builder =
-        NettyTransport.builder(identity).aliases(aliases).localSharing(options.localSharing);
+    SocketTransport.Builder builder =
+        SocketTransport.builder(identity).aliases(aliases).localSharing(options.localSharing);
     options.relays.forEach(builder::relay);
     options.advertisedAddresses.forEach(builder::advertise);
     if (listenAddress != null) {

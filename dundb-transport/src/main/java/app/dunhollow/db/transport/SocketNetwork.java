@@ -41,7 +41,7 @@ final class SocketNetwork implements PacketNetwork, PacketListener {
   private volatile long addressesReadNanos;
   private volatile @Nullable PacketListener listener;
 
-  SocketNetwork(NettyTransport.Builder options, TransportThreads threads, DialPolicy policy) {
+  SocketNetwork(SocketTransport.Builder options, TransportThreads threads, DialPolicy policy) {
     advertisedAddresses = List.copyOf(options.advertisedAddresses);
     relays = List.copyOf(options.relays);
     dialer =

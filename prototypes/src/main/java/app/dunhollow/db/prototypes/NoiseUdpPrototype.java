@@ -7,7 +7,7 @@ import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.rig.devices.PrivateEventLoops;
-import app.dunhollow.db.transport.NettyTransport;
+import app.dunhollow.db.transport.SocketTransport;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.Unpooled;
 import io.netty.util.NetUtil;
@@ -26,9 +26,9 @@ final class NoiseUdpPrototype implements TransferPrototype {
   public Server startServer(InetSocketAddress address) {
     Identity identity = Identity.generate(new SecureRandom());
     Address listenAddress = Address.parse(NetUtil.toSocketAddressString(address));
-    NettyTransport transport =
+    SocketTransport transport =
         PrivateEventLoops.openResource(
-            NettyTransport.builder(identity).listen(listenAddress)::open);
+            SocketTransport.builder(identity).listen(listenAddress)::open);
     transport.getNetwork().acceptStreams(NoiseUdpPrototype::answerRequest);
     return new NoiseServer(transport, new Endpoint(identity.getId(), List.of(listenAddress)));
   }
@@ -43,11 +43,11 @@ final class NoiseUdpPrototype implements TransferPrototype {
     return new MessageListener(message -> {});
   }
 
-  private record NoiseServer(NettyTransport transport, Endpoint endpoint) implements Server {
+  private record NoiseServer(SocketTransport transport, Endpoint endpoint) implements Server {
     @Override
     public Client createClient() {
-      NettyTransport.Builder builder =
-          NettyTransport.builder(Identity.generate(new SecureRandom()));
+      SocketTransport.Builder builder =
+          SocketTransport.builder(Identity.generate(new SecureRandom()));
       return new NoiseClient(PrivateEventLoops.openResource(builder::open), endpoint);
     }
 
@@ -57,7 +57,7 @@ final class NoiseUdpPrototype implements TransferPrototype {
     }
   }
 
-  private record NoiseClient(NettyTransport transport, Endpoint server) implements Client {
+  private record NoiseClient(SocketTransport transport, Endpoint server) implements Client {
     @Override
     public void sendRequest(Response response) {
       AtomicInteger nextOffset = new AtomicInteger();

@@ -15,7 +15,7 @@ import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.store.RecordStore;
-import app.dunhollow.db.transport.NettyTransport;
+import app.dunhollow.db.transport.SocketTransport;
 import app.dunhollow.db.transport.session.SessionNetwork;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,8 +59,8 @@ final class LoadDevice {
 
   /** The device while it is online. Thread-safe. */
   final class Run implements ReplicaListener {
-    private final NettyTransport transport =
-        NettyTransport.builder(key)
+    private final SocketTransport transport =
+        SocketTransport.builder(key)
             .decorate(
                 sockets ->
                     delayMillis == 0

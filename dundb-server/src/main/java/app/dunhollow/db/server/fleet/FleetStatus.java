@@ -8,7 +8,7 @@ import app.dunhollow.db.replication.fleet.FleetHost;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.server.proto.FleetRequest;
 import app.dunhollow.db.server.proto.FleetResponse;
-import app.dunhollow.db.transport.NettyTransport;
+import app.dunhollow.db.transport.SocketTransport;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -33,9 +33,9 @@ public record FleetStatus(HostList hostList, List<Entry> entries, List<FleetHost
   public static FleetStatus publishAndQuery(FleetDirectory directory, @Nullable String proxyUri) {
     Identity operator = FleetFiles.readKey(directory.getOperatorKeyFile());
     HostList list = FleetFiles.readHostList(directory.getHostListFile());
-    NettyTransport.Builder builder = NettyTransport.builder(operator);
+    SocketTransport.Builder builder = SocketTransport.builder(operator);
     try (ThreadPoolScheduler scheduler = new ThreadPoolScheduler(1);
-        NettyTransport transport = (proxyUri == null ? builder : builder.proxy(proxyUri)).open()) {
+        SocketTransport transport = (proxyUri == null ? builder : builder.proxy(proxyUri)).open()) {
       Environment environment = Environment.forProduction(scheduler);
 
       Machine machine = new Machine(operator, environment, transport.getNetwork());

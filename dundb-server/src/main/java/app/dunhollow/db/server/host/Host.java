@@ -13,7 +13,7 @@ import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.fleet.HostList;
-import app.dunhollow.db.transport.NettyTransport;
+import app.dunhollow.db.transport.SocketTransport;
 import app.dunhollow.db.transport.session.SessionNetwork;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -37,7 +37,7 @@ public final class Host implements MeterBinder, AutoCloseable {
   private final ResourceStack resources = new ResourceStack();
 
   private final RocksDbEngine storage;
-  private final NettyTransport transport;
+  private final SocketTransport transport;
   private final HostService service;
   private final long lossMillis;
   private final ThreadPoolScheduler scheduler;
@@ -50,7 +50,7 @@ public final class Host implements MeterBinder, AutoCloseable {
    */
   public Host(HostOptions options) {
     HostListFiles listFiles = new HostListFiles(options.dataDirectory(), options.key().getId());
-    NettyTransport.Builder transportBuilder =
+    SocketTransport.Builder transportBuilder =
         configureTransport(
             options, listFiles.selectListenAddress(options.hostList(), options.listenAddress()));
     try {
@@ -131,10 +131,10 @@ public final class Host implements MeterBinder, AutoCloseable {
     resources.close();
   }
 
-  private static NettyTransport.Builder configureTransport(
+  private static SocketTransport.Builder configureTransport(
       HostOptions options, Address listenAddress) {
-    NettyTransport.Builder builder =
-        NettyTransport.builder(options.key())
+    SocketTransport.Builder builder =
+        SocketTransport.builder(options.key())
             .maxIncomingConnections(DescriptorBudget.forThisProcess().getConnectionCount())
             .listen(listenAddress);
     return options.proxyUri() == null ? builder : builder.proxy(options.proxyUri());

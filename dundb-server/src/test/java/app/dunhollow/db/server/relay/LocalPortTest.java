@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.LocalPort;
-import app.dunhollow.db.transport.NettyTransport;
+import app.dunhollow.db.transport.SocketTransport;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.DatagramSocket;
@@ -67,7 +67,7 @@ class LocalPortTest {
     }
   }
 
-  private TestMachine createMachine(Consumer<NettyTransport.Builder> options) {
+  private TestMachine createMachine(Consumer<SocketTransport.Builder> options) {
     return new TestMachine(Identity.generate(random), options);
   }
 

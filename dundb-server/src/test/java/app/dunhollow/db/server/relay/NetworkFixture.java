@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.net.Address;
-import app.dunhollow.db.transport.NettyTransport;
+import app.dunhollow.db.transport.SocketTransport;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -63,7 +63,7 @@ abstract class NetworkFixture {
     return startMachine(options -> {});
   }
 
-  TestMachine startMachine(Consumer<NettyTransport.Builder> options) {
+  TestMachine startMachine(Consumer<SocketTransport.Builder> options) {
     return closeAfterTest(new TestMachine(Identity.generate(random), options));
   }
 

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Endpoint;
-import app.dunhollow.db.transport.NettyTransport;
+import app.dunhollow.db.transport.SocketTransport;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -16,12 +16,12 @@ import java.util.function.Consumer;
 /** A transport that records its connections. */
 final class TestMachine implements AutoCloseable {
   final Identity identity;
-  final NettyTransport transport;
+  final SocketTransport transport;
   final BlockingQueue<RecordingStream> accepted = new LinkedBlockingQueue<>();
 
-  TestMachine(Identity identity, Consumer<NettyTransport.Builder> options) {
+  TestMachine(Identity identity, Consumer<SocketTransport.Builder> options) {
     this.identity = identity;
-    NettyTransport.Builder builder = NettyTransport.builder(identity);
+    SocketTransport.Builder builder = SocketTransport.builder(identity);
     options.accept(builder);
     transport = builder.open();
     transport

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * The network of one machine on real sockets: sessions over UDP, TCP or WebSocket, directly or
  * through relays, optionally behind a proxy. Stream listeners run on the network threads.
  */
-public final class NettyTransport implements AutoCloseable {
+public final class SocketTransport implements AutoCloseable {
   private final AtomicBoolean closed = new AtomicBoolean();
   private final TransportThreads threads;
   private final MachineId localId;
@@ -36,7 +36,7 @@ public final class NettyTransport implements AutoCloseable {
   private final SessionNetwork sessions;
   private volatile @Nullable LanDiscovery discovery;
 
-  private NettyTransport(Builder builder, TransportThreads threads) {
+  private SocketTransport(Builder builder, TransportThreads threads) {
     this.threads = threads;
     localId = builder.identity.getId();
     DialPolicy policy =
@@ -195,11 +195,11 @@ public final class NettyTransport implements AutoCloseable {
     }
 
     /** Binds the listen address, if there is one. Opening early speeds up a JVM's first dial. */
-    public NettyTransport open() {
+    public SocketTransport open() {
       WarmUp.startOnce(identity);
       TransportThreads threads = TransportThreads.acquire();
       try {
-        return new NettyTransport(this, threads);
+        return new SocketTransport(this, threads);
       } catch (RuntimeException e) {
         threads.release();
         throw e;

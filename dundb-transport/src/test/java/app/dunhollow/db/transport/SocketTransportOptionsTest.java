@@ -18,25 +18,25 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class NettyTransportOptionsTest {
+class SocketTransportOptionsTest {
   private static final Address ANY_PORT = Address.parse("127.0.0.1:0");
 
-  private final NettyTransport.Builder builder =
-      NettyTransport.builder(Identity.generate(new Random(1)));
+  private final SocketTransport.Builder builder =
+      SocketTransport.builder(Identity.generate(new Random(1)));
 
   @Test
   void reportsAPortInUseAndFreesItOnClose() {
-    try (NettyTransport holderOfThreads = builder.open()) {
+    try (SocketTransport holderOfThreads = builder.open()) {
       assertThat(holderOfThreads.getNetwork().getLocalAddresses()).isEmpty();
       Address address;
-      try (NettyTransport first = builder.listen(ANY_PORT).open()) {
+      try (SocketTransport first = builder.listen(ANY_PORT).open()) {
         address = first.getListenAddress();
         assertThatThrownBy(builder.listen(address)::open)
             .isInstanceOf(InvalidRequestException.class)
             .hasMessageContainingAll(address.toString(), "in use");
       }
       for (int round = 0; round < 20; round++) {
-        try (NettyTransport next = builder.open()) {
+        try (SocketTransport next = builder.open()) {
           assertThat(next.getNetwork().getLocalAddresses()).containsExactly(address);
         }
       }
@@ -64,7 +64,7 @@ class NettyTransportOptionsTest {
 
   @Test
   void closesConnectionsPastTheLimit() throws IOException {
-    try (NettyTransport transport = builder.listen(ANY_PORT).maxIncomingConnections(1).open()) {
+    try (SocketTransport transport = builder.listen(ANY_PORT).maxIncomingConnections(1).open()) {
       URI uri = transport.getListenAddress().getServerUri();
       try (Socket first = new Socket(uri.getHost(), uri.getPort());
           Socket second = new Socket(uri.getHost(), uri.getPort())) {
@@ -82,7 +82,7 @@ class NettyTransportOptionsTest {
         .listen(ANY_PORT)
         .advertise(Address.parse("wss://localhost/sync"))
         .relay(Address.parse("localhost:7400"));
-    try (NettyTransport transport = builder.open()) {
+    try (SocketTransport transport = builder.open()) {
       assertThat(transport.getNetwork().getLocalAddresses())
           .extracting(Address::uri)
           .containsExactly("wss://localhost/sync", "relay+tcp://localhost:7400");
