@@ -13,8 +13,9 @@ public final class GroupHosting {
   /** Decodes {@code document} and verifies nothing; throws {@link IllegalArgumentException}. */
   public GroupHosting(GroupId groupId, HostingDocument document) {
     this.groupId = groupId;
-    this.document = document;
     hostList = HostList.fromTrustedDocument(document.getHostList());
+    // Keeps the shared copy of the list, and not one for each group.
+    this.document = document.toBuilder().setHostList(hostList.toDocument()).build();
   }
 
   /** Returns the list that was current when the fleet was chosen. */

@@ -14,17 +14,19 @@ import app.dunhollow.db.replication.fleet.wire.ListedHost;
 import app.dunhollow.db.replication.fleet.wire.SignedHostList;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.Collection;
+import java.lang.ref.WeakReference;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The operator-signed, versioned list of a fleet's hosts and relays. Immutable. A host loads one
- * with every group, so addresses are parsed only when they are requested.
+ * The operator-signed, versioned list of a fleet's hosts and relays. Immutable. Every founding
+ * record embeds one, so equal documents share one instance, which is decoded and verified once.
  */
 public final class HostList {
   public static final int HOSTS_PER_GROUP = 3;
@@ -32,14 +34,35 @@ public final class HostList {
 
   private static final int FORMAT_VERSION = 1;
 
+  private static final int MAX_SHARED_LIST_COUNT = 1_024;
+
+  /** By signature. The references are weak, because any peer can send a list. */
+  private static final Map<ByteString, WeakReference<HostList>> SHARED_LISTS =
+      new ConcurrentHashMap<>();
+
   private final SignedHostList document;
-  private final HostListBody body;
   private final MachineId operator;
+  private final long version;
+  private final List<FleetHost> hosts;
+  private final List<Address> relays;
+  private final Map<MachineId, FleetHost> hostsById = new HashMap<>();
+  private final HostRanking ranking;
+  private volatile boolean verified;
 
   private HostList(SignedHostList document, HostListBody body) {
+    if (body.getHostsCount() < 1 || body.getHostsCount() > MAX_HOST_COUNT) {
+      throw new IllegalArgumentException(
+          "Host list has " + body.getHostsCount() + " hosts, expected 1 to " + MAX_HOST_COUNT);
+    }
     this.document = document;
-    this.body = body;
     operator = new MachineId(body.getOperator());
+    version = body.getVersion();
+    hosts =
+        Collections.unmodifiableList(
+            body.getHostsList().stream().map(HostList::decodeHost).collect(toList()));
+    relays = Collections.unmodifiableList(decodeAddresses(body.getRelaysList()));
+    hosts.forEach(host -> hostsById.putIfAbsent(host.endpoint().id(), host));
+    ranking = new HostRanking(hosts);
   }
 
   /** Signs a list. A greater {@code version} replaces a smaller one. */
@@ -88,32 +111,43 @@ public final class HostList {
               + ", expected "
               + FORMAT_VERSION);
     }
+    ByteString signature = document.getOperatorSignature();
+    Bytes.checkLength("Host list signature", signature, Identity.SIGNATURE_LENGTH);
+    WeakReference<HostList> reference = SHARED_LISTS.get(signature);
+    HostList list = reference == null ? null : reference.get();
+    if (list != null && list.document.equals(document)) {
+      return list;
+    }
     try {
-      return new HostList(document, HostListBody.parseFrom(document.getBody()));
+      list = new HostList(document, HostListBody.parseFrom(document.getBody()));
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalArgumentException("Malformed host list body", e);
     }
+    if (SHARED_LISTS.size() >= MAX_SHARED_LIST_COUNT) {
+      SHARED_LISTS.clear();
+    }
+    SHARED_LISTS.put(signature, new WeakReference<>(list));
+    return list;
   }
 
   /** Throws {@link IllegalArgumentException} unless the signature and every entry are valid. */
   public void verify() {
+    if (verified) {
+      return;
+    }
     if (!Identity.verifySignature(
         operator, computeSignedHash(document.getBody()), document.getOperatorSignature())) {
       throw new IllegalArgumentException("Host list is not signed by its operator " + operator);
     }
-    if (body.getHostsCount() < 1 || body.getHostsCount() > MAX_HOST_COUNT) {
-      throw new IllegalArgumentException(
-          "Host list has " + body.getHostsCount() + " hosts, expected 1 to " + MAX_HOST_COUNT);
-    }
     Set<String> stableIds = new HashSet<>();
     Set<MachineId> machineIds = new HashSet<>();
-    for (FleetHost host : getHosts()) {
+    for (FleetHost host : hosts) {
       if (!stableIds.add(host.stableId()) || !machineIds.add(host.endpoint().id())) {
         throw new IllegalArgumentException(
             "Host list repeats the stable id or the key of host " + host.stableId());
       }
     }
-    getRelays();
+    verified = true;
   }
 
   public MachineId getOperator() {
@@ -121,68 +155,44 @@ public final class HostList {
   }
 
   public long getVersion() {
-    return body.getVersion();
+    return version;
   }
 
   public int getHostCount() {
-    return body.getHostsCount();
+    return hosts.size();
   }
 
   public List<FleetHost> getHosts() {
-    return body.getHostsList().stream().map(HostList::decodeHost).collect(toList());
+    return hosts;
   }
 
   public List<Address> getRelays() {
-    return decodeAddresses(body.getRelaysList());
+    return relays;
   }
 
-  /** Unlike {@link #findHost}, parses no address. */
   public boolean containsHost(MachineId machine) {
-    return body.getHostsList().stream()
-        .anyMatch(host -> host.getMachineId().equals(machine.bytes()));
+    return hostsById.containsKey(machine);
   }
 
   public @Nullable FleetHost findHost(MachineId machine) {
-    for (ListedHost host : body.getHostsList()) {
-      if (host.getMachineId().equals(machine.bytes())) {
-        return decodeHost(host);
-      }
-    }
-    return null;
+    return hostsById.get(machine);
   }
 
-  /** Returns the hosts of {@code groupId} by rendezvous hashing, best rank first. */
+  /** Returns the hosts of {@code groupId}, best rank first. The result is cached. */
   public List<Endpoint> selectHosts(GroupId groupId) {
-    return rankHosts(groupId, HOSTS_PER_GROUP).stream()
-        .map(host -> decodeHost(host).endpoint())
-        .collect(toList());
+    return ranking.getPlacement(groupId).endpoints();
   }
 
-  /** Returns the ids of {@link #selectHosts} without parsing any address. */
+  /** Returns the ids of {@link #selectHosts}. */
   public List<MachineId> selectHostIds(GroupId groupId) {
-    return rankHosts(groupId, HOSTS_PER_GROUP).stream()
-        .map(host -> new MachineId(host.getMachineId()))
-        .collect(toList());
+    return ranking.getPlacement(groupId).ids();
   }
 
   /** Returns the hosts that take over the group when those of {@link #selectHosts} are drained. */
   public List<Endpoint> selectSuccessors(GroupId groupId) {
-    return rankHosts(groupId, 2 * HOSTS_PER_GROUP).stream()
+    return ranking.rankHosts(groupId, 2 * HOSTS_PER_GROUP).stream()
         .skip(HOSTS_PER_GROUP)
-        .map(host -> decodeHost(host).endpoint())
         .collect(toList());
-  }
-
-  private Collection<ListedHost> rankHosts(GroupId groupId, int hostCount) {
-    NavigableMap<ByteString, ListedHost> hostsByScore = new TreeMap<>(Bytes.ORDER);
-    for (ListedHost host : body.getHostsList()) {
-      hostsByScore.put(
-          Hashes.computeHash("dundb/host-rank", groupId.bytes(), host.getStableIdBytes()), host);
-      if (hostsByScore.size() > hostCount) {
-        hostsByScore.pollLastEntry();
-      }
-    }
-    return hostsByScore.values();
   }
 
   public SignedHostList toDocument() {
@@ -195,7 +205,7 @@ public final class HostList {
 
   @Override
   public String toString() {
-    return "HostList[version=" + getVersion() + ", hostCount=" + body.getHostsCount() + "]";
+    return "HostList[version=" + getVersion() + ", hostCount=" + hosts.size() + "]";
   }
 
   private static ByteString computeSignedHash(ByteString body) {
