@@ -38,16 +38,16 @@ public interface HostPolicy {
   HostEpoch getEpoch();
 
   /**
-   * Returns whether the group is not marked as unsettled, had an equal digest on all of {@code
+   * Returns whether the group is not marked as unsynchronized, had an equal digest on all of {@code
    * otherHosts}, and those have been reachable without a restart since then. When that ends for a
    * loaded group, the host calls {@code Replica.refreshHostPolicy}.
    */
-  default boolean isSettled(GroupId groupId, List<Endpoint> otherHosts) {
+  default boolean isSynchronized(GroupId groupId, List<Endpoint> otherHosts) {
     return false;
   }
 
   /** Records whether this host and the group's other hosts have nothing to send each other. */
-  default void setSettled(GroupId groupId, boolean settled) {}
+  default void setSynchronized(GroupId groupId, boolean inSync) {}
 
   /**
    * Returns the fleet's time minus this host's, or null if no majority of the known clocks agrees.

@@ -7,20 +7,20 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 
 /** Finds and damages the records of a {@link TestMachine}. */
-final class CorruptRecords {
+public final class CorruptRecords {
   private CorruptRecords() {}
 
-  static LogItem findLastItem(TestMachine machine) {
+  public static LogItem findLastItem(TestMachine machine) {
     List<LogItem> items = readItems(machine);
     return items.get(items.size() - 1);
   }
 
-  static ByteString findLastItemKey(TestMachine machine) {
+  public static ByteString findLastItemKey(TestMachine machine) {
     return findItemKey(machine, findLastItem(machine));
   }
 
   /** Returns the key under which {@code machine} stores {@code item} of any machine's log. */
-  static ByteString findItemKey(TestMachine machine, LogItem item) {
+  public static ByteString findItemKey(TestMachine machine, LogItem item) {
     return readItems(machine).stream()
         .filter(candidate -> candidate.getHash().equals(item.getHash()))
         .map(copy -> RecordType.LOG.createKey(copy.getPosition().getPosition()))
@@ -28,7 +28,7 @@ final class CorruptRecords {
         .orElseThrow();
   }
 
-  static void restartWithCorruptRecord(TestMachine machine, ByteString key) {
+  public static void restartWithCorruptRecord(TestMachine machine, ByteString key) {
     TestDisk disk = machine.disk.copy();
     disk.corruptRecord(key);
     machine.restartWith(disk);

@@ -55,7 +55,7 @@ public final class TestDisk implements GroupStore, ReplicatedState {
   public long createdAtMillis = Long.MAX_VALUE;
   public boolean buildsNoSnapshots;
   public boolean buildsInvalidSnapshots;
-  boolean exceedsSnapshotLimit;
+  public boolean exceedsSnapshotLimit;
   public boolean acceptsInvalidSnapshots;
   public int commitCount;
   public int installedSnapshotCount;

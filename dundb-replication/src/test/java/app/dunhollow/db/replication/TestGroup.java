@@ -48,7 +48,7 @@ public final class TestGroup {
   public List<TestMachine> secondFleetHosts = List.of();
 
   /** The size of all sync messages that the machines have received. */
-  long messageBytes;
+  public long messageBytes;
 
   public TestGroup(int hostCount, long delayMillis) {
     network.setDefaultDelayMillis(delayMillis);

@@ -50,7 +50,7 @@ public final class TestMachine {
 
   long restoredAtMillis = Long.MIN_VALUE;
 
-  Consumer<ByteString> onMessage = message -> {};
+  public Consumer<ByteString> onMessage = message -> {};
 
   private final TestGroup group;
   private final boolean host;
@@ -117,7 +117,7 @@ public final class TestMachine {
     return latest.restoredKey;
   }
 
-  void setForeground(boolean foreground) {
+  public void setForeground(boolean foreground) {
     network.setForeground(foreground);
   }
 

@@ -9,7 +9,7 @@ import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.internal.files.PendingImport;
 import app.dunhollow.db.replication.Machine;
-import app.dunhollow.db.replication.state.TableRebuild;
+import app.dunhollow.db.replication.state.TableReplayer;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.tables.DatabaseSalvage;
 import app.dunhollow.db.tables.GroupDatabase;
@@ -249,7 +249,7 @@ record GroupFileRebuilder(Machine machine, GroupId groupId, Path file, GroupFile
   private Completeness salvageFile(
       Path copy, DatabaseSalvage salvage, GroupDatabase target, boolean acceptsLoss)
       throws IOException {
-    TableRebuild rebuild = new TableRebuild(machine, groupId, target, target);
+    TableReplayer rebuild = new TableReplayer(machine, groupId, target, target);
     boolean hasAllRecords = salvage.copyRecords(RecordStore::hasValidChecksum);
     new GateBackup(file).restoreRecord(target);
     boolean logIntact =
@@ -293,7 +293,8 @@ record GroupFileRebuilder(Machine machine, GroupId groupId, Path file, GroupFile
             machine.environment())) {
       salvage.mergeOwnCommits(
           () ->
-              new TableRebuild(machine, groupId, target, target).recoverWrites(records, mergeRows));
+              new TableReplayer(machine, groupId, target, target)
+                  .recoverWrites(records, mergeRows));
     }
   }
 

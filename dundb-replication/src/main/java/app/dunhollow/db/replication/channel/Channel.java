@@ -181,7 +181,7 @@ public final class Channel implements StreamListener {
   }
 
   /**
-   * Returns the id whose role vouches for the peer's commits. A removed copy of a device can answer
+   * Returns the id whose role attests the peer's commits. A removed copy of a device can answer
    * under the original's key.
    */
   public MachineId getForwarder() {

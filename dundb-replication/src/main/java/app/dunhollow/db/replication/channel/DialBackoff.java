@@ -21,7 +21,7 @@ public final class DialBackoff {
 
   public boolean isDialDue(MachineId peer) {
     Long earliestMillis = earliestDialMillis.get(peer);
-    return earliestMillis == null || loop.isDue(earliestMillis);
+    return earliestMillis == null || loop.pollDeadline(earliestMillis);
   }
 
   public void postponeDial(MachineId peer, long delayMillis) {

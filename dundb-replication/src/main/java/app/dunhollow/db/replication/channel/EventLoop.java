@@ -28,7 +28,7 @@ public final class EventLoop implements Executor {
     executor.execute(task);
   }
 
-  /** Makes the next pass update the topology, and retry the parked requests. */
+  /** Makes the next pass update the topology, and retry the deferred requests. */
   public void markTopologyChanged() {
     topologyChanged = true;
   }
@@ -50,7 +50,7 @@ public final class EventLoop implements Executor {
   }
 
   /** Returns whether {@code deadlineMillis} has passed; if not, the engine runs again by then. */
-  public boolean isDue(long deadlineMillis) {
+  public boolean pollDeadline(long deadlineMillis) {
     runAgainBy(deadlineMillis);
     return deadlineMillis <= getNowMillis();
   }

@@ -353,7 +353,7 @@ final class CommitLoop {
       publishedMembershipVersion = membershipVersion;
       listener.onMembershipChanged();
     }
-    if (revocationsSent != null && !currentEngine.progress.hasUnsentRevocation()) {
+    if (revocationsSent != null && !currentEngine.durability.hasUnsentRevocation()) {
       revocationsSent.complete(null);
       revocationsSent = null;
     }

@@ -4,20 +4,20 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.replication.ReplicaStatus;
 import app.dunhollow.db.replication.channel.Channel;
+import app.dunhollow.db.replication.departure.ForgetCheck;
+import app.dunhollow.db.replication.departure.KeyHandover;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.join.Joiner;
 import app.dunhollow.db.replication.join.LocalSharing;
 import app.dunhollow.db.replication.join.ReinstatementProbe;
 import app.dunhollow.db.replication.join.RejectedRejoin;
+import app.dunhollow.db.replication.maintenance.IndirectConfirmations;
 import app.dunhollow.db.replication.maintenance.InvitationCloser;
 import app.dunhollow.db.replication.maintenance.KeySwitch;
 import app.dunhollow.db.replication.maintenance.MemberMaintenance;
 import app.dunhollow.db.replication.maintenance.OwnCommitVerifier;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.ObjectRequest;
-import app.dunhollow.db.replication.session.ForgetCheck;
-import app.dunhollow.db.replication.session.IndirectConfirmations;
-import app.dunhollow.db.replication.session.KeyHandover;
 import app.dunhollow.db.replication.state.OverwriteTracker;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.topology.DeviceTopology;
@@ -55,9 +55,9 @@ final class DeviceEngine extends SyncEngine {
             state, loop, redemption, new InvitationCloser(state, loop, sessions, expiryClock));
     overwrites = requireNonNull(state.getOverwrites());
     ownCommits = new OwnCommitVerifier(state, loop);
-    indirectConfirmations = new IndirectConfirmations(state, loop, sessions, progress, receipts);
-    state.getHeldTips().setHostedPositionSupplier(progress::getHostedPosition);
-    keySwitch = KeySwitch.createIfNeeded(state, progress);
+    indirectConfirmations = new IndirectConfirmations(state, loop, sessions, durability, receipts);
+    state.getHeldTips().setHostedPositionSupplier(durability::getHostedPosition);
+    keySwitch = KeySwitch.createIfNeeded(state, durability, progressRecords);
   }
 
   /** Replaces any earlier join, and every session, by a join with {@code invitation}. */
@@ -104,13 +104,13 @@ final class DeviceEngine extends SyncEngine {
   }
 
   @Nullable String findForgetRefusal() {
-    return new ForgetCheck(state, progress, forgetAttempt.getRemainingWriters()).findRefusal();
+    return new ForgetCheck(state, durability, forgetAttempt.getRemainingWriters()).findRefusal();
   }
 
   @Override
   void prepareCommit() {
     if (keySwitch != null) {
-      keySwitch.update();
+      keySwitch.advanceSwitch();
     }
     Invitation unusedInvitation = state.hasSwitchedKey() ? null : redemption.takeUnusedInvitation();
     if (unusedInvitation != null) {
@@ -146,27 +146,27 @@ final class DeviceEngine extends SyncEngine {
     if (phase != state.getGate().getPhase()) {
       enterPhase(state.getGate().getPhase());
     }
-    sharing.update();
+    sharing.sendPending();
     if (joiner != null) {
       joiner.updateAttempts();
     }
     if (reinstatementProbe != null) {
-      reinstatementProbe.update();
+      reinstatementProbe.updateProbes();
     }
-    boolean retryParked = updateDonor();
+    boolean retryDeferred = updateDonor();
     if (topology != null && state.canSync()) {
       summarizer.detectChanges();
       topology.detectChanges();
-      updatePeers(topology::update);
-      indirectConfirmations.update();
-      sendLog(progress.getUnreplicatedEnd());
-      snapshotScheduler.update();
+      updatePeers(topology::updateDials);
+      indirectConfirmations.updateRequests();
+      sendLog(durability.getUnreplicatedEnd());
+      snapshotScheduler.updateSnapshots();
     }
     completeForgetIfDecided();
     if (erasureReplies != null && !forgetAttempt.isAwaitingReply()) {
       erasureReplies.complete(null);
     }
-    return finishPass(joiner, retryParked);
+    return finishPass(joiner, retryDeferred);
   }
 
   private void completeForgetIfDecided() {
@@ -178,8 +178,8 @@ final class DeviceEngine extends SyncEngine {
     boolean awaitingReply =
         forgetAttempt.isAwaitingReply()
             || (reinstatementProbe != null && reinstatementProbe.isAwaitingReply())
-            || (new KeyHandover(state, progress).isAwaitingRelease()
-                && !loop.isDue(keyReleaseDeadlineMillis));
+            || (new KeyHandover(state, durability).isAwaitingRelease()
+                && !loop.pollDeadline(keyReleaseDeadlineMillis));
     // Without one reply, a concurrent attempt could erase the only other copy.
     boolean announced =
         !forgetAttempt.isAwaitingReply() || !forgetAttempt.getRemainingWriters().isEmpty();
@@ -198,8 +198,8 @@ final class DeviceEngine extends SyncEngine {
   void handleMembershipChange() {
     if (state.getGate().isSynced()) {
       redemption.discardObsoleteInvitation();
-      progress.reviewConfirmations();
-      maintenance.update();
+      durability.reviewConfirmations();
+      maintenance.scheduleDuties();
     }
   }
 
@@ -245,12 +245,21 @@ final class DeviceEngine extends SyncEngine {
             : null;
     reinstatementProbe =
         newPhase == GateRecord.Phase.REMOVED
-            ? new ReinstatementProbe(state, loop, channels, progress)
+            ? new ReinstatementProbe(state, loop, channels, durability)
             : null;
     topology =
         newPhase == GateRecord.Phase.SYNCED
             ? new DeviceTopology(
-                state, loop, sessions, dials, progress, summarizer, repair, sources, relief, dialer)
+                state,
+                loop,
+                sessions,
+                dials,
+                durability,
+                summarizer,
+                repair,
+                sources,
+                relief,
+                dialer)
             : null;
     reviewMembership();
     loop.markTopologyChanged();

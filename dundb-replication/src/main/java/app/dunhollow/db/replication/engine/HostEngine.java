@@ -21,7 +21,7 @@ final class HostEngine extends SyncEngine {
   private final HostPolicy policy;
   private final HostTopology topology;
 
-  /** The value at the latest pass with a parked request, which may wait for a greater one. */
+  /** The value at the latest pass with a deferred request, which may wait for a greater one. */
   private long majorityExchangePosition;
 
   HostEngine(ReplicaState state, HostPolicy policy, Executor executor) {
@@ -34,12 +34,12 @@ final class HostEngine extends SyncEngine {
             backoff,
             sessions,
             dials,
-            progress,
+            cursors,
             repair,
             dialer,
             policy,
             requireNonNull(catchUp),
-            () -> !parkedRequests.isEmpty(),
+            () -> !deferredRequests.isEmpty(),
             limitedAdmissions::isActive);
   }
 
@@ -79,24 +79,24 @@ final class HostEngine extends SyncEngine {
   @Override
   ReplicaStatus finishCommit() {
     channels.handleCommit();
-    boolean retryParked = updateDonor();
+    boolean retryDeferred = updateDonor();
     if (state.canSync()) {
       summarizer.detectChanges();
       topology.detectChanges();
-      updatePeers(topology::update);
+      updatePeers(topology::updateDials);
       long majorityPosition = topology.getMajorityPosition();
       sessions.forEach(
           session -> session.getConfirmations().recordMajorityPosition(majorityPosition));
       sendLog(topology.getAwaitedPosition());
-      snapshotScheduler.update();
+      snapshotScheduler.updateSnapshots();
       topology.completeSyncs();
-      if (!parkedRequests.isEmpty()) {
+      if (!deferredRequests.isEmpty()) {
         long previousPosition = majorityExchangePosition;
         majorityExchangePosition = getMajorityExchangePosition();
-        retryParked |= majorityExchangePosition != previousPosition;
+        retryDeferred |= majorityExchangePosition != previousPosition;
       }
     }
-    return finishPass(null, retryParked);
+    return finishPass(null, retryDeferred);
   }
 
   @Override

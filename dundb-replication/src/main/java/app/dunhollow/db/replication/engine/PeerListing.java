@@ -6,8 +6,8 @@ import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.ChannelTable;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.GateRecord;
-import app.dunhollow.db.replication.session.Session;
-import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.session.SyncSession;
+import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +20,7 @@ final class PeerListing {
 
   /** Returns the trusted peers, or a joiner's connected donors, in the order of their ids. */
   static List<ConnectedPeer> listPeers(
-      ReplicaState state, ChannelTable channels, SessionTable sessions) {
+      ReplicaState state, ChannelTable channels, SyncSessionTable sessions) {
     boolean joining = state.getGate().getPhase() == GateRecord.Phase.JOINING;
     Map<MachineId, Boolean> activeByPeer = new TreeMap<>();
     for (Channel channel : channels.getOpen()) {
@@ -28,7 +28,7 @@ final class PeerListing {
         activeByPeer.put(channel.getPeer(), false);
       }
     }
-    for (Session session : sessions) {
+    for (SyncSession session : sessions) {
       if (joining || session.isTrusted()) {
         activeByPeer.merge(session.getPeer(), session.isActive(), Boolean::logicalOr);
       }

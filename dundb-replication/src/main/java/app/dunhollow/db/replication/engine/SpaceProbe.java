@@ -45,7 +45,7 @@ final class SpaceProbe {
 
   /** Tests for the space if that is due. The store must have no uncommitted change. */
   boolean isSpaceLacking(EventLoop loop) {
-    while (isWaiting() && loop.isDue(nextProbeMillis)) {
+    while (isWaiting() && loop.pollDeadline(nextProbeMillis)) {
       requiredBytes = tryWrite() ? 0 : requiredBytes;
       nextProbeMillis = clock.getMonotonicMillis() + INTERVAL_MILLIS;
     }

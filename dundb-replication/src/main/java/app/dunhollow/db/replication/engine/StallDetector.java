@@ -6,11 +6,11 @@ import app.dunhollow.db.replication.channel.ChannelTable;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.join.Joiner;
 import app.dunhollow.db.replication.membership.InvitationClosures;
+import app.dunhollow.db.replication.progress.Durability;
 import app.dunhollow.db.replication.session.DialTable;
 import app.dunhollow.db.replication.session.OutgoingHandshake;
-import app.dunhollow.db.replication.session.Progress;
-import app.dunhollow.db.replication.session.Session;
-import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.session.SyncSession;
+import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
 import org.jspecify.annotations.Nullable;
 
@@ -31,16 +31,16 @@ final class StallDetector {
         deadlineMillis = loop.getNowMillis() + TIMEOUT_MILLIS;
       }
       running = waiting;
-      return waiting && loop.isDue(deadlineMillis);
+      return waiting && loop.pollDeadline(deadlineMillis);
     }
   }
 
   private final ReplicaState state;
   private final EventLoop loop;
   private final ChannelTable channels;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private final DialTable dials;
-  private final Progress progress;
+  private final Durability durability;
   private final ProgressTimer receiveTimer = new ProgressTimer();
   private final ProgressTimer sendTimer = new ProgressTimer();
   private final ProgressTimer snapshotTimer = new ProgressTimer();
@@ -51,15 +51,15 @@ final class StallDetector {
       ReplicaState state,
       EventLoop loop,
       ChannelTable channels,
-      SessionTable sessions,
+      SyncSessionTable sessions,
       DialTable dials,
-      Progress progress) {
+      Durability durability) {
     this.state = state;
     this.loop = loop;
     this.channels = channels;
     this.sessions = sessions;
     this.dials = dials;
-    this.progress = progress;
+    this.durability = durability;
   }
 
   /** Call it in every pass of a joiner that has stored {@code storedBytes}. */
@@ -81,11 +81,11 @@ final class StallDetector {
     if (state.isHost()) {
       return null;
     }
-    Session awaited = null;
+    SyncSession awaited = null;
     long receivedCount = 0;
     long sentCount = 0;
     boolean connected = false;
-    for (Session session : sessions) {
+    for (SyncSession session : sessions) {
       connected |= session.isSource();
       sentCount += session.getSentObjectCount();
       if (session.isSource()
@@ -104,10 +104,10 @@ final class StallDetector {
         receiveTimer.hasExpired(awaited != null || silentPeer != null, receivedCount);
     boolean sendStalled =
         sendTimer.hasExpired(
-            connected && progress.getUnreplicatedEnd() > 0,
-            progress.getReplicatedPosition() + sentCount);
+            connected && durability.getUnreplicatedEnd() > 0,
+            durability.getReplicatedPosition() + sentCount);
     boolean snapshotStalled =
-        snapshotTimer.hasExpired(connected && progress.areHostsAwaitingSnapshot(), sentCount);
+        snapshotTimer.hasExpired(connected && durability.areHostsAwaitingSnapshot(), sentCount);
     if (receiveStalled) {
       return createSyncError(
           awaited != null

@@ -4,9 +4,9 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.session.DialTable;
-import app.dunhollow.db.replication.session.Session;
-import app.dunhollow.db.replication.session.SessionTable;
 import app.dunhollow.db.replication.session.StandbyExchange;
+import app.dunhollow.db.replication.session.SyncSession;
+import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,11 +19,11 @@ final class StandbyCheck {
 
   private final ReplicaState state;
   private final EventLoop loop;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private final DialTable dials;
   private long dialDeadlineMillis = Long.MAX_VALUE;
 
-  StandbyCheck(ReplicaState state, EventLoop loop, SessionTable sessions, DialTable dials) {
+  StandbyCheck(ReplicaState state, EventLoop loop, SyncSessionTable sessions, DialTable dials) {
     this.state = state;
     this.loop = loop;
     this.sessions = sessions;
@@ -45,7 +45,7 @@ final class StandbyCheck {
   /** Returns the latest exchange that every usable standby writer has answered. */
   long findAnsweredNumber() {
     long number = Long.MAX_VALUE;
-    for (Session session : sessions) {
+    for (SyncSession session : sessions) {
       StandbyExchange standby = session.findStandbyExchange();
       if (standby != null
           && session.isUsable()
@@ -61,7 +61,7 @@ final class StandbyCheck {
     List<Endpoint> otherHosts = new ArrayList<>(state.getMembership().getHosts());
     int hostCount = otherHosts.size();
     boolean hasMajority = false;
-    for (Session session : sessions) {
+    for (SyncSession session : sessions) {
       if (session.isPeerHost() && session.isSource()) {
         otherHosts.removeIf(host -> host.id().equals(session.getPeer()));
         hasMajority |= session.isHostWithMajority();
@@ -78,6 +78,6 @@ final class StandbyCheck {
         .anyMatch(
             host ->
                 connected.contains(host.id())
-                    || (!dials.hasFailed(host.id()) && !loop.isDue(dialDeadlineMillis)));
+                    || (!dials.hasFailed(host.id()) && !loop.pollDeadline(dialDeadlineMillis)));
   }
 }

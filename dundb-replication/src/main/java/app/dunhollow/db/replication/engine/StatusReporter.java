@@ -14,11 +14,11 @@ import app.dunhollow.db.replication.maintenance.DigestComparison;
 import app.dunhollow.db.replication.maintenance.SnapshotScheduler;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.objects.StoredObjects;
+import app.dunhollow.db.replication.progress.Durability;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.session.DialTable;
-import app.dunhollow.db.replication.session.Progress;
-import app.dunhollow.db.replication.session.Session;
-import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.session.SyncSession;
+import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.LogApplier;
 import app.dunhollow.db.replication.state.ObjectLookup;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class StatusReporter {
   private final ReplicaState state;
   private final LastError lastError;
-  private final SessionTable sessions;
-  private final Progress progress;
+  private final SyncSessionTable sessions;
+  private final Durability durability;
   private final DigestComparison digests;
   private final MemberRedemption redemption;
   private final SnapshotScheduler snapshots;
@@ -47,9 +47,9 @@ final class StatusReporter {
       EventLoop loop,
       ChannelTable channels,
       LastError lastError,
-      SessionTable sessions,
+      SyncSessionTable sessions,
       DialTable dials,
-      Progress progress,
+      Durability durability,
       DigestComparison digests,
       MemberRedemption redemption,
       SnapshotScheduler snapshots) {
@@ -57,10 +57,10 @@ final class StatusReporter {
     this.state = state;
     this.lastError = lastError;
     this.sessions = sessions;
-    this.progress = progress;
+    this.durability = durability;
     this.digests = digests;
     this.redemption = redemption;
-    stalls = new StallDetector(state, loop, channels, sessions, dials, progress);
+    stalls = new StallDetector(state, loop, channels, sessions, dials, durability);
     standbys = new StandbyCheck(state, loop, sessions, dials);
   }
 
@@ -92,12 +92,12 @@ final class StatusReporter {
         estimatedBytes == null ? null : Math.max(estimatedBytes, joinBytes),
         joiner == null ? connectedPeerCount : joiner.countConnectedDonors(),
         caughtUp,
-        progress.getSyncTime(),
+        durability.getSyncTime(),
         exchangeNumber,
-        progress.countUnreplicatedCommits(),
-        joiner == null && joinState != JoinState.REJECTED && progress.isReplicated(),
-        progress.isKeyGrantOwed() ? 0 : progress.getReplicatedPosition(),
-        progress.isDelivered(),
+        durability.countUnreplicatedCommits(),
+        joiner == null && joinState != JoinState.REJECTED && durability.isReplicated(),
+        durability.isKeyGrantOwed() ? 0 : durability.getReplicatedPosition(),
+        durability.isDelivered(),
         readError != null ? readError : findError(joinState, stall));
   }
 
@@ -117,7 +117,7 @@ final class StatusReporter {
     }
     ReplicaError failure = lastError.get() != null ? lastError.get() : digests.getFault();
     failure = failure != null ? failure : snapshots.findBuildError();
-    for (Session session : sessions) {
+    for (SyncSession session : sessions) {
       failure = failure != null ? failure : session.getRefusedItems().findError();
     }
     if (failure == null || stall == null) {
@@ -156,7 +156,7 @@ final class StatusReporter {
         || state.getMembership().getRole(state.getSelf()) == null) {
       return null;
     }
-    for (Session session : sessions) {
+    for (SyncSession session : sessions) {
       ReplicaError snapshotError = session.findSnapshotError();
       if (snapshotError != null) {
         return snapshotError;
@@ -175,7 +175,7 @@ final class StatusReporter {
     boolean allCaughtUp = !standbys.isAwaitingPeer() && readsAllItems && state.canSync();
     long answeredNumber = standbys.findAnsweredNumber();
     long syncedAtMillis = Long.MIN_VALUE;
-    for (Session session : sessions) {
+    for (SyncSession session : sessions) {
       if (session.isSource()) {
         anyActive = true;
         allCaughtUp &= session.isCaughtUp();
@@ -187,9 +187,9 @@ final class StatusReporter {
     caughtUp = anyActive && allCaughtUp;
     if (caughtUp && !state.isHost()) {
       exchangeNumber = Math.max(exchangeNumber, answeredNumber);
-      progress.recordSyncTime(syncedAtMillis);
+      durability.recordSyncTime(syncedAtMillis);
     }
-    if (caughtUp && lastError.get() != null && progress.getUnreplicatedEnd() == 0) {
+    if (caughtUp && lastError.get() != null && durability.getUnreplicatedEnd() == 0) {
       lastError.set(null);
     }
   }
@@ -198,14 +198,14 @@ final class StatusReporter {
   private void updateAwaitedSnapshot() {
     boolean anyReport = false;
     boolean awaited = false;
-    for (Session session : sessions) {
+    for (SyncSession session : sessions) {
       if (!state.isHost() && session.isPeerHost() && session.isActive()) {
         anyReport |= session.isCaughtUp();
         awaited |= session.getConfirmations().isPeerAwaitingSnapshot();
       }
     }
     if (anyReport || awaited) {
-      progress.setHostsAwaitSnapshot(awaited);
+      durability.setHostsAwaitSnapshot(awaited);
     }
   }
 

@@ -10,6 +10,8 @@ import app.dunhollow.db.replication.channel.DialBackoff;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.channel.LastError;
 import app.dunhollow.db.replication.channel.OpeningMessage;
+import app.dunhollow.db.replication.departure.KeyCollector;
+import app.dunhollow.db.replication.expiry.ExpiryClock;
 import app.dunhollow.db.replication.fetch.FetchScheduler;
 import app.dunhollow.db.replication.fetch.ObjectServer;
 import app.dunhollow.db.replication.fetch.OfferSender;
@@ -24,36 +26,36 @@ import app.dunhollow.db.replication.join.LocalIntroductions;
 import app.dunhollow.db.replication.join.MemberRedemption;
 import app.dunhollow.db.replication.maintenance.DeletionStateMachine;
 import app.dunhollow.db.replication.maintenance.DigestComparison;
+import app.dunhollow.db.replication.maintenance.ForgetAttempt;
 import app.dunhollow.db.replication.maintenance.HistoryTransfer;
 import app.dunhollow.db.replication.maintenance.LostItemRecovery;
 import app.dunhollow.db.replication.maintenance.ReplayedSnapshots;
 import app.dunhollow.db.replication.maintenance.SnapshotScheduler;
+import app.dunhollow.db.replication.progress.Durability;
+import app.dunhollow.db.replication.progress.PeerCursors;
+import app.dunhollow.db.replication.progress.ProgressRecords;
 import app.dunhollow.db.replication.proto.ObjectRequest;
 import app.dunhollow.db.replication.proto.Refusal;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.quota.HostQuota;
 import app.dunhollow.db.replication.session.BacklogSources;
 import app.dunhollow.db.replication.session.CommitFilter;
 import app.dunhollow.db.replication.session.Confirmations;
 import app.dunhollow.db.replication.session.DialTable;
-import app.dunhollow.db.replication.session.ExpiryClock;
-import app.dunhollow.db.replication.session.ForgetAttempt;
 import app.dunhollow.db.replication.session.HiddenAncestors;
-import app.dunhollow.db.replication.session.HostQuota;
-import app.dunhollow.db.replication.session.KeyCollector;
 import app.dunhollow.db.replication.session.LogReceiver;
 import app.dunhollow.db.replication.session.LogSender;
 import app.dunhollow.db.replication.session.LogSummarizer;
 import app.dunhollow.db.replication.session.OutgoingHandshake;
-import app.dunhollow.db.replication.session.Progress;
 import app.dunhollow.db.replication.session.RefusedItems;
 import app.dunhollow.db.replication.session.SendPolicy;
-import app.dunhollow.db.replication.session.Session;
-import app.dunhollow.db.replication.session.SessionTable;
 import app.dunhollow.db.replication.session.SnapshotDemand;
 import app.dunhollow.db.replication.session.SnapshotReceiver;
 import app.dunhollow.db.replication.session.StateExchange;
 import app.dunhollow.db.replication.session.StorageReceipts;
+import app.dunhollow.db.replication.session.SyncSession;
+import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.session.UploadWindow;
 import app.dunhollow.db.replication.state.ObjectLookup;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -82,14 +84,16 @@ abstract class SyncEngine implements ChannelTable.Listener {
   final LastError lastError = new LastError();
   final DialBackoff backoff;
   final ChannelTable channels;
-  final SessionTable sessions;
+  final SyncSessionTable sessions;
   final DialTable dials = new DialTable();
   final Dialer dialer;
 
   /** Requests that this machine cannot serve yet, oldest first. */
-  final Set<IncomingHandshake> parkedRequests = new LinkedHashSet<>();
+  final Set<IncomingHandshake> deferredRequests = new LinkedHashSet<>();
 
-  final Progress progress;
+  final ProgressRecords progressRecords;
+  final PeerCursors cursors;
+  final Durability durability;
   final LogSummarizer summarizer;
   final RecordRepair repair;
   final BacklogSources sources;
@@ -128,11 +132,13 @@ abstract class SyncEngine implements ChannelTable.Listener {
     loop = new EventLoop(state.getMachine().environment(), executor);
     backoff = new DialBackoff(loop);
     channels = new ChannelTable(state, loop, backoff, lastError, this);
-    sessions = new SessionTable(state, hostPolicy);
-    progress = new Progress(state.getSelf(), state);
-    forgetAttempt = new ForgetAttempt(state, sessions, progress);
+    sessions = new SyncSessionTable(state, hostPolicy);
+    progressRecords = new ProgressRecords(state);
+    cursors = new PeerCursors(state, progressRecords);
+    durability = new Durability(state, progressRecords, cursors);
+    forgetAttempt = new ForgetAttempt(state, sessions, durability);
     receipts = new StorageReceipts(state, sessions);
-    summarizer = new LogSummarizer(state, progress, state.getMachine().environment().clock());
+    summarizer = new LogSummarizer(state, durability, state.getMachine().environment().clock());
     dialer =
         new Dialer(
             state,
@@ -142,15 +148,15 @@ abstract class SyncEngine implements ChannelTable.Listener {
             sessions,
             dials,
             this::startSession,
-            progress,
+            durability,
             summarizer);
     fetchScheduler = new FetchScheduler(loop);
     repair = new RecordRepair(state, loop, fetchScheduler);
     quota = new HostQuota(state, hostPolicy);
     sources = new BacklogSources(state, loop, sessions, dials);
     uploads = new UploadWindow(loop);
-    expiryClock = new ExpiryClock(state, loop, hostPolicy, progress);
-    snapshotDemand = new SnapshotDemand(state, loop, sessions, expiryClock, progress);
+    expiryClock = new ExpiryClock(state, loop, hostPolicy, durability);
+    snapshotDemand = new SnapshotDemand(state, loop, sessions, expiryClock, durability);
     hiddenAncestors = new HiddenAncestors(state, sessions);
     digests = new DigestComparison(state, loop, sessions);
     history = new HistoryTransfer(state, sessions, repair, fetchScheduler);
@@ -159,7 +165,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
     replays =
         new ReplayedSnapshots(state, loop, sessions, snapshotDemand, snapshotScheduler, digests);
     recovery = new LostItemRecovery(state, loop, snapshotScheduler);
-    deletion = new DeletionStateMachine(state, loop, progress);
+    deletion = new DeletionStateMachine(state, loop, cursors);
     limitedAdmissions = new LimitedAdmissions(state, loop, sessions);
     redemption = new MemberRedemption(state, loop);
     catchUp =
@@ -189,7 +195,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
             lastError,
             sessions,
             dials,
-            progress,
+            durability,
             digests,
             redemption,
             snapshotScheduler);
@@ -249,11 +255,11 @@ abstract class SyncEngine implements ChannelTable.Listener {
             this::startSession,
             quota,
             catchUp,
-            parkedRequests,
+            deferredRequests,
             channel,
             donor,
-            progress,
-            new KeyCollector(state, progress, quota, channel, this::getMajorityExchangePosition),
+            durability,
+            new KeyCollector(state, durability, quota, channel, this::getMajorityExchangePosition),
             this::serveLocalPeer));
     channel.dispatchMessage(opening.message());
   }
@@ -277,7 +283,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
 
   /** Buffers the cursors and confirmations that are otherwise saved after a delay. */
   void saveProgress() {
-    progress.saveRecords();
+    progressRecords.saveRecords();
     progressSaveMillis = Long.MAX_VALUE;
   }
 
@@ -304,7 +310,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
     }
     state.applyWaitingCommits();
     deletion.updateStage();
-    state.getRewrite().update();
+    state.getRewrite().continueRebuild();
     loop.markTopologyChangedIf(state.getDetachedItems().reattachItems());
   }
 
@@ -320,12 +326,12 @@ abstract class SyncEngine implements ChannelTable.Listener {
   final void updatePeers(Runnable updateTopology) {
     if (loop.hasTopologyChanged()) {
       loop.markTopologyUpdated();
-      sessions.forEach(Session::updateTrust);
+      sessions.forEach(SyncSession::updateTrust);
       updateTopology.run();
       statusReporter.setConnectedPeerCount(sessions.countUsablePeers());
     }
     dials.getHandshakes().forEach(OutgoingHandshake::refreshOpeningMessage);
-    sources.update();
+    sources.updateLimits();
     uploads.removeEndedUploads();
   }
 
@@ -333,7 +339,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
   final void sendLog(long awaitedPosition) {
     boolean holdFanOut = !pacer.tryRelease();
     int confirmingDevices = state.isHost() ? 0 : pacer.getMaxConfirmingPeers();
-    for (Session session : sessions) {
+    for (SyncSession session : sessions) {
       boolean confirms = session.isPeerHost() || confirmingDevices > 0;
       confirmingDevices -= session.isActive() ? 1 : 0;
       try {
@@ -347,42 +353,42 @@ abstract class SyncEngine implements ChannelTable.Listener {
   }
 
   /** The end of {@link #finishCommit}. */
-  final ReplicaStatus finishPass(@Nullable Joiner joiner, boolean retryParked) {
-    sessions.forEach(Session::sendObjects);
+  final ReplicaStatus finishPass(@Nullable Joiner joiner, boolean retryDeferred) {
+    sessions.forEach(SyncSession::sendObjects);
     repair.sendRequests(sessions::listChannels, recovery::recoverRecords);
     fetchScheduler.sendRequests();
-    history.update();
-    replays.update();
+    history.startTransferIfNeeded();
+    replays.updateRequests();
     limitedAdmissions.sendMessages();
     ReplicaStatus status = statusReporter.createStatus(joiner);
-    if (progress.hasUnsavedRecords()) {
+    if (progressRecords.hasUnsavedRecords()) {
       progressSaveMillis =
           Math.min(progressSaveMillis, loop.getNowMillis() + PROGRESS_SAVE_DELAY_MILLIS);
-      if (channels.getOpen().isEmpty() || loop.isDue(progressSaveMillis)) {
+      if (channels.getOpen().isEmpty() || loop.pollDeadline(progressSaveMillis)) {
         saveProgress();
       }
     }
     // Last, because an admission appends to the log, which the steps above require to be durable.
-    if (retryParked && state.canSync()) {
-      List.copyOf(parkedRequests).forEach(IncomingHandshake::retryParkedRequest);
+    if (retryDeferred && state.canSync()) {
+      List.copyOf(deferredRequests).forEach(IncomingHandshake::retryDeferredRequest);
     }
     return status;
   }
 
-  /** Returns whether a parked request may succeed now. Call it before {@link #updatePeers}. */
+  /** Returns whether a deferred request may succeed now. Call it before {@link #updatePeers}. */
   final boolean updateDonor() {
     return donor.removeEndedTransfers() || loop.hasTopologyChanged();
   }
 
-  final Session startSession(Channel channel, Route route, Route peerRoute) {
-    Session.Sending sending = createSending(channel);
-    Session.Receiving receiving = createReceiving(channel, sending.log());
-    Session session =
-        new Session(
+  final SyncSession startSession(Channel channel, Route route, Route peerRoute) {
+    SyncSession.Sending sending = createSending(channel);
+    SyncSession.Receiving receiving = createReceiving(channel, sending.log());
+    SyncSession session =
+        new SyncSession(
             state,
             loop,
             sessions,
-            progress,
+            durability,
             fetchScheduler,
             sources,
             channel,
@@ -394,7 +400,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
                     loop,
                     sessions,
                     dials,
-                    progress,
+                    cursors,
                     summarizer,
                     quota,
                     sources,
@@ -413,31 +419,31 @@ abstract class SyncEngine implements ChannelTable.Listener {
     return session;
   }
 
-  private Session.Sending createSending(Channel channel) {
+  private SyncSession.Sending createSending(Channel channel) {
     Confirmations confirmations =
-        new Confirmations(state, loop, progress, snapshotDemand, channel.getPeer());
+        new Confirmations(state, loop, durability, snapshotDemand, channel.getPeer());
     ObjectServer server =
         new ObjectServer(channel, id -> ObjectLookup.findById(state, id), repair::scheduleRepair);
     OfferSender offers = new OfferSender(channel, server);
     LogSender sender =
         new LogSender(
             state, loop, sessions, snapshotDemand, hiddenAncestors, channel, confirmations, offers);
-    return new Session.Sending(
+    return new SyncSession.Sending(
         sender,
-        new SendPolicy(state, loop, sessions, dials, progress, uploads, sender),
+        new SendPolicy(state, loop, sessions, dials, durability, uploads, sender),
         offers,
         server,
         confirmations,
         new RefusedItems(state, loop, lastError, sessions, receipts, channel));
   }
 
-  private Session.Receiving createReceiving(Channel channel, LogSender sender) {
+  private SyncSession.Receiving createReceiving(Channel channel, LogSender sender) {
     OrderedMessages messages = new OrderedMessages(channel, fetchScheduler);
     CommitFilter filter = new CommitFilter(state, loop, summarizer, quota, receipts, channel);
     SnapshotReceiver snapshots =
         new SnapshotReceiver(
             state,
-            progress,
+            durability,
             fetchScheduler,
             quota,
             snapshotDemand,
@@ -445,14 +451,14 @@ abstract class SyncEngine implements ChannelTable.Listener {
             sender,
             filter,
             messages);
-    return new Session.Receiving(
+    return new SyncSession.Receiving(
         messages,
-        new LogReceiver(state, sessions, progress, channel, sender, snapshots, filter, messages),
+        new LogReceiver(state, sessions, durability, channel, sender, snapshots, filter, messages),
         snapshots,
         filter);
   }
 
-  private void handleGroupMessage(Session session, SyncMessage message) {
+  private void handleGroupMessage(SyncSession session, SyncMessage message) {
     switch (message.getKindCase()) {
       case ANCESTOR_QUERY -> hiddenAncestors.handleQuery(session, message.getAncestorQuery());
       case LOCAL_REPORT ->

@@ -144,7 +144,7 @@ public final class FetchScheduler {
 
   /** Sends the requests and cancellations that are due. Call it in every pass. */
   public void sendRequests() {
-    if (!loop.isDue(postponedUntilMillis)) {
+    if (!loop.pollDeadline(postponedUntilMillis)) {
       return;
     }
     for (Download download : List.copyOf(downloads.values())) {

@@ -104,7 +104,7 @@ public final class RecordRepair {
       nextRequestMillis = loop.getNowMillis();
     }
     membershipVersion = state.getMembershipVersion();
-    while (isPending() && !listPeers.get().isEmpty() && loop.isDue(nextRequestMillis)) {
+    while (isPending() && !listPeers.get().isEmpty() && loop.pollDeadline(nextRequestMillis)) {
       nextRequestMillis =
           loop.getNowMillis()
               + (attemptCount < 4 * MAX_ATTEMPT_COUNT

@@ -93,7 +93,7 @@ final class Source {
     stalled |=
         !stalled
             && !Bitmaps.subtract(requested, unavailable).isEmpty()
-            && loop.isDue(getStallMillis());
+            && loop.pollDeadline(getStallMillis());
   }
 
   /** Returns whether the requested objects take so long that {@code helper} should deliver some. */

@@ -4,6 +4,7 @@ import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.expiry.ExpiryClock;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.AdmissionDecision;
@@ -12,18 +13,17 @@ import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.membership.wire.JoinProof;
 import app.dunhollow.db.replication.proto.ExpiryReport;
 import app.dunhollow.db.replication.proto.JoinAccepted;
-import app.dunhollow.db.replication.proto.JoinParked;
+import app.dunhollow.db.replication.proto.JoinDeferred;
 import app.dunhollow.db.replication.proto.JoinRequest;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.proto.PartialDownload;
 import app.dunhollow.db.replication.proto.Refusal;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.proto.SyncMessage;
-import app.dunhollow.db.replication.session.ExpiryClock;
-import app.dunhollow.db.replication.session.Session;
 import app.dunhollow.db.replication.session.SessionFactory;
-import app.dunhollow.db.replication.session.SessionTable;
 import app.dunhollow.db.replication.session.SnapshotDemand;
+import app.dunhollow.db.replication.session.SyncSession;
+import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.InviterCommits;
 import app.dunhollow.db.replication.state.OwnAddresses;
@@ -40,8 +40,8 @@ import org.jspecify.annotations.Nullable;
 /** Admits joiners and starts their streams. */
 public final class Donor {
 
-  private static final JoinParked FULL_UPLINK =
-      JoinParked.newBuilder()
+  private static final JoinDeferred FULL_UPLINK =
+      JoinDeferred.newBuilder()
           .setReason("other joiners fill this network's uplink")
           .setSharedUplink(true)
           .build();
@@ -62,7 +62,7 @@ public final class Donor {
       ReplicaState state,
       EventLoop loop,
       @Nullable HostPolicy hostPolicy,
-      SessionTable sessions,
+      SyncSessionTable sessions,
       SessionFactory sessionFactory,
       ExpiryClock expiryClock,
       SnapshotDemand snapshotDemand,
@@ -87,29 +87,29 @@ public final class Donor {
     queue = new JoinQueue(state, loop, sessions, transfers);
   }
 
-  /** Forgets the transfers that have ended, and returns whether a parked join may start. */
+  /** Forgets the transfers that have ended, and returns whether a deferred join may start. */
   public boolean removeEndedTransfers() {
     transfers.removeEndedTransfers();
     boolean hasLocalCapacity = introductions.isRetryDue();
     return queue.isRetryDue() || hasLocalCapacity;
   }
 
-  /** Accepts or rejects {@code request} and returns null, or returns the reply that parks it. */
-  @Nullable JoinParked serveJoin(Channel channel, JoinRequest request) {
-    JoinParked redirection = redirectToOwners();
+  /** Accepts or rejects {@code request} and returns null, or returns the reply that defers it. */
+  @Nullable JoinDeferred serveJoin(Channel channel, JoinRequest request) {
+    JoinDeferred redirection = redirectToOwners();
     if (redirection != null) {
       return redirection;
     }
-    String reason = findParkingReason();
+    String reason = findDeferralReason();
     if (reason != null) {
-      return createParking(reason, List.of());
+      return createDeferral(reason, List.of());
     }
     // A queued request was valid, so its proof is verified again only when its turn has come.
     if (introductions.keepsWaiting(channel)) {
       return FULL_UPLINK;
     }
     boolean queued = queue.containsRequest(channel);
-    JoinParked deferral = queued ? deferRequest(channel) : null;
+    JoinDeferred deferral = queued ? deferRequest(channel) : null;
     if (deferral != null) {
       return deferral;
     }
@@ -132,26 +132,26 @@ public final class Donor {
     ByteString invitationId =
         RefusedInputException.parseInput(JoinProof.parser(), request.getProof()).getInvitationId();
     if (!state.getMembership().hasInvitation(invitationId)) {
-      return createParking(
+      return createDeferral(
           "it lacks the invitation's record; the inviter must come online", List.of());
     }
-    if (decision instanceof AdmissionDecision.Park) {
-      return createParking("the invitation's admitters have not decided this use", List.of());
+    if (decision instanceof AdmissionDecision.Defer) {
+      return createDeferral("the invitation's admitters have not decided this use", List.of());
     }
     // Past the quota, a host stores an invitation without the commits that precede it.
     if (state.isHost() && !InviterCommits.areHeld(state, invitationId)) {
-      return createParking(
+      return createDeferral(
           "it lacks commits that the inviter held; the group may be over its quota", List.of());
     }
     InvitationRecord requirement =
         SnapshotRequirement.getMemberInvitation(state.getMembership(), invitationId);
     StoredSnapshot snapshot = selectSnapshot(request, requirement);
     if (snapshot == null && needsSnapshot(request, requirement)) {
-      snapshotDemand.addParkedJoin(channel, requirement);
-      return createParking(
+      snapshotDemand.addDeferredJoin(channel, requirement);
+      return createDeferral(
           "it needs a snapshot without deleted values, which a writer must build", List.of());
     }
-    snapshotDemand.removeParkedJoin(channel);
+    snapshotDemand.removeDeferredJoin(channel);
     deferral = queued ? null : deferRequest(channel);
     if (deferral != null) {
       return deferral;
@@ -181,7 +181,7 @@ public final class Donor {
       // An old invitation may name too few of the present hosts for a majority.
       channel.sendMessage(
           SyncMessage.newBuilder()
-              .setJoinParked(createParking(reject.message(), state.getMembership().getHosts())));
+              .setJoinDeferred(createDeferral(reject.message(), state.getMembership().getHosts())));
       int quorum =
           ExpiryReports.computeQuorum(
               state.getMembership(), state.getSelf(), admission.isDonorInviter());
@@ -193,7 +193,7 @@ public final class Donor {
   }
 
   /** Returns why this machine serves no joiner at present, or null. */
-  private @Nullable String findParkingReason() {
+  private @Nullable String findDeferralReason() {
     if (!state.canSync()) {
       return "it has no synced copy of the group; a member must come online";
     }
@@ -212,8 +212,8 @@ public final class Donor {
       ByteString invitationId,
       @Nullable StoredSnapshot snapshot) {
     InvitationRecord invitation = state.getMembership().getInvitationRecord(invitationId);
-    Session session =
-        sessionFactory.startSession(channel, Route.getDefaultInstance(), Session.ACTIVE_ROUTE);
+    SyncSession session =
+        sessionFactory.startSession(channel, Route.getDefaultInstance(), SyncSession.ACTIVE_ROUTE);
     session.markJoinTarget();
     session
         .getSender()
@@ -261,27 +261,29 @@ public final class Donor {
   }
 
   /** On a host that does not own the group: names those that do, for an older invitation. */
-  private @Nullable JoinParked redirectToOwners() {
+  private @Nullable JoinDeferred redirectToOwners() {
     if (hostPolicy == null) {
       return null;
     }
     if (state.hasFounding()) {
       return state.getMembership().isHost(state.getSelf())
           ? null
-          : createParking(
+          : createDeferral(
               "other hosts store the group",
               hostPolicy.listOtherHosts(state.getMembership(), state.getSelf()));
     }
     List<Endpoint> owners = hostPolicy.getHostList().selectHosts(state.getGroupId());
     return owners.stream().anyMatch(owner -> owner.id().equals(state.getSelf()))
         ? null
-        : createParking("other hosts store the group", owners);
+        : createDeferral("other hosts store the group", owners);
   }
 
-  /** On a device whose uplink is busy: returns the reply that parks the request. */
-  private @Nullable JoinParked deferRequest(Channel channel) {
+  /** On a device whose uplink is busy: returns the reply that defers the request. */
+  private @Nullable JoinDeferred deferRequest(Channel channel) {
     List<Endpoint> alternatives = state.isHost() ? null : queue.deferRequest(channel);
-    return alternatives == null ? null : createParking("it is serving other joiners", alternatives);
+    return alternatives == null
+        ? null
+        : createDeferral("it is serving other joiners", alternatives);
   }
 
   /** Returns the snapshot with which the joiner has the fewest bytes left to receive. */
@@ -320,8 +322,8 @@ public final class Donor {
         invitation, EntryId.fromMessages(request.getSummary().getTipsList()));
   }
 
-  private static JoinParked createParking(String reason, List<Endpoint> donors) {
-    return JoinParked.newBuilder()
+  private static JoinDeferred createDeferral(String reason, List<Endpoint> donors) {
+    return JoinDeferred.newBuilder()
         .setReason(reason)
         .addAllAlternatives(EndpointMessages.toMessages(donors))
         .build();

@@ -57,7 +57,7 @@ public final class FanOutPacer {
     long nowMillis = loop.getNowMillis();
     if (nowMillis < nextReleaseMillis
         && !hasUrgentCommit(logEnd)
-        && !loop.isDue(nextReleaseMillis)) {
+        && !loop.pollDeadline(nextReleaseMillis)) {
       return false;
     }
     releasedLogEnd = logEnd;

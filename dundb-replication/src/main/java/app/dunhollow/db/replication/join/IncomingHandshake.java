@@ -5,11 +5,15 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.ChannelHandler;
 import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.departure.DeliveryCheck;
+import app.dunhollow.db.replication.departure.KeyCollector;
+import app.dunhollow.db.replication.departure.RemovalNotice;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.KeyLinks;
 import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.progress.Durability;
 import app.dunhollow.db.replication.proto.GateRecord;
-import app.dunhollow.db.replication.proto.JoinParked;
+import app.dunhollow.db.replication.proto.JoinDeferred;
 import app.dunhollow.db.replication.proto.JoinRequest;
 import app.dunhollow.db.replication.proto.LogSummary;
 import app.dunhollow.db.replication.proto.MembershipProof;
@@ -18,14 +22,10 @@ import app.dunhollow.db.replication.proto.ProofRequest;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.proto.SessionState;
 import app.dunhollow.db.replication.proto.SyncMessage;
-import app.dunhollow.db.replication.session.DeliveryCheck;
-import app.dunhollow.db.replication.session.HostQuota;
-import app.dunhollow.db.replication.session.KeyCollector;
-import app.dunhollow.db.replication.session.Progress;
-import app.dunhollow.db.replication.session.RemovalNotice;
-import app.dunhollow.db.replication.session.Session;
+import app.dunhollow.db.replication.quota.HostQuota;
 import app.dunhollow.db.replication.session.SessionFactory;
-import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.session.SyncSession;
+import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.state.StagedControls;
 import app.dunhollow.db.replication.topology.HostCatchUp;
@@ -43,14 +43,14 @@ import org.jspecify.annotations.Nullable;
 public final class IncomingHandshake implements ChannelHandler {
   private final ReplicaState state;
   private final EventLoop loop;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private final SessionFactory sessionFactory;
   private final HostQuota quota;
   private final @Nullable HostCatchUp catchUp;
-  private final Set<IncomingHandshake> parkedRequests;
+  private final Set<IncomingHandshake> deferredRequests;
   private final Channel channel;
   private final Donor donor;
-  private final Progress progress;
+  private final Durability durability;
   private final KeyCollector keyCollector;
   private final BiConsumer<Channel, ObjectRequest> serveLocalPeer;
   private @Nullable SessionState openingState;
@@ -63,19 +63,19 @@ public final class IncomingHandshake implements ChannelHandler {
   private @Nullable LogSummary provedSummary;
 
   private boolean voidAdmissionReported;
-  private @Nullable JoinParked sentParking;
+  private @Nullable JoinDeferred sentDeferral;
 
   public IncomingHandshake(
       ReplicaState state,
       EventLoop loop,
-      SessionTable sessions,
+      SyncSessionTable sessions,
       SessionFactory sessionFactory,
       HostQuota quota,
       @Nullable HostCatchUp catchUp,
-      Set<IncomingHandshake> parkedRequests,
+      Set<IncomingHandshake> deferredRequests,
       Channel channel,
       Donor donor,
-      Progress progress,
+      Durability durability,
       KeyCollector keyCollector,
       BiConsumer<Channel, ObjectRequest> serveLocalPeer) {
     this.state = state;
@@ -85,10 +85,10 @@ public final class IncomingHandshake implements ChannelHandler {
     this.sessionFactory = sessionFactory;
     this.quota = quota;
     this.catchUp = catchUp;
-    this.parkedRequests = parkedRequests;
+    this.deferredRequests = deferredRequests;
     this.channel = channel;
     this.donor = donor;
-    this.progress = progress;
+    this.durability = durability;
     this.keyCollector = keyCollector;
   }
 
@@ -106,32 +106,32 @@ public final class IncomingHandshake implements ChannelHandler {
     } else if (message.hasReinstatement() && firstRequest) {
       if (canAnswer() || message.getOffersKeys()) {
         probe = message;
-        progress.recordRemovalNotice(channel.getPeer());
+        durability.getCursors().recordRemovalNotice(channel.getPeer());
         deliveryReplyOwed = message.hasDeliveryQuery();
         serveRequest();
       } else {
         channel.close();
       }
-    } else if (message.hasKeyGrant() && probe != null && parkedRequests.contains(this)) {
+    } else if (message.hasKeyGrant() && probe != null && deferredRequests.contains(this)) {
       keyCollector.handleGrant(message.getKeyGrant());
       deliveryReplyOwed = probe.hasDeliveryQuery();
       serveRequest();
-    } else if (message.hasProof() && openingState != null && !parkedRequests.contains(this)) {
+    } else if (message.hasProof() && openingState != null && !deferredRequests.contains(this)) {
       handleProof(message.getProof());
     }
   }
 
   @Override
   public void handleClose() {
-    boolean wasParked = parkedRequests.remove(this);
+    boolean wasDeferred = deferredRequests.remove(this);
 
     // A removed device answers its notice by closing the stream.
-    if (openingState != null && !wasParked && channel.wasClosedByPeer()) {
-      progress.recordRemovalNotice(channel.getPeer());
+    if (openingState != null && !wasDeferred && channel.wasClosedByPeer()) {
+      durability.getCursors().recordRemovalNotice(channel.getPeer());
     }
   }
 
-  public void retryParkedRequest() {
+  public void retryDeferredRequest() {
     channel.runGuarded(this::serveRequest);
   }
 
@@ -142,7 +142,7 @@ public final class IncomingHandshake implements ChannelHandler {
             : joinRequest != null
                 ? serveJoin(joinRequest)
                 : serveSync(requireNonNull(openingState));
-    loop.markTopologyChangedIf(served ? parkedRequests.remove(this) : parkedRequests.add(this));
+    loop.markTopologyChangedIf(served ? deferredRequests.remove(this) : deferredRequests.add(this));
   }
 
   private boolean serveProbe(SyncMessage message) {
@@ -163,15 +163,15 @@ public final class IncomingHandshake implements ChannelHandler {
   }
 
   private boolean serveJoin(JoinRequest request) {
-    JoinParked parked = donor.serveJoin(channel, request);
-    if (parked != null
-        && (sentParking == null
-            || !parked.getReason().equals(sentParking.getReason())
-            || parked.getAlternativesCount() > sentParking.getAlternativesCount())) {
-      sentParking = parked;
-      channel.sendMessage(SyncMessage.newBuilder().setJoinParked(parked));
+    JoinDeferred deferred = donor.serveJoin(channel, request);
+    if (deferred != null
+        && (sentDeferral == null
+            || !deferred.getReason().equals(sentDeferral.getReason())
+            || deferred.getAlternativesCount() > sentDeferral.getAlternativesCount())) {
+      sentDeferral = deferred;
+      channel.sendMessage(SyncMessage.newBuilder().setJoinDeferred(deferred));
     }
-    return parked == null;
+    return deferred == null;
   }
 
   private boolean serveSync(SessionState opening) {
@@ -257,11 +257,11 @@ public final class IncomingHandshake implements ChannelHandler {
     return true;
   }
 
-  private Session startSession(SessionState opening) {
+  private SyncSession startSession(SessionState opening) {
     // A peer that is known only by its proof has to push its admission, so its session is active.
     // A device keeps the session open until its topology has decided whether it needs it.
     Route route = sessions.createRoute(!state.isHost(), !state.isTrusted(channel.getPeer()));
-    Session session = sessionFactory.startSession(channel, route, opening.getRoute());
+    SyncSession session = sessionFactory.startSession(channel, route, opening.getRoute());
     session.getExchange().answerOpeningState(opening);
     return session;
   }

@@ -20,12 +20,12 @@ final class JoinAttempt implements ChannelHandler {
   private final Channel channel;
   private final long startMillis;
   private boolean requested;
-  private boolean parked;
+  private boolean deferred;
 
-  /** Whether the request is parked for a reason that applies to every donor. */
+  /** Whether the request is deferred for a reason that applies to every donor. */
   private boolean queued;
 
-  private String parkingReason = "";
+  private String deferralReason = "";
 
   /** When the request was on a connected stream; unknown until then. */
   private long awaitedSinceMillis = Long.MAX_VALUE;
@@ -74,9 +74,9 @@ final class JoinAttempt implements ChannelHandler {
     return startMillis + connectMillis;
   }
 
-  /** Returns whether the donor has refused the connection or parked the request. */
+  /** Returns whether the donor has refused the connection or deferred the request. */
   boolean isUnavailable() {
-    return (parked && !queued) || channel.hasDialFailed();
+    return (deferred && !queued) || channel.hasDialFailed();
   }
 
   /**
@@ -90,11 +90,11 @@ final class JoinAttempt implements ChannelHandler {
     if (connectMillis < 0) {
       connectMillis = loop.getNowMillis() - startMillis;
     }
-    if (!requested || parked) {
+    if (!requested || deferred) {
       return queued && !channel.isStalled();
     }
     awaitedSinceMillis = Math.min(awaitedSinceMillis, loop.getNowMillis());
-    return !loop.isDue(
+    return !loop.pollDeadline(
         awaitedSinceMillis
             + Joiner.HEDGE_DELAY_MILLIS
             + Math.min(connectMillis, TransferMonitor.STALL_TIMEOUT_MILLIS));
@@ -105,7 +105,7 @@ final class JoinAttempt implements ChannelHandler {
     if (!channel.isConnected() || channel.isSuspected()) {
       return "is unreachable (" + channel.getDialFailure() + ")";
     }
-    return parked ? "has parked the request (" + parkingReason + ")" : "has not answered";
+    return deferred ? "has deferred the request (" + deferralReason + ")" : "has not answered";
   }
 
   void sendRequest(JoinRequest request) {
@@ -117,12 +117,12 @@ final class JoinAttempt implements ChannelHandler {
   public void handleMessage(SyncMessage message) {
     if (message.hasJoinAccepted()) {
       joiner.handleAccepted(channel, message.getJoinAccepted());
-    } else if (message.hasJoinParked()) {
-      parked = true;
-      queued = message.getJoinParked().getSharedUplink();
-      String reason = message.getJoinParked().getReason();
-      parkingReason = reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH));
-      joiner.handleParked(channel.getPeer(), message.getJoinParked());
+    } else if (message.hasJoinDeferred()) {
+      deferred = true;
+      queued = message.getJoinDeferred().getSharedUplink();
+      String reason = message.getJoinDeferred().getReason();
+      deferralReason = reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH));
+      joiner.handleDeferred(channel.getPeer(), message.getJoinDeferred());
     }
   }
 

@@ -3,7 +3,7 @@ package app.dunhollow.db.replication.join;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.EventLoop;
-import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,7 +44,8 @@ final class JoinQueue {
   private long nextPollMillis = Long.MIN_VALUE;
   private long overloadEndMillis = Long.MIN_VALUE;
 
-  JoinQueue(ReplicaState state, EventLoop loop, SessionTable sessions, JoinTransfers transfers) {
+  JoinQueue(
+      ReplicaState state, EventLoop loop, SyncSessionTable sessions, JoinTransfers transfers) {
     this.state = state;
     this.loop = loop;
     this.transfers = transfers;
@@ -106,7 +107,7 @@ final class JoinQueue {
     if (due) {
       nextPollMillis = loop.getNowMillis() + POLL_MILLIS;
     }
-    return loop.isDue(nextPollMillis) || due;
+    return loop.pollDeadline(nextPollMillis) || due;
   }
 
   /**

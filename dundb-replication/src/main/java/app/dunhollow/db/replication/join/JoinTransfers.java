@@ -3,7 +3,7 @@ package app.dunhollow.db.replication.join;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.replication.channel.EventLoop;
-import app.dunhollow.db.replication.session.Session;
+import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -33,7 +33,10 @@ final class JoinTransfers {
   private static final double OVERHEAD_FACTOR = 1.25;
 
   private record Transfer(
-      Session session, long byteCount, @Nullable StoredSnapshot snapshot, Cancellable retention) {}
+      SyncSession session,
+      long byteCount,
+      @Nullable StoredSnapshot snapshot,
+      Cancellable retention) {}
 
   private final EventLoop loop;
   private final Clock clock;
@@ -51,7 +54,7 @@ final class JoinTransfers {
     this.loop = loop;
   }
 
-  void addTransfer(Session session, @Nullable StoredSnapshot snapshot, long byteCount) {
+  void addTransfer(SyncSession session, @Nullable StoredSnapshot snapshot, long byteCount) {
     long startMillis =
         transfers.isEmpty() ? loop.getNowMillis() : Math.max(backlogEndMillis, loop.getNowMillis());
     latestDurationMillis =
@@ -117,7 +120,7 @@ final class JoinTransfers {
   void removeEndedTransfers() {
     for (Iterator<Transfer> iterator = transfers.iterator(); iterator.hasNext(); ) {
       Transfer transfer = iterator.next();
-      Session session = transfer.session();
+      SyncSession session = transfer.session();
       StoredSnapshot snapshot = transfer.snapshot();
       boolean ended = !session.isServingJoin() || session.getChannel().isClosed();
       // A short transfer saves the write. A long one must also survive this machine's restart.
@@ -131,7 +134,7 @@ final class JoinTransfers {
     }
   }
 
-  private long countTransfers(Predicate<Session> filter) {
+  private long countTransfers(Predicate<SyncSession> filter) {
     return transfers.stream()
         .map(Transfer::session)
         .filter(session -> !session.getChannel().isSuspected())
@@ -139,12 +142,12 @@ final class JoinTransfers {
         .count();
   }
 
-  private boolean isSlow(Session session) {
+  private boolean isSlow(SyncSession session) {
     return loop.getNowMillis() - session.getStartMillis()
         > 2 * session.getChannel().getStream().getRoundTripMillis() + SLOW_TRANSFER_MILLIS;
   }
 
-  private static boolean hasUnsentData(Session session) {
+  private static boolean hasUnsentData(SyncSession session) {
     return !session.getSender().hasSentAll() || session.getChannel().getStream().hasUnsentData();
   }
 }

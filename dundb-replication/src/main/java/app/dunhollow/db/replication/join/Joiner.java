@@ -10,21 +10,21 @@ import app.dunhollow.db.replication.channel.ChannelTable;
 import app.dunhollow.db.replication.channel.DialBackoff;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.channel.LastError;
+import app.dunhollow.db.replication.expiry.ExpiryClock;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.JoinAccepted;
-import app.dunhollow.db.replication.proto.JoinParked;
+import app.dunhollow.db.replication.proto.JoinDeferred;
 import app.dunhollow.db.replication.proto.JoinRequest;
 import app.dunhollow.db.replication.proto.LogSummary;
 import app.dunhollow.db.replication.proto.Refusal;
 import app.dunhollow.db.replication.proto.Route;
-import app.dunhollow.db.replication.session.ExpiryClock;
 import app.dunhollow.db.replication.session.LogSummarizer;
-import app.dunhollow.db.replication.session.Session;
 import app.dunhollow.db.replication.session.SessionFactory;
+import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.InviterCommits;
 import app.dunhollow.db.replication.state.OwnAddresses;
@@ -79,7 +79,7 @@ public final class Joiner {
   private long hedgeMillis;
   private boolean withoutSnapshot;
 
-  private @Nullable Session transfer;
+  private @Nullable SyncSession transfer;
   private List<EntryId> missingTips = List.of();
   private ByteString snapshotId = ByteString.EMPTY;
   private @Nullable Long estimatedBytes;
@@ -205,7 +205,7 @@ public final class Joiner {
         .filter(channel -> !donors.containsKey(channel.getPeer()))
         .forEach(Channel::close);
     boolean waiting = !attempts.values().stream().allMatch(JoinAttempt::isUnavailable);
-    boolean hedging = waiting && loop.isDue(hedgeMillis);
+    boolean hedging = waiting && loop.pollDeadline(hedgeMillis);
     for (Endpoint candidate : donors.values()) {
       boolean inUse =
           attempts.containsKey(candidate.id())
@@ -219,7 +219,7 @@ public final class Joiner {
         if (!hedging) {
           waiting = true;
           hedgeMillis = loop.getNowMillis() + HEDGE_DELAY_MILLIS;
-          hedging = loop.isDue(hedgeMillis);
+          hedging = loop.pollDeadline(hedgeMillis);
         }
       }
     }
@@ -257,7 +257,7 @@ public final class Joiner {
       transfer.getChannel().close();
     }
     transfer =
-        sessionFactory.startSession(channel, Session.ACTIVE_ROUTE, Route.getDefaultInstance());
+        sessionFactory.startSession(channel, SyncSession.ACTIVE_ROUTE, Route.getDefaultInstance());
     transfer
         .getExchange()
         .applySummary(
@@ -272,8 +272,8 @@ public final class Joiner {
     }
   }
 
-  void handleParked(MachineId donor, JoinParked parked) {
-    EndpointMessages.fromMessages(parked.getAlternativesList())
+  void handleDeferred(MachineId donor, JoinDeferred deferred) {
+    EndpointMessages.fromMessages(deferred.getAlternativesList())
         .forEach(isCandidate(donor) ? this::addCandidate : search::addWriter);
   }
 
@@ -314,11 +314,11 @@ public final class Joiner {
   private boolean hasProvedFaster(JoinAttempt standby) {
     return state.getSnapshots().getPartial() == null
         || attempts.values().stream().noneMatch(JoinAttempt::isConnectingWithRequest)
-        || loop.isDue(standby.getConnectedMillis() + HEDGE_DELAY_MILLIS);
+        || loop.pollDeadline(standby.getConnectedMillis() + HEDGE_DELAY_MILLIS);
   }
 
   /** The donor lacks a revocation that voids its admission, and a joiner cannot send it one. */
-  private void handleVoidAdmission(Session donor) {
+  private void handleVoidAdmission(SyncSession donor) {
     if (state.getMembership().isInvitationRevoked(invitation.getId())) {
       state
           .getGate()
@@ -332,7 +332,7 @@ public final class Joiner {
     }
   }
 
-  private String describeTransfer(Session donor) {
+  private String describeTransfer(SyncSession donor) {
     return donor.isCaughtUp()
         ? "lacks commits that the inviter held (the inviter must sync, and the group must be within its quota)"
         : donor.getTransferProgress().describeWait();

@@ -10,8 +10,8 @@ import app.dunhollow.db.replication.membership.AdmissionRequest;
 import app.dunhollow.db.replication.membership.LimitedUse;
 import app.dunhollow.db.replication.membership.UseLimit;
 import app.dunhollow.db.replication.proto.SyncMessage;
-import app.dunhollow.db.replication.session.Session;
-import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.session.SyncSession;
+import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.uselimit.UseAgreement;
 import app.dunhollow.db.replication.uselimit.wire.UseMessage;
@@ -40,7 +40,7 @@ public final class LimitedAdmissions {
 
   private final ReplicaState state;
   private final EventLoop loop;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private final RecoveryWindow recoveryWindow;
   private final Map<ByteString, UseAgreement> agreements = new LinkedHashMap<>();
   private final Map<Channel, PendingJoin> pendingJoins = new LinkedHashMap<>();
@@ -48,14 +48,14 @@ public final class LimitedAdmissions {
   private final List<Reply> replies = new ArrayList<>();
   private long activeUntilMillis = Long.MIN_VALUE;
 
-  public LimitedAdmissions(ReplicaState state, EventLoop loop, SessionTable sessions) {
+  public LimitedAdmissions(ReplicaState state, EventLoop loop, SyncSessionTable sessions) {
     this.state = state;
     this.loop = loop;
     this.sessions = sessions;
     recoveryWindow = new RecoveryWindow(state, loop, sessions);
   }
 
-  /** Decides {@code newRequest}, and parks it for as long as the admitters have not agreed. */
+  /** Decides {@code newRequest}, and defers it for as long as the admitters have not agreed. */
   AdmissionDecision decideRequest(Channel channel, AdmissionRequest newRequest) {
     PendingJoin pending = pendingJoins.get(channel);
     AdmissionRequest request = pending == null ? newRequest : pending.request();
@@ -69,7 +69,7 @@ public final class LimitedAdmissions {
           : AdmissionDecision.Reject.USE_COUNT_LOST;
     }
     if (pending == null && use != null && !recoveryWindow.allowsDecision(use.createdAtMillis())) {
-      return new AdmissionDecision.Park();
+      return new AdmissionDecision.Defer();
     }
     UseLimit limit = request.findUseLimit();
     AdmissionDecision decision =
@@ -80,12 +80,12 @@ public final class LimitedAdmissions {
     }
     pendingJoins.put(channel, new PendingJoin(request, requireNonNull(limit)));
     loop.markTopologyChangedIf(pending == null);
-    return new AdmissionDecision.Park();
+    return new AdmissionDecision.Defer();
   }
 
   /** Returns whether this host needs sessions with the other hosts. */
   public boolean isActive() {
-    return activeUntilMillis != Long.MIN_VALUE && !loop.isDue(activeUntilMillis);
+    return activeUntilMillis != Long.MIN_VALUE && !loop.pollDeadline(activeUntilMillis);
   }
 
   public void handleMessage(Channel channel, UseMessage message) {
@@ -153,7 +153,7 @@ public final class LimitedAdmissions {
     if (pendingJoins.isEmpty() && !isActive()) {
       return;
     }
-    for (Session session : sessions) {
+    for (SyncSession session : sessions) {
       if (session.isPeerHost()) {
         agreements.forEach((recordId, agreement) -> sendOpenRequest(session, recordId, agreement));
       }
@@ -166,14 +166,14 @@ public final class LimitedAdmissions {
       return;
     }
     announcement.setInvitationRecord(recordId);
-    for (Session session : sessions) {
+    for (SyncSession session : sessions) {
       if (agreement.getAdmitters().contains(session.getPeer())) {
         session.getChannel().sendMessage(SyncMessage.newBuilder().setUseLimit(announcement));
       }
     }
   }
 
-  private void sendOpenRequest(Session session, ByteString recordId, UseAgreement agreement) {
+  private void sendOpenRequest(SyncSession session, ByteString recordId, UseAgreement agreement) {
     UseMessage.Builder request = agreement.findOpenRequest(session.getPeer());
     if (request == null || !agreement.getAdmitters().contains(session.getPeer())) {
       return;
@@ -181,7 +181,7 @@ public final class LimitedAdmissions {
     UseMessage message = request.setInvitationRecord(recordId).build();
     Destination destination = new Destination(recordId, session.getPeer());
     SentRequest sent = sentRequests.get(destination);
-    if (sent == null || !sent.message().equals(message) || loop.isDue(sent.resendMillis())) {
+    if (sent == null || !sent.message().equals(message) || loop.pollDeadline(sent.resendMillis())) {
       session.getChannel().sendMessage(SyncMessage.newBuilder().setUseLimit(message));
       long resendMillis = loop.getNowMillis() + RESEND_MILLIS;
       sentRequests.put(destination, new SentRequest(message, resendMillis));

@@ -6,7 +6,7 @@ import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.proto.JoinAccepted;
 import app.dunhollow.db.replication.proto.LocalPeers;
 import app.dunhollow.db.replication.proto.LocalReport;
-import app.dunhollow.db.replication.session.Session;
+import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.state.OwnAddresses;
 import java.util.Iterator;
@@ -74,7 +74,7 @@ public final class LocalIntroductions {
   }
 
   /** Adds to {@code accepted} the devices that share {@code snapshot} with the admitted joiner. */
-  void introduceJoiner(Session joiner, Manifest snapshot, JoinAccepted.Builder accepted) {
+  void introduceJoiner(SyncSession joiner, Manifest snapshot, JoinAccepted.Builder accepted) {
     Object key = joiner.getChannel().getStream().getPublicAddressKey();
     if (key == null || snapshot.getByteCount() < MIN_SNAPSHOT_BYTES) {
       return;

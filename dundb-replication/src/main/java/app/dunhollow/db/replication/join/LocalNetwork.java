@@ -5,7 +5,7 @@ import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.proto.LocalPeers;
 import app.dunhollow.db.replication.proto.LocalReport;
-import app.dunhollow.db.replication.session.Session;
+import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.snapshot.Manifest;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -30,7 +30,7 @@ final class LocalNetwork {
   /** So many timeouts in a row show isolation, and not merely busy peers. */
   private static final int MAX_REACHABILITY = 8;
 
-  private record Transfer(Session session, long expiryMillis) {}
+  private record Transfer(SyncSession session, long expiryMillis) {}
 
   private record Offer(
       Channel channel,
@@ -89,7 +89,7 @@ final class LocalNetwork {
   }
 
   /** Returns what {@code joiner} is told about the others, if anything. */
-  @Nullable LocalPeers addJoiner(Session joiner, Manifest snapshot) {
+  @Nullable LocalPeers addJoiner(SyncSession joiner, Manifest snapshot) {
     expiryMillis = loop.getNowMillis() + EXPIRY_MILLIS;
     offers.removeIf(offer -> offer.endpoint().id().equals(joiner.getPeer()));
     List<Offer> free = listFreeOffers(snapshot);

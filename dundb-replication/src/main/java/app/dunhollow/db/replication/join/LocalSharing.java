@@ -90,17 +90,17 @@ public final class LocalSharing {
   }
 
   /** Sends what is due. Call it in every pass. */
-  public void update() {
+  public void sendPending() {
     if (port == null) {
       return;
     }
-    if (loop.isDue(endMillis)) {
+    if (loop.pollDeadline(endMillis)) {
       stop();
       return;
     }
 
     ObjectSet objects = findSnapshotObjects();
-    requireNonNull(sources).update(objects);
+    requireNonNull(sources).updateSources(objects);
     if (donor != null && objects != null && objects.listMissing().isEmpty()) {
       sendOffer(donor, snapshotId);
       donor = null;

@@ -96,9 +96,9 @@ final class LocalSources {
   }
 
   /** {@code objects} is null until the snapshot's manifest has arrived. */
-  void update(@Nullable ObjectSet objects) {
+  void updateSources(@Nullable ObjectSet objects) {
     boolean connected = peers.stream().anyMatch(peer -> peer.channel.isConnected());
-    if (connecting && (connected || loop.isDue(connectDeadlineMillis))) {
+    if (connecting && (connected || loop.pollDeadline(connectDeadlineMillis))) {
       stopConnecting();
       donor.sendMessage(
           SyncMessage.newBuilder()
@@ -109,7 +109,7 @@ final class LocalSources {
     }
     if (!connected
         || !fetches
-        || loop.isDue(
+        || loop.pollDeadline(
             startMillis
                 + MIN_TRANSFER_TIMEOUT_MILLIS
                 + getArrivedBytes() / MIN_BYTES_PER_MILLISECOND)

@@ -1,8 +1,8 @@
 package app.dunhollow.db.replication.join;
 
 import app.dunhollow.db.replication.channel.EventLoop;
-import app.dunhollow.db.replication.session.Session;
-import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.session.SyncSession;
+import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
 
 /**
@@ -19,10 +19,10 @@ final class RecoveryWindow {
 
   private final ReplicaState state;
   private final EventLoop loop;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private long startMillis = Long.MAX_VALUE;
 
-  RecoveryWindow(ReplicaState state, EventLoop loop, SessionTable sessions) {
+  RecoveryWindow(ReplicaState state, EventLoop loop, SyncSessionTable sessions) {
     this.state = state;
     this.loop = loop;
     this.sessions = sessions;
@@ -44,12 +44,12 @@ final class RecoveryWindow {
   boolean allowsDecision(long createdAtMillis) {
     recordContact();
     return state.getMachine().startedAtMillis() <= createdAtMillis
-        || (loop.isDue(startMillis + MIN_DURATION_MILLIS)
+        || (loop.pollDeadline(startMillis + MIN_DURATION_MILLIS)
             && (sessions.stream().noneMatch(RecoveryWindow::isReceiving)
-                || loop.isDue(startMillis + MAX_DURATION_MILLIS)));
+                || loop.pollDeadline(startMillis + MAX_DURATION_MILLIS)));
   }
 
-  private static boolean isReceiving(Session session) {
+  private static boolean isReceiving(SyncSession session) {
     return session.isActive() && !session.isServingJoin() && !session.isCaughtUp();
   }
 }

@@ -4,8 +4,8 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.EventLoop;
-import app.dunhollow.db.replication.session.Session;
-import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.session.SyncSession;
+import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,11 +30,11 @@ final class RedirectTargets {
 
   private final ReplicaState state;
   private final EventLoop loop;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private final Map<MachineId, Sample> samples = new LinkedHashMap<>();
   private int selectionCount;
 
-  RedirectTargets(ReplicaState state, EventLoop loop, SessionTable sessions) {
+  RedirectTargets(ReplicaState state, EventLoop loop, SyncSessionTable sessions) {
     this.state = state;
     this.loop = loop;
     this.sessions = sessions;
@@ -73,7 +73,7 @@ final class RedirectTargets {
     samples.values().removeIf(sample -> sample.expiryMillis() <= loop.getNowMillis());
     Map<MachineId, Long> roundTrips = new LinkedHashMap<>();
     samples.forEach((peer, sample) -> roundTrips.put(peer, sample.roundTripMillis()));
-    for (Session session : sessions) {
+    for (SyncSession session : sessions) {
       if (session.isServingJoin()) {
         roundTrips.remove(session.getPeer());
       } else {

@@ -11,6 +11,8 @@ import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.ChannelHandler;
 import app.dunhollow.db.replication.channel.ChannelTable;
 import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.departure.DeliveryCheck;
+import app.dunhollow.db.replication.departure.KeyHandover;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.KeyAccess;
@@ -18,13 +20,11 @@ import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.membership.Readmissions;
 import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.progress.Durability;
 import app.dunhollow.db.replication.proto.EntryReference;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.KeyGrantRequest;
 import app.dunhollow.db.replication.proto.SyncMessage;
-import app.dunhollow.db.replication.session.DeliveryCheck;
-import app.dunhollow.db.replication.session.KeyHandover;
-import app.dunhollow.db.replication.session.Progress;
 import app.dunhollow.db.replication.state.Gate;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
@@ -61,12 +61,12 @@ public final class ReinstatementProbe {
   private long deadlineMillis;
 
   public ReinstatementProbe(
-      ReplicaState state, EventLoop loop, ChannelTable channels, Progress progress) {
+      ReplicaState state, EventLoop loop, ChannelTable channels, Durability durability) {
     this.state = state;
     this.loop = loop;
     this.channels = channels;
-    delivery = new DeliveryCheck(state, progress);
-    handover = new KeyHandover(state, progress);
+    delivery = new DeliveryCheck(state, durability);
+    handover = new KeyHandover(state, durability);
     deadlineMillis = loop.getNowMillis() + (handover.isAwaitingRelease() ? 0 : intervalMillis);
   }
 
@@ -119,8 +119,8 @@ public final class ReinstatementProbe {
   }
 
   /** Alternates between asking peers and waiting for an exponentially growing interval. */
-  public void update() {
-    while (loop.isDue(deadlineMillis)) {
+  public void updateProbes() {
+    while (loop.pollDeadline(deadlineMillis)) {
       if (probes.isEmpty() && dialPeers()) {
         deadlineMillis = loop.getNowMillis() + ANSWER_TIMEOUT_MILLIS;
       } else {

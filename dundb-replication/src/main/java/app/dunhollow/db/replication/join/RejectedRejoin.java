@@ -2,7 +2,7 @@ package app.dunhollow.db.replication.join;
 
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.membership.Readmissions;
-import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.Gate;
 import app.dunhollow.db.replication.state.ReplicaState;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +15,8 @@ public final class RejectedRejoin {
   private RejectedRejoin() {}
 
   /** Clears an obsolete rejection, or returns the invitation whose join must resume now. */
-  public static @Nullable Invitation reviewRejection(ReplicaState state, SessionTable sessions) {
+  public static @Nullable Invitation reviewRejection(
+      ReplicaState state, SyncSessionTable sessions) {
     Gate gate = state.getGate();
     if (!gate.isSynced()
         || !gate.isRejected()
@@ -34,7 +35,7 @@ public final class RejectedRejoin {
   }
 
   /** The log may lack the record that caused the rejection, and the rows of the inviter. */
-  private static boolean isRoleConfirmed(ReplicaState state, SessionTable sessions) {
+  private static boolean isRoleConfirmed(ReplicaState state, SyncSessionTable sessions) {
     return !state.getMembership().isDeleted()
         && sessions.stream().anyMatch(session -> session.isSource() && session.isCaughtUp());
   }

@@ -62,8 +62,8 @@ final class TransferMonitor {
       arrivalMillis = nowMillis;
     }
     long flightGapMillis = arrivedBytes < FIRST_FLIGHT_BYTES ? roundTripMillis : 0;
-    silent = loop.isDue(arrivalMillis + flightGapMillis + silenceMillis);
-    stalled = loop.isDue(progressMillis + stallTimeoutMillis);
+    silent = loop.pollDeadline(arrivalMillis + flightGapMillis + silenceMillis);
+    stalled = loop.pollDeadline(progressMillis + stallTimeoutMillis);
     loop.runAgainBy(arrivalMillis + POLL_MILLIS);
     return !silent && !stalled;
   }

@@ -52,7 +52,7 @@ final class WriterSearch {
 
   /** Starts the lookups that are due. The first are due at once if {@code allDialsFailed}. */
   void startDueLookups(boolean allDialsFailed) {
-    if (!(allDialsFailed && intervalMillis == 0) && !loop.isDue(nextLookupMillis)) {
+    if (!(allDialsFailed && intervalMillis == 0) && !loop.pollDeadline(nextLookupMillis)) {
       return;
     }
     intervalMillis =

@@ -4,8 +4,8 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.ConfirmedClock;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.membership.Deletions;
+import app.dunhollow.db.replication.progress.PeerCursors;
 import app.dunhollow.db.replication.proto.DeletionState;
-import app.dunhollow.db.replication.session.Progress;
 import app.dunhollow.db.replication.state.DeletionProgress;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
@@ -16,12 +16,12 @@ public final class DeletionStateMachine {
 
   private final ReplicaState state;
   private final EventLoop loop;
-  private final Progress progress;
+  private final PeerCursors cursors;
 
-  public DeletionStateMachine(ReplicaState state, EventLoop loop, Progress progress) {
+  public DeletionStateMachine(ReplicaState state, EventLoop loop, PeerCursors cursors) {
     this.state = state;
     this.loop = loop;
-    this.progress = progress;
+    this.cursors = cursors;
   }
 
   /** Runs before each commit, so that a control record and its effect on the tables are atomic. */
@@ -69,7 +69,7 @@ public final class DeletionStateMachine {
       return deletions.isAcknowledgedByAll() || hasRetentionEnded();
     }
     Predicate<MachineId> holdsCommits =
-        peer -> progress.getCursor(peer).getConfirmedPosition() >= ownPosition;
+        peer -> cursors.getCursor(peer).getConfirmedPosition() >= ownPosition;
     return (deletions.isAcknowledgedByAll() && !deletions.hasSeniorAdmin())
         || (hasRetentionEnded() && deletions.isConfirmedFor(state.getSelf(), holdsCommits));
   }
@@ -77,6 +77,6 @@ public final class DeletionStateMachine {
   private boolean hasRetentionEnded() {
     ConfirmedClock.Interval now = state.getMachine().confirmedClock().readInterval();
     return now != null
-        && loop.isDue(loop.getNowMillis() + state.getDeletion().updateRetention(now));
+        && loop.pollDeadline(loop.getNowMillis() + state.getDeletion().updateRetention(now));
   }
 }

@@ -14,8 +14,8 @@ import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.proto.DigestAnnouncement;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.proto.TableDigests;
-import app.dunhollow.db.replication.session.Session;
-import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.session.SyncSession;
+import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.LogApplier;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
@@ -54,12 +54,12 @@ public final class DigestComparison {
   private record Pending(
       DigestAnnouncement announcement,
       @Nullable TableDigests digests,
-      @Nullable Session source,
+      @Nullable SyncSession source,
       long dueMillis) {}
 
   private final ReplicaState state;
   private final EventLoop loop;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private @Nullable Pending pending;
   private ByteString announcedFrontier = ByteString.EMPTY;
   private long nextAcceptMillis = Long.MIN_VALUE;
@@ -73,9 +73,9 @@ public final class DigestComparison {
   private @Nullable ReplicaError fault;
 
   /** The source of the forwarded announcement, until one reply has gone back to it. */
-  private @Nullable Session replyRecipient;
+  private @Nullable SyncSession replyRecipient;
 
-  public DigestComparison(ReplicaState state, EventLoop loop, SessionTable sessions) {
+  public DigestComparison(ReplicaState state, EventLoop loop, SyncSessionTable sessions) {
     this.state = state;
     this.loop = loop;
     this.sessions = sessions;
@@ -122,7 +122,7 @@ public final class DigestComparison {
         .build();
   }
 
-  public void handleAnnouncement(Session source, DigestAnnouncement announcement) {
+  public void handleAnnouncement(SyncSession source, DigestAnnouncement announcement) {
     if (source.isTrusted()
         && announcement.getReply()
         && announcement.getSerializedSize() <= MAX_ANNOUNCEMENT_BYTES
@@ -140,10 +140,10 @@ public final class DigestComparison {
   }
 
   /** Runs directly after a commit, when the tables hold exactly the log. */
-  public void update() {
+  public void compareDigests() {
     announceIfDue();
     Pending due = pending;
-    if (due == null || !loop.isDue(due.dueMillis())) {
+    if (due == null || !loop.pollDeadline(due.dueMillis())) {
       return;
     }
     pending = null;
@@ -174,7 +174,7 @@ public final class DigestComparison {
     if (commitBytes != announcedCommitBytes
         && state.canBuildSnapshot()
         && sessions.stream().anyMatch(session -> session.isTrusted() && session.isActive())
-        && loop.isDue(nextAnnouncementMillis)) {
+        && loop.pollDeadline(nextAnnouncementMillis)) {
       recordAnnouncement();
       List<EntryId> frontier = state.getAncestry().getTipsAfter(0);
       computeDigests(digests -> announceDigests(frontier, digests));
@@ -187,7 +187,7 @@ public final class DigestComparison {
   }
 
   private void forwardAnnouncement(Pending due) {
-    for (Session session : sessions) {
+    for (SyncSession session : sessions) {
       if (session != due.source() && session.isTrusted() && session.isActive()) {
         session.getChannel().sendMessage(SyncMessage.newBuilder().setDigests(due.announcement()));
       }
@@ -249,7 +249,7 @@ public final class DigestComparison {
       state.getGate().setSnapshotSuspected(state.getAncestry().hasSnapshotAfter(0));
       // The announcer may be the device whose rows are wrong.
       DigestAnnouncement reply = createAnnouncement(due.announcement().getFrontierHash(), actual);
-      Session source = requireNonNull(due.source());
+      SyncSession source = requireNonNull(due.source());
       if (reply != null && source.isTrusted() && !due.announcement().getReply()) {
         source
             .getChannel()

@@ -15,8 +15,8 @@ import app.dunhollow.db.replication.proto.HistoryRequest;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.proto.ObjectPurpose;
 import app.dunhollow.db.replication.proto.SyncMessage;
-import app.dunhollow.db.replication.session.Session;
-import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.session.SyncSession;
+import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.EntryValidator;
 import app.dunhollow.db.replication.state.ObjectLookup;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -45,12 +45,12 @@ public final class HistoryTransfer {
   private static final int REPLY_PART_BYTES = 8 * 1024 * 1024;
 
   private final ReplicaState state;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private final RecordRepair repair;
   private final FetchScheduler fetchScheduler;
-  private final Set<Session> askedSessions = new HashSet<>(0);
+  private final Set<SyncSession> askedSessions = new HashSet<>(0);
 
-  private @Nullable Session source;
+  private @Nullable SyncSession source;
   private List<EntryId> tips = List.of();
   private final Set<EntryId> missingTips = new HashSet<>(0);
   private int entryCount;
@@ -60,7 +60,7 @@ public final class HistoryTransfer {
 
   public HistoryTransfer(
       ReplicaState state,
-      SessionTable sessions,
+      SyncSessionTable sessions,
       RecordRepair repair,
       FetchScheduler fetchScheduler) {
     this.fetchScheduler = fetchScheduler;
@@ -70,7 +70,7 @@ public final class HistoryTransfer {
   }
 
   /** Starts a transfer if one is needed. Runs after each commit. */
-  public void update() {
+  public void startTransferIfNeeded() {
     if (!state.getGate().isSnapshotSuspected()
         || SnapshotRequirement.appliesToSelf(state)
         || sessions.contains(source)) {
@@ -82,7 +82,7 @@ public final class HistoryTransfer {
       return;
     }
     askedSessions.retainAll(sessions);
-    for (Session session : sessions) {
+    for (SyncSession session : sessions) {
       if (state.getMembership().isTrustedForwarder(session.getPeer())
           && askedSessions.add(session)) {
         source = session;
@@ -96,7 +96,7 @@ public final class HistoryTransfer {
     }
   }
 
-  public void handleReply(Session session, HistoryReply reply) {
+  public void handleReply(SyncSession session, HistoryReply reply) {
     if (session != source || missingTips.isEmpty() || !incompleteCommits.isEmpty()) {
       return;
     }
@@ -118,7 +118,7 @@ public final class HistoryTransfer {
     continueTransfer(session, reply.getPosition());
   }
 
-  private void continueTransfer(Session session, long nextPosition) {
+  private void continueTransfer(SyncSession session, long nextPosition) {
     if (!incompleteCommits.isEmpty()) {
       fetchNextParts(session, nextPosition);
     } else if (missingTips.isEmpty()) {
@@ -130,7 +130,7 @@ public final class HistoryTransfer {
     }
   }
 
-  private void fetchNextParts(Session session, long nextPosition) {
+  private void fetchNextParts(SyncSession session, long nextPosition) {
     fetchScheduler.addSource(
         state.getParts().beginDownload(incompleteCommits.element()),
         session.getChannel(),
@@ -151,7 +151,7 @@ public final class HistoryTransfer {
         });
   }
 
-  public void answerRequest(Session session, HistoryRequest request) {
+  public void answerRequest(SyncSession session, HistoryRequest request) {
     HistoryReply reply = HistoryReply.getDefaultInstance();
     try {
       if (session.isTrusted()
@@ -200,7 +200,7 @@ public final class HistoryTransfer {
     return reply.setPosition(position < endPosition ? position : 0).build();
   }
 
-  private void sendRequest(Session session, long position) {
+  private void sendRequest(SyncSession session, long position) {
     HistoryRequest.Builder request =
         HistoryRequest.newBuilder().addAllTips(EntryId.toMessages(tips)).setPosition(position);
     session.getChannel().sendMessage(SyncMessage.newBuilder().setHistoryRequest(request));

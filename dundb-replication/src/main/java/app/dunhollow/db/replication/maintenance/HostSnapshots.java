@@ -2,9 +2,9 @@ package app.dunhollow.db.replication.maintenance;
 
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.membership.Role;
-import app.dunhollow.db.replication.session.Session;
-import app.dunhollow.db.replication.session.SessionTable;
 import app.dunhollow.db.replication.session.SnapshotDemand;
+import app.dunhollow.db.replication.session.SyncSession;
+import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,33 +17,33 @@ import org.jspecify.annotations.Nullable;
  */
 final class HostSnapshots {
   private final ReplicaState state;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private final SnapshotDemand snapshotDemand;
-  private final RebuildTimer timer;
+  private final SnapshotBuildTimer timer;
 
   /** The writers that were asked since the current snapshot's weight changed, the latest last. */
-  private final List<Session> askedWriters = new ArrayList<>(0);
+  private final List<SyncSession> askedWriters = new ArrayList<>(0);
 
-  private @Nullable Session pendingWriter;
+  private @Nullable SyncSession pendingWriter;
   private long weight;
 
   HostSnapshots(
       ReplicaState state,
-      SessionTable sessions,
+      SyncSessionTable sessions,
       SnapshotDemand snapshotDemand,
-      RebuildTimer timer) {
+      SnapshotBuildTimer timer) {
     this.state = state;
     this.sessions = sessions;
     this.snapshotDemand = snapshotDemand;
     this.timer = timer;
   }
 
-  void update() {
+  void exchangeSnapshots() {
     if (weight != state.getSnapshots().getCurrentWeight()) {
       weight = state.getSnapshots().getCurrentWeight();
       askedWriters.clear();
     }
-    for (Session session : sessions) {
+    for (SyncSession session : sessions) {
       if (session.isPeerHost()) {
         session.offerSnapshot(state.getSnapshots().getCurrent());
         snapshotDemand.listRequiredSnapshots().forEach(session::offerRequiredSnapshot);
@@ -60,7 +60,7 @@ final class HostSnapshots {
     boolean urgent = demand.hasWaitingPeer() || demand.hasUnservedInvitation();
     if (sessions.stream().anyMatch(HostSnapshots::canBuild)
         && timer.isAttemptDue(urgent)
-        && sessions.stream().noneMatch(Session::isDownloadingOptionalSnapshot)) {
+        && sessions.stream().noneMatch(SyncSession::isDownloadingOptionalSnapshot)) {
       askNextWriter(urgent);
     }
   }
@@ -71,7 +71,7 @@ final class HostSnapshots {
    */
   private void askNextWriter(boolean urgent) {
     askedWriters.retainAll(sessions);
-    List<Session> writers = new ArrayList<>(sessions);
+    List<SyncSession> writers = new ArrayList<>(sessions);
     writers.removeIf(
         session ->
             !canBuild(session) || !session.isCaughtUp() || !session.getSender().hasSentAll());
@@ -79,13 +79,13 @@ final class HostSnapshots {
     if (urgent) {
       writers.sort(
           Comparator.comparing(
-                  (Session session) ->
+                  (SyncSession session) ->
                       state.getMembership().getRole(session.getPeer()) != Role.ADMIN)
               .thenComparingLong(
                   session ->
                       -state.getAncestry().getLastPosition(new ChainId(session.getPeer(), true))));
     }
-    Session writer =
+    SyncSession writer =
         writers.stream().min(Comparator.comparingInt(askedWriters::indexOf)).orElse(null);
     if (writer != null) {
       pendingWriter = writer;
@@ -96,7 +96,7 @@ final class HostSnapshots {
     }
   }
 
-  private static boolean canBuild(Session session) {
+  private static boolean canBuild(SyncSession session) {
     return !session.getChannel().isClosed()
         && session.isActive()
         && session.getConfirmations().canPeerBuildSnapshot();

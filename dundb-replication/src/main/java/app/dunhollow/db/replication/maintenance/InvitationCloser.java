@@ -3,11 +3,11 @@ package app.dunhollow.db.replication.maintenance;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.ConfirmedClock;
 import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.expiry.ExpiryClock;
 import app.dunhollow.db.replication.membership.InvitationClosures;
 import app.dunhollow.db.replication.membership.InvitationClosures.OpenInvitation;
 import app.dunhollow.db.replication.membership.Membership;
-import app.dunhollow.db.replication.session.ExpiryClock;
-import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -32,14 +32,14 @@ public final class InvitationCloser {
 
   private final ReplicaState state;
   private final EventLoop loop;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private final ExpiryClock expiryClock;
   private List<OpenInvitation> openInvitations = List.of();
   private long batchDelayMillis;
   private long closureMillis = Long.MAX_VALUE;
 
   public InvitationCloser(
-      ReplicaState state, EventLoop loop, SessionTable sessions, ExpiryClock expiryClock) {
+      ReplicaState state, EventLoop loop, SyncSessionTable sessions, ExpiryClock expiryClock) {
     this.state = state;
     this.loop = loop;
     this.sessions = sessions;
@@ -69,7 +69,7 @@ public final class InvitationCloser {
     if (closureMillis == Long.MAX_VALUE) {
       closureMillis = loop.getNowMillis() + DELAY_MILLIS_PER_RANK * computeRank(invitation);
     }
-    if (loop.isDue(closureMillis)) {
+    if (loop.pollDeadline(closureMillis)) {
       Long timeMillis = findTimeMillis();
       appendClosure(timeMillis == null ? Long.MIN_VALUE : timeMillis);
       state.rotateUnsafeKey();

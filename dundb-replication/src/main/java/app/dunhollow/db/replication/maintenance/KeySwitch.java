@@ -4,8 +4,9 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.DeviceKey;
 import app.dunhollow.db.replication.membership.KeyLinks;
 import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.progress.Durability;
+import app.dunhollow.db.replication.progress.ProgressRecords;
 import app.dunhollow.db.replication.proto.GateRecord;
-import app.dunhollow.db.replication.session.Progress;
 import app.dunhollow.db.replication.state.Gate;
 import app.dunhollow.db.replication.state.OwnAddresses;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -19,27 +20,31 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeySwitch {
   private final ReplicaState state;
-  private final Progress progress;
+  private final Durability durability;
+  private final ProgressRecords records;
   private final DeviceKey newKey;
   private final MachineId newId;
 
   /** A position at or after that of the link; 0 until the log has the link. */
   private long linkPosition;
 
-  private KeySwitch(ReplicaState state, Progress progress, DeviceKey newKey) {
+  private KeySwitch(
+      ReplicaState state, Durability durability, ProgressRecords records, DeviceKey newKey) {
     this.state = state;
-    this.progress = progress;
+    this.durability = durability;
+    this.records = records;
     this.newKey = newKey;
     newId = newKey.getIdentity().getId();
   }
 
   /** Returns null if the machine already acts under its newest key. */
-  public static @Nullable KeySwitch createIfNeeded(ReplicaState state, Progress progress) {
+  public static @Nullable KeySwitch createIfNeeded(
+      ReplicaState state, Durability durability, ProgressRecords records) {
     List<DeviceKey> keys = state.getMachine().keys();
     DeviceKey newest = keys.isEmpty() ? null : keys.get(keys.size() - 1);
     return newest == null || newest.getIdentity().getId().equals(state.getSelf())
         ? null
-        : new KeySwitch(state, progress, newest);
+        : new KeySwitch(state, durability, records, newest);
   }
 
   /** A join under the old key would admit its other holders too. */
@@ -48,7 +53,7 @@ public final class KeySwitch {
   }
 
   /** Runs before each commit. */
-  public void update() {
+  public void advanceSwitch() {
     if (!state.hasFounding()) {
       return;
     }
@@ -82,7 +87,7 @@ public final class KeySwitch {
   }
 
   private void switchKey() {
-    progress.saveRecords();
+    records.saveRecords();
     state.switchKey(newId);
   }
 
@@ -95,7 +100,7 @@ public final class KeySwitch {
       linkPosition = state.getLastOwnPosition(true);
     }
     return membership.getRole(newId) != null
-        && progress.isStoredByPeer(linkPosition)
+        && durability.isStoredByPeer(linkPosition)
         && (newKey.isReachable() || !membership.getHosts().isEmpty())
         && links.canTakeOverInvitations(
             state.getSelf(), newId, state.getMachine().diskCreatedAtMillis());

@@ -45,7 +45,7 @@ public final class MemberMaintenance {
   }
 
   /** Runs when the device has synced or loaded, and after each change of the membership. */
-  public void update() {
+  public void scheduleDuties() {
     closer.updateInvitations();
     listings.updateListings();
     if (state.getMembership().getRole(state.getSelf()) == null) {
@@ -89,7 +89,7 @@ public final class MemberMaintenance {
     if (started && !invitationRelays.equals(state.getInvitationDonors().listRelays())) {
       started = false;
       listings.cancelListings();
-      update();
+      scheduleDuties();
     }
     // Not compared with the log, or two clones of one disk would overwrite each other without end.
     if (started && !localAddresses.equals(state.getMachine().network().getLocalAddresses())) {
@@ -111,7 +111,7 @@ public final class MemberMaintenance {
     // An unknown record may have removed a recipient.
     if (grantMillis != Long.MAX_VALUE
         && !state.getMembership().hasUnknownRecord()
-        && loop.isDue(grantMillis)) {
+        && loop.pollDeadline(grantMillis)) {
       grantMillis = Long.MAX_VALUE;
       appendIfPresent(
           state.getKeyRing().createGrantRecord(state.getMachine().environment().random()));

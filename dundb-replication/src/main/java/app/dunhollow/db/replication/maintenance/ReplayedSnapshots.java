@@ -8,9 +8,9 @@ import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.proto.ReplayRequest;
 import app.dunhollow.db.replication.proto.SyncMessage;
-import app.dunhollow.db.replication.session.Session;
-import app.dunhollow.db.replication.session.SessionTable;
 import app.dunhollow.db.replication.session.SnapshotDemand;
+import app.dunhollow.db.replication.session.SyncSession;
+import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.state.SnapshotRequirement;
@@ -32,11 +32,11 @@ public final class ReplayedSnapshots {
   private static final int MAX_REQUESTS_PER_SESSION = 16;
   private static final int MAX_REQUEST_BYTES = 256 * 1024;
 
-  private record Request(Session session, Set<EntryId> tips) {}
+  private record Request(SyncSession session, Set<EntryId> tips) {}
 
   private final ReplicaState state;
   private final EventLoop loop;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private final SnapshotDemand demand;
   private final SnapshotScheduler scheduler;
   private final DigestComparison digests;
@@ -50,7 +50,7 @@ public final class ReplayedSnapshots {
   public ReplayedSnapshots(
       ReplicaState state,
       EventLoop loop,
-      SessionTable sessions,
+      SyncSessionTable sessions,
       SnapshotDemand demand,
       SnapshotScheduler scheduler,
       DigestComparison digests) {
@@ -62,7 +62,7 @@ public final class ReplayedSnapshots {
     this.digests = digests;
   }
 
-  public void handleRequest(Session session, ReplayRequest request) {
+  public void handleRequest(SyncSession session, ReplayRequest request) {
     checkInput(request.getTipsCount() > 0, "Replay request has no tips");
     if (session.isTrusted()
         && request.getSerializedSize() <= MAX_REQUEST_BYTES
@@ -74,7 +74,7 @@ public final class ReplayedSnapshots {
   }
 
   /** Runs after each commit. */
-  public void update() {
+  public void updateRequests() {
     Set<EntryId> ownTips = listSuspectedTips();
     if (ownTips.isEmpty() && receivedRequests.isEmpty()) {
       demand.setReplayRequests(Set.of());
@@ -137,7 +137,7 @@ public final class ReplayedSnapshots {
 
   /** Without hosts, the path to an entitled writer can lead through other writers. */
   private void sendRequests(Set<EntryId> tips, boolean ownRequest) {
-    for (Session session : sessions) {
+    for (SyncSession session : sessions) {
       Request request = new Request(session, tips);
       boolean canServe =
           state.isHost()
@@ -165,7 +165,7 @@ public final class ReplayedSnapshots {
     if (replayed) {
       scheduler.startBuild(tips);
       replayed = !scheduler.isBuilding();
-    } else if (loop.isDue(nextReplayMillis)) {
+    } else if (loop.pollDeadline(nextReplayMillis)) {
       nextReplayMillis = loop.getNowMillis() + MIN_REPLAY_INTERVAL_MILLIS;
       loop.execute(() -> replayed = state.getRewrite().tryReplayLog());
     }
@@ -176,6 +176,6 @@ public final class ReplayedSnapshots {
   }
 
   private @Nullable StoredSnapshot findSnapshot(Set<EntryId> tips) {
-    return state.getSnapshots().findHeaviest(snapshot -> snapshot.getManifest().hasReplayed(tips));
+    return state.getSnapshots().findMaxWeight(snapshot -> snapshot.getManifest().hasReplayed(tips));
   }
 }

@@ -12,9 +12,9 @@ import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.SnapshotBuildRequest;
 import app.dunhollow.db.replication.session.HiddenAncestors;
-import app.dunhollow.db.replication.session.Session;
-import app.dunhollow.db.replication.session.SessionTable;
 import app.dunhollow.db.replication.session.SnapshotDemand;
+import app.dunhollow.db.replication.session.SyncSession;
+import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.snapshot.SnapshotBuilder;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -38,21 +38,21 @@ public final class SnapshotScheduler {
 
   private final ReplicaState state;
   private final EventLoop loop;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private final SnapshotDemand snapshotDemand;
   private final HiddenAncestors hiddenAncestors;
   private final DigestComparison digests;
   private final SnapshotBuilder builder;
-  private final RebuildTimer timer;
+  private final SnapshotBuildTimer timer;
   private final @Nullable HostSnapshots hostSnapshots;
 
   /** The sessions whose unanswered request precedes the start of the latest build. */
-  private final List<Session> requestersOfLastBuild = new ArrayList<>(0);
+  private final List<SyncSession> requestersOfLastBuild = new ArrayList<>(0);
 
   public SnapshotScheduler(
       ReplicaState state,
       EventLoop loop,
-      SessionTable sessions,
+      SyncSessionTable sessions,
       SnapshotDemand snapshotDemand,
       HiddenAncestors hiddenAncestors,
       DigestComparison digests) {
@@ -71,16 +71,16 @@ public final class SnapshotScheduler {
             loop,
             state::verifySubstitute,
             digests::announceDigests);
-    timer = new RebuildTimer(state, loop, snapshotDemand);
+    timer = new SnapshotBuildTimer(state, loop, snapshotDemand);
     hostSnapshots =
         state.isHost() ? new HostSnapshots(state, sessions, snapshotDemand, timer) : null;
   }
 
   /** Runs directly after a commit, when the tables hold exactly the log. */
-  public void update() {
+  public void updateSnapshots() {
     timer.detectCommits();
     if (hostSnapshots != null) {
-      hostSnapshots.update();
+      hostSnapshots.exchangeSnapshots();
       hiddenAncestors.sendQueries();
     } else if (!builder.isBuilding()) {
       updateDevice();
@@ -91,7 +91,7 @@ public final class SnapshotScheduler {
         .deleteUnused(
             snapshotDemand::needsSnapshot,
             state.getMachine().environment().clock().getWallMillis());
-    digests.update();
+    digests.compareDigests();
   }
 
   /** Returns null unless an open invitation needs a snapshot that exceeds a limit. */
@@ -114,7 +114,7 @@ public final class SnapshotScheduler {
 
   private void updateDevice() {
     boolean requested = false;
-    for (Session session : sessions) {
+    for (SyncSession session : sessions) {
       SnapshotBuildRequest request = session.getBuildRequest();
       // Each request gets at most one build, so that continuous writes cannot postpone the offer.
       if (request != null && (requestersOfLastBuild.contains(session) || isMetByCurrent(request))) {

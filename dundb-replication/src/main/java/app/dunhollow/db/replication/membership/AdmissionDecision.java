@@ -12,7 +12,7 @@ public sealed interface AdmissionDecision {
   record AlreadyAdmitted() implements AdmissionDecision {}
 
   /** Decide again when a record arrives: the invitation is unknown, or needs another admitter. */
-  record Park() implements AdmissionDecision {}
+  record Defer() implements AdmissionDecision {}
 
   /**
    * Tell the joiner {@code code} and {@code message}.

@@ -61,7 +61,7 @@ public final class AdmissionRequest {
     return proof.build().toByteString();
   }
 
-  /** Parks a request for which {@link #findUseLimit} returns a limit. */
+  /** Defers a request for which {@link #findUseLimit} returns a limit. */
   public AdmissionDecision decide() {
     AdmissionDecision outcome = checkPreconditions();
     if (outcome != null) {
@@ -69,7 +69,7 @@ public final class AdmissionRequest {
     }
     return requireNonNull(findInvitation()).findUseLimit() == null
         ? createAdmission()
-        : new AdmissionDecision.Park();
+        : new AdmissionDecision.Defer();
   }
 
   /** Returns the limit if only the agreement of the invitation's admitters is missing. */
@@ -100,7 +100,7 @@ public final class AdmissionRequest {
         && invitation.isLimited()
         && invitation.getCreatedAtMillis() < cutoffMillis
         && invitation.getAdmitters().stream().allMatch(isAdmitter)
-        && checkPreconditions() instanceof AdmissionDecision.Park;
+        && checkPreconditions() instanceof AdmissionDecision.Defer;
   }
 
   /** Returns the generation with which a joiner must present a recovery key again, or 0. */
@@ -144,7 +144,7 @@ public final class AdmissionRequest {
     // A member's gate needs the invitation's record too, so without it a transfer could not end.
     InvitationGrant invitation = findInvitation();
     if (invitation == null && proof.getSignature().size() == Identity.SIGNATURE_LENGTH) {
-      return new AdmissionDecision.Park();
+      return new AdmissionDecision.Defer();
     }
     if (membership.getRole(joiner.id()) != null && !hasEndedAllGrants()) {
       return decideForMember();
@@ -191,7 +191,7 @@ public final class AdmissionRequest {
       return AdmissionDecision.Reject.ADMITTERS_REPLACED;
     }
     if (!canAdmit(invitation)) {
-      return new AdmissionDecision.Park();
+      return new AdmissionDecision.Defer();
     }
     long expiresAtMillis = invitation.getExpiresAtMillis(membership.getResolution());
     return wallMillis < expiresAtMillis

@@ -120,7 +120,7 @@ public final class Membership {
 
   /**
    * Returns whether a commit or snapshot of {@code author} may be stored. If the author is no
-   * longer a writer, {@code forwarder} must be a writer or a present or former host, which vouches
+   * longer a writer, {@code forwarder} must be a writer or a present or former host, which attests
    * that it accepted the entry before it learned of that.
    */
   public boolean acceptsCommit(MachineId author, boolean needsAdmin, MachineId forwarder) {

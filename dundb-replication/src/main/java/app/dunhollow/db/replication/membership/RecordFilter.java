@@ -21,7 +21,7 @@ final class RecordFilter {
     graph = membership.getGraph();
   }
 
-  /** A null {@code forwarder} stands for a peer that may vouch. */
+  /** A null {@code forwarder} stands for a peer that may attest. */
   boolean acceptsRecord(MachineId author, ControlRecord content, @Nullable MachineId forwarder) {
     try {
       return isAuthentic(author, content)

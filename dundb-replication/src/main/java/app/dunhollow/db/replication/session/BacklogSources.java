@@ -88,9 +88,9 @@ public final class BacklogSources {
 
   private final ReplicaState state;
   private final EventLoop loop;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private final DialTable dials;
-  private final Map<Session, Backlog> backlogs = new LinkedHashMap<>();
+  private final Map<SyncSession, Backlog> backlogs = new LinkedHashMap<>();
 
   /** The sources since the latest reconnect that had the entries of only one author. */
   private int soleAuthorCount;
@@ -104,7 +104,7 @@ public final class BacklogSources {
   private long suspensionEndMillis = Long.MAX_VALUE;
 
   public BacklogSources(
-      ReplicaState state, EventLoop loop, SessionTable sessions, DialTable dials) {
+      ReplicaState state, EventLoop loop, SyncSessionTable sessions, DialTable dials) {
     this.state = state;
     this.loop = loop;
     this.sessions = sessions;
@@ -115,7 +115,7 @@ public final class BacklogSources {
     soleAuthorCount = 0;
   }
 
-  void recordSummary(Session session, LogSummary summary) {
+  void recordSummary(SyncSession session, LogSummary summary) {
     Backlog previous = backlogs.get(session);
     if ((previous == null || !previous.selected)
         && state.canSync()
@@ -137,7 +137,7 @@ public final class BacklogSources {
     }
   }
 
-  void recordBatch(Session session, Batch batch) {
+  void recordBatch(SyncSession session, Batch batch) {
     Backlog backlog = backlogs.get(session);
     if (backlog != null && batch.getPosition().getPosition() > backlog.receivedPosition) {
       backlog.receivedPosition = batch.getPosition().getPosition();
@@ -146,7 +146,7 @@ public final class BacklogSources {
   }
 
   /** Returns whether {@code session} is a source, or may become one. */
-  public boolean needsSession(Session session) {
+  public boolean needsSession(SyncSession session) {
     return backlogs.containsKey(session) && canBeSource(session);
   }
 
@@ -154,7 +154,7 @@ public final class BacklogSources {
    * Returns whether the upstream has answered, and lacks most of the backlog that {@code session}
    * has named.
    */
-  boolean hasSoleEntries(Session session) {
+  boolean hasSoleEntries(SyncSession session) {
     Backlog backlog = backlogs.get(session);
     if (backlog == null || sessions.stream().noneMatch(other -> other.getRoute().getActive())) {
       return false;
@@ -171,7 +171,7 @@ public final class BacklogSources {
   }
 
   /** Selects sources, and sets the limit of every session. */
-  public void update() {
+  public void updateLimits() {
     if (backlogs.isEmpty() && !suspending) {
       return;
     }
@@ -186,15 +186,15 @@ public final class BacklogSources {
         suspending
             ? Math.min(suspensionEndMillis, loop.getNowMillis() + MAX_SUSPENSION_MILLIS)
             : Long.MAX_VALUE;
-    for (Session session : sessions) {
+    for (SyncSession session : sessions) {
       session.getExchange().setReceiveLimit(computeLimit(session));
     }
   }
 
   private void removeFinishedBacklogs() {
-    for (Iterator<Map.Entry<Session, Backlog>> entries = backlogs.entrySet().iterator();
+    for (Iterator<Map.Entry<SyncSession, Backlog>> entries = backlogs.entrySet().iterator();
         entries.hasNext(); ) {
-      Map.Entry<Session, Backlog> entry = entries.next();
+      Map.Entry<SyncSession, Backlog> entry = entries.next();
       Backlog backlog = entry.getValue();
       backlog.tips.removeIf(tip -> countMissingEntries(tip, Map.of()) == 0);
       if (backlog.tips.isEmpty()
@@ -222,8 +222,8 @@ public final class BacklogSources {
             expectOwnEntries(session.getPeer(), backlog, expectedSequences);
           }
         });
-    for (Map.Entry<Session, Backlog> entry : backlogs.entrySet()) {
-      Session session = entry.getKey();
+    for (Map.Entry<SyncSession, Backlog> entry : backlogs.entrySet()) {
+      SyncSession session = entry.getKey();
       Backlog backlog = entry.getValue();
       if (!backlog.selected
           && canBeSource(session)
@@ -244,7 +244,7 @@ public final class BacklogSources {
    * The root of a large tree answers first, so many members select it and share its uplink. Another
    * member may therefore repeat a moderate backlog.
    */
-  private boolean canRelieveRoot(Session session, Backlog backlog) {
+  private boolean canRelieveRoot(SyncSession session, Backlog backlog) {
     return !session.isActive()
         && !isPeerRoot(session)
         && isLargeGroup()
@@ -257,21 +257,21 @@ public final class BacklogSources {
   }
 
   /** A root dials all absent members, and so precedes the answers to their own dials. */
-  private boolean isAwaitingRootsMembers(Session session) {
+  private boolean isAwaitingRootsMembers(SyncSession session) {
     return isPeerRoot(session)
         && !session.getChannel().isConnected()
         && state.getMembership().getHosts().isEmpty()
         && isLargeGroup()
         && !dials.getPeers().isEmpty()
         && !sessions.getDefaultRoute().getUpstream().isEmpty()
-        && !loop.isDue(session.getStartMillis() + ROOT_WAIT_MILLIS);
+        && !loop.pollDeadline(session.getStartMillis() + ROOT_WAIT_MILLIS);
   }
 
   private boolean isLargeGroup() {
     return state.getMembership().getDevices().size() > DialTable.MAX_MESH_DEVICE_COUNT;
   }
 
-  private static boolean isPeerRoot(Session session) {
+  private static boolean isPeerRoot(SyncSession session) {
     return session.getPeerRoute().getUpstream().isEmpty();
   }
 
@@ -280,7 +280,7 @@ public final class BacklogSources {
    * use: from the same peer, or on a full downlink. A further source would then only slow the
    * others.
    */
-  private boolean wouldShareLinkWithSource(Session session, Backlog backlog) {
+  private boolean wouldShareLinkWithSource(SyncSession session, Backlog backlog) {
     long missingBytes = estimateMissingBytes(backlog, Map.of());
     if (missingBytes <= SendPolicy.MAX_UNLIMITED_BYTES) {
       return false;
@@ -305,7 +305,7 @@ public final class BacklogSources {
   /**
    * Returns whether {@code source} is probably still sending. A full downlink also causes stalls.
    */
-  private boolean isArriving(Session source, Backlog backlog) {
+  private boolean isArriving(SyncSession source, Backlog backlog) {
     Channel channel = source.getChannel();
     boolean congested = hasCongestedPeers();
     long timeoutMillis =
@@ -314,21 +314,21 @@ public final class BacklogSources {
             : STALL_TIMEOUT_MILLIS;
     return (congested || !channel.isStalled())
         && !channel.isPeerBlocked()
-        && !loop.isDue(backlog.arrivalMillis + timeoutMillis);
+        && !loop.pollDeadline(backlog.arrivalMillis + timeoutMillis);
   }
 
   /** Several congested peers indicate a queue on this machine's own link. */
   private boolean hasCongestedPeers() {
     return sessions.stream()
             .filter(session -> session.getChannel().getStream().isCongested())
-            .map(Session::getPeer)
+            .map(SyncSession::getPeer)
             .distinct()
             .limit(2)
             .count()
         == 2;
   }
 
-  private void recordArrivedBytes(Session session, Backlog backlog) {
+  private void recordArrivedBytes(SyncSession session, Backlog backlog) {
     long arrivedBytes = session.getChannel().getStream().getArrivedBytes();
     if (arrivedBytes >= backlog.arrivedBytes + MIN_ARRIVAL_BYTES) {
       backlog.arrivedBytes = arrivedBytes;
@@ -336,7 +336,7 @@ public final class BacklogSources {
     }
   }
 
-  private List<Backlog> listSources(BiPredicate<Session, Backlog> filter) {
+  private List<Backlog> listSources(BiPredicate<SyncSession, Backlog> filter) {
     return backlogs.entrySet().stream()
         .filter(entry -> entry.getValue().selected && filter.test(entry.getKey(), entry.getValue()))
         .map(Map.Entry::getValue)
@@ -365,7 +365,7 @@ public final class BacklogSources {
   }
 
   private boolean isWorthReceiving(
-      Session session, Backlog backlog, Map<ChainId, Long> expectedSequences) {
+      SyncSession session, Backlog backlog, Map<ChainId, Long> expectedSequences) {
     long newBytes = estimateMissingBytes(backlog, expectedSequences);
     long duplicateBytes = estimateMissingBytes(backlog, Map.of()) - newBytes;
     if (newBytes >= MIN_LARGE_BYTES
@@ -382,13 +382,13 @@ public final class BacklogSources {
   /**
    * The peer of an active dial sends its backlog unasked, at about the same time as others answer.
    */
-  private boolean isAwaitingUpstream(Session session) {
+  private boolean isAwaitingUpstream(SyncSession session) {
     return dials.getHandshakes().stream()
         .filter(OutgoingHandshake::isFirstActiveAttempt)
         .anyMatch(
             dial ->
                 isKnownOnline(dial.getPeer().id())
-                    || !loop.isDue(session.getStartMillis() + UPSTREAM_WAIT_MILLIS));
+                    || !loop.pollDeadline(session.getStartMillis() + UPSTREAM_WAIT_MILLIS));
   }
 
   /** Returns how much an active session may repeat rather than wait. Each writer has a tip. */
@@ -404,17 +404,17 @@ public final class BacklogSources {
   /** When many members were offline, each is about to send its own entries unasked. */
   private boolean isAwaitingAuthors() {
     return soleAuthorCount >= MIN_SOLE_AUTHOR_COUNT
-        && !loop.isDue(sessions.getReconnectMillis() + AUTHORS_WAIT_MILLIS);
+        && !loop.pollDeadline(sessions.getReconnectMillis() + AUTHORS_WAIT_MILLIS);
   }
 
   private boolean hasStalled(Backlog backlog) {
-    return loop.isDue(backlog.progressMillis + STALL_TIMEOUT_MILLIS);
+    return loop.pollDeadline(backlog.progressMillis + STALL_TIMEOUT_MILLIS);
   }
 
   /** A host's uplink is fast, so it never waits for a member. */
-  private long computeLimit(Session session) {
+  private long computeLimit(SyncSession session) {
     Backlog backlog = backlogs.get(session);
-    if ((backlog == null && (!suspending || loop.isDue(suspensionEndMillis)))
+    if ((backlog == null && (!suspending || loop.pollDeadline(suspensionEndMillis)))
         || state.getMembership().isHost(session.getPeer())) {
       return SendPolicy.NO_LIMIT;
     }
@@ -432,7 +432,7 @@ public final class BacklogSources {
             + Math.min(MAX_MARGIN_BYTES, backlog.initialMissingBytes) / backlog.entryBytes;
   }
 
-  private boolean canBeSource(Session session) {
+  private boolean canBeSource(SyncSession session) {
     return session.isActive() || state.getMembership().getHosts().isEmpty();
   }
 

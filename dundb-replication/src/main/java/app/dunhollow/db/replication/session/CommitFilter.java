@@ -15,6 +15,7 @@ import app.dunhollow.db.replication.proto.CommitsRefused;
 import app.dunhollow.db.replication.proto.DeletionState;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.quota.HostQuota;
 import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.state.EntryValidator;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -31,9 +32,9 @@ import org.jspecify.annotations.Nullable;
  * Decides which commits and snapshots of one session are stored.
  *
  * <p>A correct peer can hold data that this machine must refuse: a late commit of a former writer,
- * for which that peer cannot vouch, or a commit past the quota. The session then continues, so that
- * the peer still receives entries and delivers control records. But it confirms nothing further, so
- * the peer offers the data again in each later session.
+ * for which that peer cannot attest, or a commit past the quota. The session then continues, so
+ * that the peer still receives entries and delivers control records. But it confirms nothing
+ * further, so the peer offers the data again in each later session.
  */
 public final class CommitFilter {
   private static final long QUOTA_RETRY_MILLIS = 5_000;
@@ -47,7 +48,7 @@ public final class CommitFilter {
   private final Channel channel;
   private final Map<MachineId, ByteString> firstRefusedHashes = new LinkedHashMap<>();
 
-  /** A later commit of a refused author means that another peer has vouched for it. */
+  /** A later commit of a refused author means that another peer has attested it. */
   private final Map<MachineId, Long> positionsAtRefusal = new HashMap<>();
 
   /** The hashes of each author's refused data, without the ancestors of its later commits. */
@@ -137,7 +138,7 @@ public final class CommitFilter {
     if (firstRefusedHashes.containsKey(author)
         || (!fromDonor
             && ((!membership.acceptsCommit(author, needsAdmin, channel.getForwarder())
-                    && !receipts.isVouched(hash))
+                    && !receipts.isAttested(hash))
                 || isRemovedCopy(membership)))) {
       reportOwed |= firstRefusedHashes.putIfAbsent(author, hash) == null;
       loop.markTopologyChangedIf(
@@ -211,7 +212,7 @@ public final class CommitFilter {
                     membership.isTrustedForwarder(author)
                         || membership.isTrustedForwarder(channel.getForwarder()))
         || (!isRemovedCopy(membership)
-            && firstRefusedHashes.values().stream().anyMatch(receipts::isVouched))
+            && firstRefusedHashes.values().stream().anyMatch(receipts::isAttested))
         || (invalidSnapshot != null && state.findUnknownCommits(invalidSnapshot).isEmpty())
         || (hasSkippedCommit && !skipsCommit())
         || positionsAtRefusal.entrySet().stream()

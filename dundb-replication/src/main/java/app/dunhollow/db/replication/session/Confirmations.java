@@ -5,6 +5,7 @@ import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.progress.Durability;
 import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.ArrayDeque;
@@ -20,7 +21,7 @@ public final class Confirmations {
 
   private final ReplicaState state;
   private final EventLoop loop;
-  private final Progress progress;
+  private final Durability durability;
   private final SnapshotDemand snapshotDemand;
   private final MachineId peer;
   private final Deque<AwaitedBatch> awaitedBatches = new ArrayDeque<>(1);
@@ -44,12 +45,12 @@ public final class Confirmations {
   public Confirmations(
       ReplicaState state,
       EventLoop loop,
-      Progress progress,
+      Durability durability,
       SnapshotDemand snapshotDemand,
       MachineId peer) {
     this.state = state;
     this.loop = loop;
-    this.progress = progress;
+    this.durability = durability;
     this.snapshotDemand = snapshotDemand;
     this.peer = peer;
   }
@@ -62,17 +63,17 @@ public final class Confirmations {
     peerStoredPosition = Math.max(peerStoredPosition, stored);
     repeatablePosition = Math.max(repeatablePosition, stored);
     if (!state.isHost() && state.isTrusted(peer) && !peerForgetting) {
-      progress.recordConfirmation(peer, stored, replicated, caughtUp);
+      durability.recordConfirmation(peer, stored, replicated, caughtUp);
     }
   }
 
   /** Ignores the confirmations of a peer that is about to erase its copy. */
-  void setPeerForgetting(boolean forgetting) {
+  public void setPeerForgetting(boolean forgetting) {
     peerForgetting = forgetting;
   }
 
   /** Counts the peer's latest confirmation under its present role. */
-  void handleRoleChange() {
+  public void handleRoleChange() {
     recordPeerPositions(repeatablePosition, 0);
   }
 
@@ -90,14 +91,14 @@ public final class Confirmations {
     recordPeerPositions(batch.getStoredPosition(), batch.getReplicatedPosition());
   }
 
-  /** Records that the peer lacks the item after {@code position}; see {@link Progress}. */
+  /** Records that the peer lacks the item after {@code position}; see {@link Durability}. */
   boolean limitConfirmation(long position, boolean reachesMajority) {
-    return progress.limitConfirmation(peer, position, reachesMajority);
+    return durability.limitConfirmation(peer, position, reachesMajority);
   }
 
-  /** See {@link Progress#recordLostCommit}. */
+  /** See {@link Durability#recordLostCommit}. */
   void recordLostCommit(long position) {
-    progress.recordLostCommit(peer, position);
+    durability.getCursors().recordLostCommit(peer, position);
   }
 
   /** Keeps {@link #handleRoleChange} from repeating a confirmation past {@code position}. */
@@ -111,7 +112,7 @@ public final class Confirmations {
     lastBatchMillis = loop.getNowMillis();
     replyOwed |= batch.getConfirmationRequested();
     if (state.isTrusted(peer) && !peerForgetting) {
-      progress.recordBatch(peer, batch, active);
+      durability.getCursors().recordBatch(peer, batch, active);
     }
     if (batch.getConfirmationRequested() && state.isHost() && !state.getMembership().isHost(peer)) {
       if (awaitedBatches.size() == MAX_AWAITED_BATCHES) {
@@ -119,7 +120,7 @@ public final class Confirmations {
       }
       long logEnd = state.getLog().getEnd();
       awaitedBatches.add(new AwaitedBatch(storedPosition, logEnd));
-      progress.setAwaitedPosition(logEnd);
+      durability.getCursors().setAwaitedPosition(logEnd);
     }
   }
 
@@ -163,8 +164,12 @@ public final class Confirmations {
     sentAwaitsSnapshot = awaitsSnapshot();
     if (sentAwaitsSnapshot && !state.getMembership().isHost(peer)) {
       // Connects this host to the others, whose reports end the wait.
-      progress.setAwaitedPosition(
-          Math.max(progress.getAwaitedPosition(), snapshotDemand.getInvitationPosition()));
+      durability
+          .getCursors()
+          .setAwaitedPosition(
+              Math.max(
+                  durability.getCursors().getAwaitedPosition(),
+                  snapshotDemand.getInvitationPosition()));
     }
     sentCannotBuild = cannotBuildSnapshot();
     batch.setAwaitsSnapshot(sentAwaitsSnapshot).setCannotBuildSnapshot(sentCannotBuild);

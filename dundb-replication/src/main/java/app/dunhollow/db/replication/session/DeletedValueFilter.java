@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DeletedValueFilter {
   private final ReplicaState state;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private final SnapshotDemand snapshotDemand;
   private final MachineId peer;
   private final Consumer<ObjLongConsumer<ChainId>> peerSequences;
@@ -38,7 +38,7 @@ public final class DeletedValueFilter {
   /** {@code peerSequences} visits what the peer is known to hold. */
   DeletedValueFilter(
       ReplicaState state,
-      SessionTable sessions,
+      SyncSessionTable sessions,
       SnapshotDemand snapshotDemand,
       MachineId peer,
       Consumer<ObjLongConsumer<ChainId>> peerSequences) {
@@ -110,7 +110,7 @@ public final class DeletedValueFilter {
   /** Returns whether this log will meet the requirement once it has what its peers have named. */
   private boolean isMetByConnectedPeers(InvitationRecord invitation) {
     List<EntryId> tips = new ArrayList<>(state.getAncestry().getTipsAfter(0));
-    for (Session session : sessions) {
+    for (SyncSession session : sessions) {
       tips.addAll(session.getSender().getUnknownPeerTips());
     }
     return SnapshotRequirement.isMetByFrontier(invitation, tips);

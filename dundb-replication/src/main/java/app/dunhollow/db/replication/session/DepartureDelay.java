@@ -4,6 +4,7 @@ import app.dunhollow.db.replication.channel.ExchangeTracker;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.membership.KeyAccess;
 import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.progress.Durability;
 import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
@@ -16,7 +17,7 @@ import java.util.List;
  */
 final class DepartureDelay {
   private final ReplicaState state;
-  private final Progress progress;
+  private final Durability durability;
   private long membershipVersion = -1;
 
   /** The position of the departure, or 0. */
@@ -27,13 +28,13 @@ final class DepartureDelay {
 
   private final List<ByteString> laterRecords = new ArrayList<>(0);
 
-  DepartureDelay(ReplicaState state, Progress progress) {
+  DepartureDelay(ReplicaState state, Durability durability) {
     this.state = state;
-    this.progress = progress;
+    this.durability = durability;
   }
 
   /** Returns the last position that {@code session} may send now. */
-  long computeSendLimit(Session session) {
+  long computeSendLimit(SyncSession session) {
     ExchangeTracker exchanges = session.getChannel().getExchanges();
     findDeparture();
     if (departurePosition == 0) {
@@ -45,8 +46,8 @@ final class DepartureDelay {
         session.isCaughtUp() && exchanges.getAnsweredNumber() >= exchanges.getLatestNumber();
     // This device can neither grant keys to a peer whose admission it lacks, nor dial it later.
     boolean awaitsRecords =
-        !session.isTrusted() || (!caughtUp && keyPosition > progress.getReplicatedPosition());
-    if (progress.isKeyGrantOwed() || (awaitsRecords && !state.getGate().isSendOnly())) {
+        !session.isTrusted() || (!caughtUp && keyPosition > durability.getReplicatedPosition());
+    if (durability.isKeyGrantOwed() || (awaitsRecords && !state.getGate().isSendOnly())) {
       return departurePosition - 1;
     }
     session.getSender().attachEntries(departurePosition, laterRecords);

@@ -18,18 +18,18 @@ final class ForwardingDelay {
 
   private final ReplicaState state;
   private final EventLoop loop;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private final DialTable dials;
   private long endMillis = Long.MAX_VALUE;
 
-  ForwardingDelay(ReplicaState state, EventLoop loop, SessionTable sessions, DialTable dials) {
+  ForwardingDelay(ReplicaState state, EventLoop loop, SyncSessionTable sessions, DialTable dials) {
     this.state = state;
     this.loop = loop;
     this.sessions = sessions;
     this.dials = dials;
   }
 
-  boolean isWaiting(Session session) {
+  boolean isWaiting(SyncSession session) {
     if (dials.getPeerCount() < DialTable.MAX_MESH_DEVICE_COUNT
         || session.getSendPolicy().hasRecentSummary()
         || session.isServingJoin()
@@ -41,7 +41,7 @@ final class ForwardingDelay {
     if (endMillis == Long.MAX_VALUE) {
       endMillis = loop.getNowMillis() + (isMerging() ? DELAY_MILLIS : 0);
     }
-    return !loop.isDue(endMillis);
+    return !loop.pollDeadline(endMillis);
   }
 
   private boolean isMerging() {

@@ -37,13 +37,13 @@ public final class HiddenAncestors {
   private record Comparison(StoredSnapshot snapshot, Map<EntryId, EntryId> descendants) {}
 
   private final ReplicaState state;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private @Nullable Comparison lastComparison;
   private List<AncestorQuery> queries = List.of();
   private long queryLogEnd;
-  private final List<Session> askedSessions = new ArrayList<>(0);
+  private final List<SyncSession> askedSessions = new ArrayList<>(0);
 
-  public HiddenAncestors(ReplicaState state, SessionTable sessions) {
+  public HiddenAncestors(ReplicaState state, SyncSessionTable sessions) {
     this.state = state;
     this.sessions = sessions;
   }
@@ -118,7 +118,7 @@ public final class HiddenAncestors {
     if (queries.isEmpty()) {
       return;
     }
-    for (Session session : sessions) {
+    for (SyncSession session : sessions) {
       if (state.getMembership().isTrustedForwarder(session.getPeer())
           && !askedSessions.contains(session)) {
         askedSessions.add(session);
@@ -129,7 +129,7 @@ public final class HiddenAncestors {
     }
   }
 
-  public void handleQuery(Session session, AncestorQuery query) {
+  public void handleQuery(SyncSession session, AncestorQuery query) {
     EntryId ancestor = EntryId.fromMessage(query.getAncestor());
     EntryId descendant = EntryId.fromMessage(query.getDescendant());
     Ancestry ancestry = state.getAncestry();
@@ -149,7 +149,7 @@ public final class HiddenAncestors {
     }
   }
 
-  /** A reader cannot vouch for a former writer's commits, which include its own. */
+  /** A reader cannot attest a former writer's commits, which include its own. */
   private boolean canDeliver(ChainId chain) {
     return chain.control()
         || state.isHost()

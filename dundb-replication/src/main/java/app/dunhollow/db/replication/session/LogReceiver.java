@@ -10,6 +10,7 @@ import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.objects.CommitParts;
 import app.dunhollow.db.replication.objects.StoredObjects;
+import app.dunhollow.db.replication.progress.Durability;
 import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.CommitOffer;
 import app.dunhollow.db.replication.proto.LogSummary;
@@ -25,8 +26,8 @@ public final class LogReceiver {
   private static final int MAX_UNPROVED_TIPS = 8_192;
 
   private final ReplicaState state;
-  private final SessionTable sessions;
-  private final Progress progress;
+  private final SyncSessionTable sessions;
+  private final Durability durability;
   private final MachineId peer;
   private final EntryValidator validator;
   private final LogSender sender;
@@ -45,8 +46,8 @@ public final class LogReceiver {
 
   public LogReceiver(
       ReplicaState state,
-      SessionTable sessions,
-      Progress progress,
+      SyncSessionTable sessions,
+      Durability durability,
       Channel channel,
       LogSender sender,
       SnapshotReceiver snapshots,
@@ -54,7 +55,7 @@ public final class LogReceiver {
       OrderedMessages messages) {
     this.state = state;
     this.sessions = sessions;
-    this.progress = progress;
+    this.durability = durability;
     this.peer = channel.getPeer();
     this.validator = new EntryValidator(state, peer);
     this.sender = sender;
@@ -192,7 +193,7 @@ public final class LogReceiver {
         state.appendReceivedEntry(entry);
         appendedCount++;
         if (!state.isHost()) {
-          progress.recordReceivedItem(peer);
+          durability.recordReceivedItem(peer);
         }
       } else {
         filter.recordSkippedEntry(entry);
@@ -200,7 +201,7 @@ public final class LogReceiver {
       sender.markHeldByPeer(entry.getId());
     }
     // Two machines that dialed each other would otherwise return each entry on the other session.
-    for (Session sibling : sessions.listSiblings(channel)) {
+    for (SyncSession sibling : sessions.listSiblings(channel)) {
       entries.forEach(entry -> sibling.getSender().recordSiblingEntry(entry.getId()));
     }
     // A revocation can add a receipt of this machine, which the peer lacks.

@@ -15,6 +15,7 @@ import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.replication.proto.LogSummary;
 import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.quota.QuotaAllowance;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
@@ -48,7 +49,7 @@ public final class LogSender {
 
   private final ReplicaState state;
   private final EventLoop loop;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private final HiddenAncestors hiddenAncestors;
   private final EntryLog log;
   private final Channel channel;
@@ -85,7 +86,7 @@ public final class LogSender {
   public LogSender(
       ReplicaState state,
       EventLoop loop,
-      SessionTable sessions,
+      SyncSessionTable sessions,
       SnapshotDemand snapshotDemand,
       HiddenAncestors hiddenAncestors,
       Channel channel,
@@ -326,7 +327,7 @@ public final class LogSender {
         positionDeadlineMillis = loop.getNowMillis() + POSITION_DELAY_MILLIS;
       }
       long quietMillis = confirmations.getLastBatchMillis() + POSITION_DELAY_MILLIS;
-      if (loop.isDue(
+      if (loop.pollDeadline(
           Math.max(
               positionDeadlineMillis,
               Math.min(quietMillis, positionDeadlineMillis + BUSY_POSITION_DELAY_MILLIS)))) {
@@ -380,7 +381,7 @@ public final class LogSender {
   private boolean hasConnectedClones(MachineId device) {
     return sessions.stream()
             .filter(session -> session.getPeer().equals(device))
-            .map(Session::getPeerInstance)
+            .map(SyncSession::getPeerInstance)
             .distinct()
             .count()
         > 1;
@@ -397,7 +398,7 @@ public final class LogSender {
 
   /** The summary may be older than a confirmation on another session, or come from a clone. */
   private void renewConfirmationRequests() {
-    for (Session session : sessions) {
+    for (SyncSession session : sessions) {
       session.getSender().confirmationRequestedPosition = 0;
       if (session.getPeer().equals(channel.getPeer())) {
         session.getConfirmations().limitPeerStoredPosition(position);

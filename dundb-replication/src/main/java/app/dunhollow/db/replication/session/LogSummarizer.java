@@ -7,6 +7,7 @@ import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.replication.log.Ancestry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.objects.StoredObjects;
+import app.dunhollow.db.replication.progress.Durability;
 import app.dunhollow.db.replication.proto.CursorRecord;
 import app.dunhollow.db.replication.proto.EntryReference;
 import app.dunhollow.db.replication.proto.LogPosition;
@@ -25,7 +26,7 @@ public final class LogSummarizer {
   private static final int MAX_BRIEF_TIP_COUNT = 12;
 
   /** More than a group of 64 devices has, with two chains per device. */
-  private static final int MIN_HUGE_TIP_COUNT = 200;
+  private static final int TIP_COUNT_LIMIT = 200;
 
   /** A log that has not changed for this long probably equals the peer's. */
   private static final long IDLE_MILLIS = 60_000;
@@ -42,7 +43,7 @@ public final class LogSummarizer {
 
   private final List<ByteString> invalidSnapshotIds = new ArrayList<>(0);
   private final ReplicaState state;
-  private final Progress progress;
+  private final Durability durability;
   private final Clock clock;
   private final long startupEndMillis;
   private long observedLogEnd;
@@ -50,9 +51,9 @@ public final class LogSummarizer {
   private long hashedLogEnd = -1;
   private ByteString frontierHash = ByteString.EMPTY;
 
-  public LogSummarizer(ReplicaState state, Progress progress, Clock clock) {
+  public LogSummarizer(ReplicaState state, Durability durability, Clock clock) {
     this.state = state;
-    this.progress = progress;
+    this.durability = durability;
     this.clock = clock;
     startupEndMillis = clock.getMonotonicMillis() + STARTUP_MILLIS;
     observedLogEnd = state.getLog().getEnd();
@@ -74,7 +75,7 @@ public final class LogSummarizer {
 
   /** Returns whether the log has not grown since well before {@code monotonicMillis}. */
   public boolean wasIdleAt(long monotonicMillis) {
-    return monotonicMillis >= idleMillis && progress.getUnreplicatedEnd() == 0;
+    return monotonicMillis >= idleMillis && durability.getUnreplicatedEnd() == 0;
   }
 
   /** Names {@code snapshotId} as invalid in all later summaries, and returns whether it is new. */
@@ -89,7 +90,7 @@ public final class LogSummarizer {
   }
 
   public LogSummary.Builder describeFrontier(MachineId peer) {
-    return describeTips(progress.getCursor(peer), true);
+    return describeTips(durability.getCursors().getCursor(peer), true);
   }
 
   /**
@@ -111,13 +112,13 @@ public final class LogSummarizer {
 
   /** Lists the tips that changed since the last session with {@code peer}, if there was one. */
   LogSummary.Builder describeChanges(MachineId peer) {
-    CursorRecord cursor = progress.getCursor(peer);
+    CursorRecord cursor = durability.getCursors().getCursor(peer);
     return describeTips(cursor, !cursor.hasReceived() || isFrontierWorthSending(peer, cursor));
   }
 
   /** For a {@code peer} whose log has just been recorded as equal: names only its end. */
   LogSummary.Builder describeEqualLog(MachineId peer) {
-    return describeTips(progress.getCursor(peer), false);
+    return describeTips(durability.getCursors().getCursor(peer), false);
   }
 
   /** The frontier saves a round trip if the disk of {@code peer} has been restored or cloned. */
@@ -125,7 +126,7 @@ public final class LogSummarizer {
     if (state.getApplier() == null || isStarting()) {
       return false;
     }
-    return cursor.getConfirmedPosition() < progress.getUnreplicatedEnd()
+    return cursor.getConfirmedPosition() < durability.getUnreplicatedEnd()
         ? isFrontierSmall()
         : !state.getMembership().isHost(peer)
             && state.getAncestry().getTipCount() <= MAX_EMPTY_RECONNECT_TIP_COUNT;
@@ -148,10 +149,10 @@ public final class LogSummarizer {
    * For a passive session: replaces many tips by their hash, which costs a round trip if the peer's
    * log differs.
    */
-  LogSummary.Builder describeBriefly(MachineId peer) {
+  LogSummary.Builder createCompactSummary(MachineId peer) {
     LogSummary.Builder changes = describeChanges(peer);
     boolean idle = wasIdleAt(clock.getMonotonicMillis());
-    if (changes.getTipsCount() <= (idle ? MAX_BRIEF_TIP_COUNT : MIN_HUGE_TIP_COUNT)) {
+    if (changes.getTipsCount() <= (idle ? MAX_BRIEF_TIP_COUNT : TIP_COUNT_LIMIT)) {
       return changes;
     }
     return describeByHash();
@@ -165,8 +166,8 @@ public final class LogSummarizer {
         .setLogEnd(state.getLog().getLastItem().getPosition());
   }
 
-  boolean isFrontierHuge() {
-    return state.getAncestry().getTipCount() > MIN_HUGE_TIP_COUNT;
+  boolean exceedsTipLimit() {
+    return state.getAncestry().getTipCount() > TIP_COUNT_LIMIT;
   }
 
   /** Returns whether the hash or the complete tips in {@code peerSummary} equal this frontier. */

@@ -8,6 +8,8 @@ import app.dunhollow.db.replication.channel.ChannelHandler;
 import app.dunhollow.db.replication.channel.ChannelTable;
 import app.dunhollow.db.replication.channel.DialBackoff;
 import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.departure.RemovalNotice;
+import app.dunhollow.db.replication.progress.Durability;
 import app.dunhollow.db.replication.proto.LogSummary;
 import app.dunhollow.db.replication.proto.MembershipProof;
 import app.dunhollow.db.replication.proto.ProofRequest;
@@ -29,10 +31,10 @@ public final class OutgoingHandshake implements ChannelHandler {
   private final ReplicaState state;
   private final EventLoop loop;
   private final DialBackoff backoff;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private final DialTable dials;
   private final SessionFactory sessionFactory;
-  private final Progress progress;
+  private final Durability durability;
   private final LogSummarizer summarizer;
   private final Endpoint peer;
   private final Route route;
@@ -51,10 +53,10 @@ public final class OutgoingHandshake implements ChannelHandler {
       EventLoop loop,
       ChannelTable channels,
       DialBackoff backoff,
-      SessionTable sessions,
+      SyncSessionTable sessions,
       DialTable dials,
       SessionFactory sessionFactory,
-      Progress progress,
+      Durability durability,
       LogSummarizer summarizer,
       Candidate candidate,
       Route route) {
@@ -64,7 +66,7 @@ public final class OutgoingHandshake implements ChannelHandler {
     this.sessions = sessions;
     this.dials = dials;
     this.sessionFactory = sessionFactory;
-    this.progress = progress;
+    this.durability = durability;
     this.summarizer = summarizer;
     this.peer = candidate.endpoint();
     this.route = route;
@@ -104,7 +106,7 @@ public final class OutgoingHandshake implements ChannelHandler {
   }
 
   public void refreshOpeningMessage() {
-    if ((state.getLog().getEnd() != describedLogEnd && loop.isDue(refreshMillis))
+    if ((state.getLog().getEnd() != describedLogEnd && loop.pollDeadline(refreshMillis))
         || (!openingMessage.getState().getSummary().hasFrontierHash() && sendsOnlyHash())) {
       openingMessage = createOpeningMessage();
     }
@@ -115,7 +117,8 @@ public final class OutgoingHandshake implements ChannelHandler {
     if (message.hasState()) {
       dials.remove(peer.id());
       backoff.recordAnswer(peer.id());
-      Session session = sessionFactory.startSession(channel, route, message.getState().getRoute());
+      SyncSession session =
+          sessionFactory.startSession(channel, route, message.getState().getRoute());
       session.getExchange().recordOpeningState(openingMessage.getState());
       session.handleMessage(message);
     } else if (message.hasProofRequest()) {
@@ -134,11 +137,11 @@ public final class OutgoingHandshake implements ChannelHandler {
   }
 
   private boolean isFirstAttempt() {
-    return !loop.isDue(startMillis + FIRST_ATTEMPT_MILLIS);
+    return !loop.pollDeadline(startMillis + FIRST_ATTEMPT_MILLIS);
   }
 
   private void handleProofRequest(ProofRequest request) {
-    if (RemovalNotice.applyEvidence(request, state, progress, peer.id())) {
+    if (RemovalNotice.applyEvidence(request, state, durability, peer.id())) {
       return;
     }
     // Anyone can name a machine in an invitation, and a host of other groups must not store this
@@ -155,7 +158,7 @@ public final class OutgoingHandshake implements ChannelHandler {
             .build();
     for (List<ByteString> entries :
         LogSender.splitEntries(
-            new DepartureDelay(state, progress).listControlItemsBeforeDeparture())) {
+            new DepartureDelay(state, durability).listControlItemsBeforeDeparture())) {
       channel.sendMessage(
           SyncMessage.newBuilder().setProof(last.toBuilder().addAllEntries(entries).setMore(true)));
     }
@@ -168,7 +171,9 @@ public final class OutgoingHandshake implements ChannelHandler {
     if (route.getActive()) {
       return summarizer.describeChanges(peer.id());
     }
-    return sendsOnlyHash() ? summarizer.describeByHash() : summarizer.describeBriefly(peer.id());
+    return sendsOnlyHash()
+        ? summarizer.describeByHash()
+        : summarizer.createCompactSummary(peer.id());
   }
 
   /**
@@ -199,8 +204,8 @@ public final class OutgoingHandshake implements ChannelHandler {
     refreshMillis = loop.getNowMillis() + REFRESH_INTERVAL_MILLIS;
     SessionState.Builder opening =
         SessionState.newBuilder().setRoute(route).setSummary(describeSummary());
-    if ((!progress.getCursor(peer.id()).hasReceived()
-            && (state.isHost() || route.getActive() || progress.getUnreplicatedEnd() > 0))
+    if ((!durability.getCursors().getCursor(peer.id()).hasReceived()
+            && (state.isHost() || route.getActive() || durability.getUnreplicatedEnd() > 0))
         && state.getMembership().isHost(peer.id())) {
       opening.setFounding(state.getMembership().getFounding().toByteString());
     }

@@ -2,6 +2,7 @@ package app.dunhollow.db.replication.session;
 
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.log.ChainId;
+import app.dunhollow.db.replication.progress.Durability;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.state.ReplicaState;
 
@@ -33,9 +34,9 @@ public final class RedundancyWindow {
 
   private final ReplicaState state;
   private final EventLoop loop;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private final DialTable dials;
-  private final Progress progress;
+  private final Durability durability;
   private long endMillis;
   private long renewalMillis;
   private long sentBytes;
@@ -44,14 +45,14 @@ public final class RedundancyWindow {
   RedundancyWindow(
       ReplicaState state,
       EventLoop loop,
-      SessionTable sessions,
+      SyncSessionTable sessions,
       DialTable dials,
-      Progress progress) {
+      Durability durability) {
     this.state = state;
     this.loop = loop;
     this.sessions = sessions;
     this.dials = dials;
-    this.progress = progress;
+    this.durability = durability;
     renewalMillis = loop.getNowMillis() + MIN_RENEWAL_INTERVAL_MILLIS;
     endMillis = loop.getNowMillis() + DURATION_MILLIS;
   }
@@ -69,14 +70,14 @@ public final class RedundancyWindow {
   }
 
   /** Reserves as much of the backlog of {@code session} as the budget allows; returns its end. */
-  long reservePrefix(Session session) {
+  long reservePrefix(SyncSession session) {
     LogSender sender = session.getSender();
     if (loop.getNowMillis() < endMillis && sender.hasSent(reservedPosition)) {
       sender.assumeSiblingEntries();
-      long ownEnd = progress.getLastOwnPosition();
+      long ownEnd = durability.getLastOwnPosition();
       long endPosition =
           isConnectedThroughHosts(session)
-              ? Math.max(reservedPosition, Math.min(ownEnd, progress.getUnreplicatedEnd()))
+              ? Math.max(reservedPosition, Math.min(ownEnd, durability.getUnreplicatedEnd()))
               : state.getLog().getEnd();
       if (!tryReserve(
               sender,
@@ -94,7 +95,7 @@ public final class RedundancyWindow {
    * Returns whether this device and the peer both sync with hosts that reach each other. The peer
    * then gets the hosts' entries without this device.
    */
-  private boolean isConnectedThroughHosts(Session session) {
+  private boolean isConnectedThroughHosts(SyncSession session) {
     return !state.isHost()
         && state.getMembership().isHost(session.getPeerHub().id())
         && reachesAllHosts(session.getPeerRoute())

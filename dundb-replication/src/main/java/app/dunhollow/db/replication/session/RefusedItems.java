@@ -5,6 +5,7 @@ import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.channel.LastError;
+import app.dunhollow.db.replication.departure.ForgetCheck;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.Membership;
@@ -15,6 +16,7 @@ import app.dunhollow.db.replication.proto.LogItem;
 import app.dunhollow.db.replication.proto.ReceiptRequest;
 import app.dunhollow.db.replication.proto.StorageReceipt;
 import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.quota.HostQuota;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -37,7 +39,7 @@ public final class RefusedItems {
   private final ReplicaState state;
   private final EventLoop loop;
   private final LastError lastError;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private final StorageReceipts receipts;
   private final Channel channel;
   private final MachineId peer;
@@ -67,7 +69,7 @@ public final class RefusedItems {
       ReplicaState state,
       EventLoop loop,
       LastError lastError,
-      SessionTable sessions,
+      SyncSessionTable sessions,
       StorageReceipts receipts,
       Channel channel) {
     this.state = state;
@@ -125,7 +127,7 @@ public final class RefusedItems {
   }
 
   /** Runs after each commit, and so after the end of any other session. */
-  public void update(PeerInstance peerInstance) {
+  public void reviewItems(PeerInstance peerInstance) {
     if (unprovedItems.entrySet().stream()
         .anyMatch(item -> isProofDue(item.getKey(), item.getValue()))) {
       sendProofs();
@@ -143,8 +145,8 @@ public final class RefusedItems {
         (author, item) -> {
           if (!membership.isTrustedForwarder(author)
               && !state.getMachine().hasKey(author)
-              && !receipts.isVouched(item.getHash())
-              && !isHeldByVouchingPeer(item, peerInstance)) {
+              && !receipts.isAttested(item.getHash())
+              && !isHeldByAttestingPeer(item, peerInstance)) {
             firstPositions.put(author, item.getPosition().getPosition());
           }
         });
@@ -159,7 +161,7 @@ public final class RefusedItems {
     return !examinedReceipts.containsAll(tipReceipts)
         || (proofLogEnd < state.getLog().getEnd()
             && (!tipReceipts.isEmpty() || receipts.getProofs().coversEntry(firstItem.getHash()))
-            && loop.isDue(proofRetryMillis));
+            && loop.pollDeadline(proofRetryMillis));
   }
 
   /** Returns the receipts of the writers that may hold commits of {@code author} in a snapshot. */
@@ -237,7 +239,7 @@ public final class RefusedItems {
   }
 
   /** A clone of the refusing peer counts, because it would send {@code item} again. */
-  private boolean isHeldByVouchingPeer(LogItem item, PeerInstance refusingPeer) {
+  private boolean isHeldByAttestingPeer(LogItem item, PeerInstance refusingPeer) {
     return sessions.stream()
         .anyMatch(
             session ->
@@ -247,7 +249,7 @@ public final class RefusedItems {
                     && !hasDeniedSnapshot(session.getPeer(), item));
   }
 
-  /** Such a writer cannot vouch for the snapshot's rows, but sends its commits after a discard. */
+  /** Such a writer cannot attest the snapshot's rows, but sends its commits after a discard. */
   private boolean hasDeniedSnapshot(MachineId writer, LogItem item) {
     return item.getSnapshotSlot() != 0
         && receipts.listReceipts(createSnapshotRequest(item)).stream()

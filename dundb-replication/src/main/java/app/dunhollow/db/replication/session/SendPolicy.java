@@ -1,6 +1,7 @@
 package app.dunhollow.db.replication.session;
 
 import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.progress.Durability;
 import app.dunhollow.db.replication.state.ReplicaState;
 
 /** Decides how much of the log one session sends, given the routes and the peer's limit. */
@@ -19,7 +20,7 @@ public final class SendPolicy {
 
   private final ReplicaState state;
   private final EventLoop loop;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
 
   private final UploadWindow uploads;
   private final LogSender sender;
@@ -38,9 +39,9 @@ public final class SendPolicy {
   public SendPolicy(
       ReplicaState state,
       EventLoop loop,
-      SessionTable sessions,
+      SyncSessionTable sessions,
       DialTable dials,
-      Progress progress,
+      Durability durability,
       UploadWindow uploads,
       LogSender sender) {
     this.state = state;
@@ -49,11 +50,11 @@ public final class SendPolicy {
 
     this.uploads = uploads;
     this.sender = sender;
-    redundancy = new RedundancyWindow(state, loop, sessions, dials, progress);
+    redundancy = new RedundancyWindow(state, loop, sessions, dials, durability);
 
     forwardingDelay = new ForwardingDelay(state, loop, sessions, dials);
     siblingDelay = new SiblingDelay(state, loop, sessions);
-    departureDelay = new DepartureDelay(state, progress);
+    departureDelay = new DepartureDelay(state, durability);
   }
 
   /** Returns whether the session is active, and knows well enough what the peer holds. */
@@ -92,7 +93,7 @@ public final class SendPolicy {
   }
 
   /** Sends what is due on {@code session}; see {@link LogSender#sendItems}. */
-  void sendItems(Session session, long awaitedPosition) {
+  void sendItems(SyncSession session, long awaitedPosition) {
     long logEnd = state.getLog().getEnd();
     if (sending
         && (limit == NO_LIMIT
@@ -119,14 +120,14 @@ public final class SendPolicy {
   }
 
   /** Sends the items up to {@code endPosition}. Only an upload asks for a confirmation. */
-  void sendPrefix(Session session, long endPosition) {
+  void sendPrefix(SyncSession session, long endPosition) {
     sender.sendItems(
         Math.min(endPosition, departureDelay.computeSendLimit(session)),
         uploads.getAwaitedPosition(session));
   }
 
   /** Returns false if the backlog up to {@code endPosition} must wait for {@link #uploads}. */
-  private boolean tryStartUpload(Session session, long endPosition) {
+  private boolean tryStartUpload(SyncSession session, long endPosition) {
     if (uploads.getAwaitedPosition(session) > 0
         || sender.isInsideSnapshot()
         || session.isServingJoin()
@@ -151,7 +152,7 @@ public final class SendPolicy {
   /**
    * Two machines that dialed each other have two sessions, of which one carries a large backlog.
    */
-  private boolean isSentBySibling(Session session, long endPosition) {
+  private boolean isSentBySibling(SyncSession session, long endPosition) {
     return !sender.hasSent(endPosition)
         && !sender.isInsideSnapshot()
         && sessions.stream()

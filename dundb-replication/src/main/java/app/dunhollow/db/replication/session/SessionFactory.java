@@ -6,5 +6,5 @@ import app.dunhollow.db.replication.proto.Route;
 /** Ends a handshake. */
 public interface SessionFactory {
   /** Takes over {@code channel}, on which this side has announced {@code route}. */
-  Session startSession(Channel channel, Route route, Route peerRoute);
+  SyncSession startSession(Channel channel, Route route, Route peerRoute);
 }

@@ -16,19 +16,19 @@ final class SiblingDelay {
 
   private final ReplicaState state;
   private final EventLoop loop;
-  private final SessionTable sessions;
-  private @Nullable Session sibling;
+  private final SyncSessionTable sessions;
+  private @Nullable SyncSession sibling;
   private List<EntryId> tips = List.of();
   private long endPosition;
   private long deadlineMillis;
 
-  SiblingDelay(ReplicaState state, EventLoop loop, SessionTable sessions) {
+  SiblingDelay(ReplicaState state, EventLoop loop, SyncSessionTable sessions) {
     this.state = state;
     this.loop = loop;
     this.sessions = sessions;
   }
 
-  boolean isWaiting(Session session) {
+  boolean isWaiting(SyncSession session) {
     LogSender sender = session.getSender();
     if (sibling == null
         && sender.hasSent(endPosition)
@@ -43,7 +43,7 @@ final class SiblingDelay {
     }
     if (sibling.getConfirmations().getPeerStoredPosition() >= endPosition) {
       tips.forEach(sender::recordSiblingEntry);
-    } else if (isDelivering(sibling) && !loop.isDue(deadlineMillis)) {
+    } else if (isDelivering(sibling) && !loop.pollDeadline(deadlineMillis)) {
       return true;
     }
     sibling = null;
@@ -51,10 +51,10 @@ final class SiblingDelay {
     return false;
   }
 
-  private void selectSibling(Session session) {
+  private void selectSibling(SyncSession session) {
     long position = session.getSender().getPosition();
     endPosition = state.getLog().getEnd();
-    for (Session other : sessions.listSiblings(session.getChannel())) {
+    for (SyncSession other : sessions.listSiblings(session.getChannel())) {
       if (isDelivering(other) && other.getSender().getPosition() > position) {
         sibling = other;
         tips = List.copyOf(state.getAncestry().getTipsAfter(position));
@@ -63,7 +63,7 @@ final class SiblingDelay {
     }
   }
 
-  private static boolean isDelivering(Session session) {
+  private static boolean isDelivering(SyncSession session) {
     return !session.getChannel().isClosed()
         && !session.hasPeerRefusedCommits()
         && (session.isResponsive() || session.isAwaitingConfirmation())

@@ -5,9 +5,11 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.expiry.ExpiryClock;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.InvitationView;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
+import app.dunhollow.db.replication.progress.Durability;
 import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -29,13 +31,13 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotDemand {
   private final ReplicaState state;
   private final EventLoop loop;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private final ExpiryClock expiryClock;
-  private final Progress progress;
+  private final Durability durability;
   private final List<InvitationRecord> openInvitations = new ArrayList<>(0);
 
   /** Their invitations can be closed, if another donor has admitted the joiner. */
-  private final Map<Channel, InvitationRecord> parkedJoins = new LinkedHashMap<>(0);
+  private final Map<Channel, InvitationRecord> deferredJoins = new LinkedHashMap<>(0);
 
   /** On a host: the snapshots other than the current one that open invitations need. */
   private final Set<StoredSnapshot> requiredSnapshots = new LinkedHashSet<>(0);
@@ -59,14 +61,14 @@ public final class SnapshotDemand {
   public SnapshotDemand(
       ReplicaState state,
       EventLoop loop,
-      SessionTable sessions,
+      SyncSessionTable sessions,
       ExpiryClock expiryClock,
-      Progress progress) {
+      Durability durability) {
     this.state = state;
     this.loop = loop;
     this.sessions = sessions;
     this.expiryClock = expiryClock;
-    this.progress = progress;
+    this.durability = durability;
   }
 
   public void recordJoin() {
@@ -78,12 +80,12 @@ public final class SnapshotDemand {
     return lastJoinMillis;
   }
 
-  public void addParkedJoin(Channel channel, InvitationRecord invitation) {
-    loop.markTopologyChangedIf(parkedJoins.put(channel, invitation) == null);
+  public void addDeferredJoin(Channel channel, InvitationRecord invitation) {
+    loop.markTopologyChangedIf(deferredJoins.put(channel, invitation) == null);
   }
 
-  public void removeParkedJoin(Channel channel) {
-    parkedJoins.remove(channel);
+  public void removeDeferredJoin(Channel channel) {
+    deferredJoins.remove(channel);
   }
 
   /** Sets the tips of each request for a replayed snapshot that is open on this machine. */
@@ -136,13 +138,13 @@ public final class SnapshotDemand {
     if (state.isHost() && openInvitations.isEmpty()) {
       countServedHosts();
     }
-    parkedJoins.keySet().removeIf(Channel::isClosed);
+    deferredJoins.keySet().removeIf(Channel::isClosed);
     substituteRequested = false;
   }
 
   /** Returns whether a peer waits here for a snapshot that this log can yield. */
   public boolean hasWaitingPeer() {
-    return substituteRequested || canMeetAny(parkedJoins.values());
+    return substituteRequested || canMeetAny(deferredJoins.values());
   }
 
   /** Returns whether an open invitation needs a snapshot that this log can yield. */
@@ -167,7 +169,7 @@ public final class SnapshotDemand {
     int servedCount = 1;
     for (Endpoint host : state.getMembership().getHosts()) {
       boolean served = false;
-      for (Session session : sessions) {
+      for (SyncSession session : sessions) {
         if (session.getPeer().equals(host.id())) {
           Confirmations confirmations = session.getConfirmations();
           served |=
@@ -179,7 +181,7 @@ public final class SnapshotDemand {
     }
     if (servedCount > state.getMembership().getHosts().size() / 2) {
       invitationPosition = 0;
-      progress.recordServedInvitations(servedInvitationIds);
+      durability.recordServedInvitations(servedInvitationIds);
     }
   }
 
@@ -192,8 +194,8 @@ public final class SnapshotDemand {
     membershipVersion = state.getMembershipVersion();
     snapshot = state.getSnapshots().getCurrent();
     snapshotCount = state.getSnapshots().countComplete();
-    // The next pass retries the parked joins.
-    loop.markTopologyChangedIf(!parkedJoins.isEmpty());
+    // The next pass retries the deferred joins.
+    loop.markTopologyChangedIf(!deferredJoins.isEmpty());
     openInvitations.clear();
     requiredSnapshots.clear();
     inviters.clear();
@@ -206,7 +208,7 @@ public final class SnapshotDemand {
     if (!openInvitations.isEmpty()
         || (invitationPosition == 0
             && state.isHost()
-            && !progress.areInvitationsServed(servedInvitationIds))) {
+            && !durability.areInvitationsServed(servedInvitationIds))) {
       invitationPosition = state.getLog().getEnd();
     }
   }

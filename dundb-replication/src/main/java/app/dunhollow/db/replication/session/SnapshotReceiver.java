@@ -7,9 +7,11 @@ import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.fetch.FetchScheduler;
 import app.dunhollow.db.replication.fetch.OrderedMessages;
 import app.dunhollow.db.replication.keys.KeyRing;
+import app.dunhollow.db.replication.progress.Durability;
 import app.dunhollow.db.replication.proto.ObjectPurpose;
 import app.dunhollow.db.replication.proto.ObjectSetId;
 import app.dunhollow.db.replication.proto.SnapshotOffer;
+import app.dunhollow.db.replication.quota.HostQuota;
 import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Validates the snapshots that one peer offers, and the control records that precede them. */
 public final class SnapshotReceiver {
   private final ReplicaState state;
-  private final Progress progress;
+  private final Durability durability;
   private final FetchScheduler fetchScheduler;
   private final HostQuota quota;
   private final SnapshotDemand snapshotDemand;
@@ -35,7 +37,7 @@ public final class SnapshotReceiver {
 
   public SnapshotReceiver(
       ReplicaState state,
-      Progress progress,
+      Durability durability,
       FetchScheduler fetchScheduler,
       HostQuota quota,
       SnapshotDemand snapshotDemand,
@@ -44,7 +46,7 @@ public final class SnapshotReceiver {
       CommitFilter filter,
       OrderedMessages messages) {
     this.state = state;
-    this.progress = progress;
+    this.durability = durability;
     this.fetchScheduler = fetchScheduler;
     this.quota = quota;
     this.snapshotDemand = snapshotDemand;
@@ -208,7 +210,7 @@ public final class SnapshotReceiver {
     state.appendControls(controls);
     snapshot.getManifest().getFrontier().forEach(sender::markHeldByPeer);
     if (!state.isHost()) {
-      progress.recordReceivedItem(channel.getPeer());
+      durability.recordReceivedItem(channel.getPeer());
     }
   }
 }

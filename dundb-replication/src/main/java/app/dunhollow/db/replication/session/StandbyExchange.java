@@ -3,6 +3,7 @@ package app.dunhollow.db.replication.session;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.progress.Durability;
 import app.dunhollow.db.replication.proto.StandbyQuery;
 import app.dunhollow.db.replication.proto.StandbyReport;
 import app.dunhollow.db.replication.proto.SyncMessage;
@@ -15,7 +16,7 @@ public final class StandbyExchange {
   private static final long MAX_UNREPORTED_BYTES = 64 * 1024;
 
   private final ReplicaState state;
-  private final Progress progress;
+  private final Durability durability;
   private final Channel channel;
   private long requestedNumber;
   private long answeredNumber;
@@ -24,9 +25,9 @@ public final class StandbyExchange {
   private long reportedPosition;
   private List<EntryId> peerTips = List.of();
 
-  StandbyExchange(ReplicaState state, Progress progress, Channel channel) {
+  StandbyExchange(ReplicaState state, Durability durability, Channel channel) {
     this.state = state;
-    this.progress = progress;
+    this.durability = durability;
     this.channel = channel;
     reportedPosition = state.getLog().getEnd();
   }
@@ -72,7 +73,7 @@ public final class StandbyExchange {
   }
 
   private boolean hasUnreportedBacklog() {
-    long startPosition = Math.max(reportedPosition, progress.getStoredPosition());
+    long startPosition = Math.max(reportedPosition, durability.getStoredPosition());
     long endPosition = state.getLastOwnPosition(false);
     return startPosition < endPosition
         && state.getLog().countBytes(startPosition, endPosition) > MAX_UNREPORTED_BYTES;

@@ -4,11 +4,15 @@ import static app.dunhollow.db.replication.session.SendPolicy.NO_LIMIT;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.expiry.ExpiryClock;
+import app.dunhollow.db.replication.expiry.FleetTimeExchange;
+import app.dunhollow.db.replication.progress.PeerCursors;
 import app.dunhollow.db.replication.proto.FrontierRequest;
 import app.dunhollow.db.replication.proto.LogSummary;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.proto.SessionState;
 import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.quota.HostQuota;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.state.SnapshotRequirement;
 import org.jspecify.annotations.Nullable;
@@ -19,13 +23,13 @@ import org.jspecify.annotations.Nullable;
 public final class StateExchange {
   private final ReplicaState replicaState;
   private final EventLoop loop;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private final DialTable dials;
-  private final Progress progress;
+  private final PeerCursors cursors;
   private final LogSummarizer summarizer;
   private final HostQuota quota;
   private final BacklogSources sources;
-  private final Session session;
+  private final SyncSession session;
   private final LogReceiver receiver;
   private final SendPolicy sendPolicy;
   private final FleetTimeExchange fleetTime;
@@ -44,14 +48,14 @@ public final class StateExchange {
   public StateExchange(
       ReplicaState replicaState,
       EventLoop loop,
-      SessionTable sessions,
+      SyncSessionTable sessions,
       DialTable dials,
-      Progress progress,
+      PeerCursors cursors,
       LogSummarizer summarizer,
       HostQuota quota,
       BacklogSources sources,
       ExpiryClock expiryClock,
-      Session session,
+      SyncSession session,
       LogReceiver receiver,
       Route route,
       Route peerRoute) {
@@ -59,7 +63,7 @@ public final class StateExchange {
     this.loop = loop;
     this.sessions = sessions;
     this.dials = dials;
-    this.progress = progress;
+    this.cursors = cursors;
     this.summarizer = summarizer;
     this.quota = quota;
     this.sources = sources;
@@ -105,7 +109,7 @@ public final class StateExchange {
       route = newRoute;
       sendPolicy.setActive(session.isActive());
       if (activated) {
-        sources.update();
+        sources.updateLimits();
       }
       if (relevant || reopened) {
         sendState(activated || reopened ? describeUpdate() : null);
@@ -139,9 +143,9 @@ public final class StateExchange {
     applyLimitsAndTime(openingState);
     receiver.inspectSummary(summary);
     sources.recordSummary(session, summary);
-    sources.update();
+    sources.updateLimits();
     if (summarizer.matchesFrontier(summary)) {
-      progress.recordEqualLog(session.getPeer(), summary.getLogEnd(), /* durable= */ false);
+      cursors.recordEqualLog(session.getPeer(), summary.getLogEnd(), /* durable= */ false);
       sendState(summarizer.describeEqualLog(session.getPeer()));
     } else if (!summary.hasFrontierHash()) {
       sendState(describeSummary(needsCompleteAnswer(summary)));
@@ -167,7 +171,7 @@ public final class StateExchange {
     }
     sendPolicy.setActive(session.isActive());
     if ((session.isActive() || reopened) && !wasActive) {
-      sources.update();
+      sources.updateLimits();
       sendState(describeUpdate());
     }
   }
@@ -235,11 +239,11 @@ public final class StateExchange {
                 other ->
                     other.getRoute().getActive() && !other.isCaughtUp() && isInSyncWithPeer(other))
         || (dials.getHandshakes().stream().anyMatch(OutgoingHandshake::isActive)
-            && !loop.isDue(session.getStartMillis() + DialTable.ANSWER_SPREAD_MILLIS));
+            && !loop.pollDeadline(session.getStartMillis() + DialTable.ANSWER_SPREAD_MILLIS));
   }
 
   /** Returns whether {@code other} will bring what this session's peer holds. */
-  private boolean isInSyncWithPeer(Session other) {
+  private boolean isInSyncWithPeer(SyncSession other) {
     return !peerRoute.getUnreachableHostsList().contains(other.getPeer().bytes());
   }
 
@@ -247,7 +251,7 @@ public final class StateExchange {
    * A passive session does not exchange a huge frontier, because it could send only a few entries.
    */
   private boolean isWorthComparing() {
-    return session.isActive() || !summarizer.isFrontierHuge();
+    return session.isActive() || !summarizer.exceedsTipLimit();
   }
 
   private LogSummary.Builder describeSummary(boolean complete) {
@@ -259,7 +263,7 @@ public final class StateExchange {
   private LogSummary.Builder describeUpdate() {
     return session.isActive()
         ? describeSummary(false)
-        : receiver.addUnprovedTips(summarizer.describeBriefly(session.getPeer()));
+        : receiver.addUnprovedTips(summarizer.createCompactSummary(session.getPeer()));
   }
 
   private void sendState(LogSummary.@Nullable Builder summary) {

@@ -27,27 +27,27 @@ import org.jspecify.annotations.Nullable;
  * are only in memory, because a requester asks again on each new session.
  */
 public final class StorageReceipts {
-  static final int MAX_ENTRY_COUNT = 256;
+  public static final int MAX_ENTRY_COUNT = 256;
   private static final int MAX_REQUEST_COUNT = 64;
 
   private static final class RequestState {
     final Map<MachineId, StorageReceipt> receiptsBySigner = new LinkedHashMap<>();
-    final Set<Session> askedSessions = new HashSet<>();
+    final Set<SyncSession> askedSessions = new HashSet<>();
 
     /** The sessions that have sent the request, each with the signers whose receipts it has got. */
-    final Map<Session, Set<MachineId>> requesters = new LinkedHashMap<>();
+    final Map<SyncSession, Set<MachineId>> requesters = new LinkedHashMap<>();
 
     boolean requestedLocally;
   }
 
   private final ReplicaState state;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private final AncestryProofs proofs;
 
   /** Oldest first. */
   private final Map<ReceiptRequest, RequestState> requests = new LinkedHashMap<>(0);
 
-  public StorageReceipts(ReplicaState state, SessionTable sessions) {
+  public StorageReceipts(ReplicaState state, SyncSessionTable sessions) {
     this.state = state;
     this.sessions = sessions;
     proofs = new AncestryProofs(state);
@@ -58,17 +58,17 @@ public final class StorageReceipts {
   }
 
   /** Returns whether a present writer has signed that it holds the item with {@code hash}. */
-  boolean isVouched(ByteString hash) {
+  boolean isAttested(ByteString hash) {
     return proofs.coversEntry(hash) || findReceipt(hash) != null;
   }
 
   /** Sends {@code request} in the next {@link #sendPending}. Repeat it in every pass. */
-  void requestReceipt(ReceiptRequest request) {
+  public void requestReceipt(ReceiptRequest request) {
     addRequest(request).requestedLocally = true;
   }
 
   /** Returns the receipts that present writers have signed for {@code request}. */
-  List<StorageReceipt> listReceipts(ReceiptRequest request) {
+  public List<StorageReceipt> listReceipts(ReceiptRequest request) {
     RequestState requestState = requests.get(request);
     return requestState == null ? List.of() : listValidReceipts(requestState);
   }
@@ -84,7 +84,7 @@ public final class StorageReceipts {
         .orElse(null);
   }
 
-  public void handleRequest(Session session, ReceiptRequest request) {
+  public void handleRequest(SyncSession session, ReceiptRequest request) {
     checkRequest(request);
     if (!state.isHost() && state.isTrusted(session.getPeer())) {
       addRequest(request).requesters.putIfAbsent(session, new HashSet<>());
@@ -182,7 +182,7 @@ public final class StorageReceipts {
       return;
     }
 
-    for (Session session : sessions) {
+    for (SyncSession session : sessions) {
       if (session.isUsable()
           && !session.isPeerHost()
           && !requestState.requesters.containsKey(session)

@@ -21,7 +21,7 @@ public final class UploadWindow {
   private record Upload(long endPosition, long byteCount, long startMillis, long roundTripMillis) {}
 
   private final EventLoop loop;
-  private final Map<Session, Upload> uploads = new LinkedHashMap<>(0);
+  private final Map<SyncSession, Upload> uploads = new LinkedHashMap<>(0);
 
   /** What the uplink carries in a round trip and the queue time, by the confirmed uploads. */
   private long provedBytes = INITIAL_PROVED_BYTES;
@@ -46,14 +46,14 @@ public final class UploadWindow {
   }
 
   /** Counts a copy until the peer of {@code session} confirms {@code endPosition}. */
-  void addUpload(Session session, long endPosition, long byteCount) {
+  void addUpload(SyncSession session, long endPosition, long byteCount) {
     long nowMillis = loop.getNowMillis();
     long roundTripMillis = session.getChannel().getStream().getRoundTripMillis();
     uploads.put(session, new Upload(endPosition, byteCount, nowMillis, roundTripMillis));
   }
 
   /** Returns the position whose confirmation ends the upload of {@code session}, or 0. */
-  long getAwaitedPosition(Session session) {
+  long getAwaitedPosition(SyncSession session) {
     Upload upload = uploads.get(session);
     return upload == null ? 0 : upload.endPosition();
   }
@@ -62,7 +62,7 @@ public final class UploadWindow {
     return uploads.values().stream().mapToLong(Upload::byteCount).sum();
   }
 
-  private boolean tryEndUpload(Session session, Upload upload) {
+  private boolean tryEndUpload(SyncSession session, Upload upload) {
     long elapsedMillis = loop.getNowMillis() - upload.startMillis();
     if (session.getConfirmations().getPeerStoredPosition() < upload.endPosition()) {
       return session.getChannel().isClosed()

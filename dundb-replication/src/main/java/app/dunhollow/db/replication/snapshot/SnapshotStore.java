@@ -58,7 +58,7 @@ public final class SnapshotStore {
   }
 
   /** Like {@link #getCurrent}, among the snapshots that match {@code condition}. */
-  public @Nullable StoredSnapshot findHeaviest(Predicate<StoredSnapshot> condition) {
+  public @Nullable StoredSnapshot findMaxWeight(Predicate<StoredSnapshot> condition) {
     return current != null && condition.test(current)
         ? current
         : snapshots.values().stream()

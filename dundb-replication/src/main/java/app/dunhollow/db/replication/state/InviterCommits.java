@@ -20,7 +20,7 @@ public final class InviterCommits {
 
   /**
    * Returns whether the log holds as many commits of each author as the inviter did. Those of a
-   * former writer are required only while the inviter can vouch for them.
+   * former writer are required only while the inviter can attest them.
    */
   public static boolean areHeld(ReplicaState state, ByteString invitationId) {
     Membership membership = state.getMembership();

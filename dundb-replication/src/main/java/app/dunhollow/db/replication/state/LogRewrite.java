@@ -118,7 +118,7 @@ public final class LogRewrite {
   }
 
   /** Continues a rebuild. Call it before each store commit. */
-  public void update() {
+  public void continueRebuild() {
     if (!state.getGate().isRebuilding()) {
       return;
     }

@@ -59,7 +59,7 @@ public final class OverwriteTracker {
   }
 
   /**
-   * Buffers the prefix after a {@link TableRebuild}, which can be the first to apply an overwrite.
+   * Buffers the prefix after a {@link TableReplayer}, which can be the first to apply an overwrite.
    * The prefix never shrinks, because a salvaged log can receive its lost items again.
    */
   void saveAfterRebuild() {

@@ -76,7 +76,7 @@ public final class SnapshotRequirement {
       InvitationRecord invitation, List<ByteString> invalidIds, ReplicaState state) {
     return state
         .getSnapshots()
-        .findHeaviest(
+        .findMaxWeight(
             snapshot ->
                 !invalidIds.contains(snapshot.getManifest().getId())
                     && isMetBySnapshot(invitation, snapshot));

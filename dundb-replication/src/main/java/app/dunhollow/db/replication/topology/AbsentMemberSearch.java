@@ -9,8 +9,8 @@ import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.membership.HostlessDevices;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.session.DialTable;
-import app.dunhollow.db.replication.session.Session;
-import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.session.SyncSession;
+import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,13 +35,13 @@ final class AbsentMemberSearch {
 
   private final ReplicaState state;
   private final EventLoop loop;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private final long startMillis;
   private List<Endpoint> watchedMembers = List.of();
   private List<Address> relays = List.of();
   private long membershipVersion = -1;
 
-  AbsentMemberSearch(ReplicaState state, EventLoop loop, SessionTable sessions) {
+  AbsentMemberSearch(ReplicaState state, EventLoop loop, SyncSessionTable sessions) {
     this.state = state;
     this.loop = loop;
     this.sessions = sessions;
@@ -50,11 +50,11 @@ final class AbsentMemberSearch {
 
   /** Returns whether this device needs {@code Route.connected_peers} from its host. */
   boolean needsConnectedPeers() {
-    return !listWatchedMembers().isEmpty() && loop.isDue(startMillis);
+    return !listWatchedMembers().isEmpty() && loop.pollDeadline(startMillis);
   }
 
   /** Returns the watched members that have no session with the host {@code upstream}. */
-  List<Candidate> selectMembers(Session upstream) {
+  List<Candidate> selectMembers(SyncSession upstream) {
     List<Integer> prefixes = upstream.getPeerRoute().getConnectedPeersList();
     if (prefixes.isEmpty()) {
       return List.of();
@@ -67,7 +67,7 @@ final class AbsentMemberSearch {
       if (!prefixes.contains(MemberTree.getPrefix(member.id()))
           && (connected.contains(member.id())
               || dialCount++ < MAX_EARLY_DIAL_COUNT
-              || loop.isDue(upstream.getStartMillis() + RECONNECT_SPREAD_MILLIS))) {
+              || loop.pollDeadline(upstream.getStartMillis() + RECONNECT_SPREAD_MILLIS))) {
         selected.add(member);
       }
     }
@@ -84,7 +84,7 @@ final class AbsentMemberSearch {
     }
     List<Endpoint> absent = new ArrayList<>(listWatchedMembers());
     absent.removeIf(member -> tree.containsMember(member.id()));
-    return absent.isEmpty() || !loop.isDue(upstreamChangeMillis + RECONNECT_SPREAD_MILLIS)
+    return absent.isEmpty() || !loop.pollDeadline(upstreamChangeMillis + RECONNECT_SPREAD_MILLIS)
         ? List.of()
         : Candidate.listOf(absent, DialPriority.IDLE);
   }

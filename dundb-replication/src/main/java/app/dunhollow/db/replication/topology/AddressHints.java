@@ -8,8 +8,8 @@ import app.dunhollow.db.replication.channel.Candidate;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.fleet.GroupHosting;
 import app.dunhollow.db.replication.fleet.HostList;
-import app.dunhollow.db.replication.session.Session;
-import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.session.SyncSession;
+import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -29,7 +29,7 @@ final class AddressHints {
 
   private final ReplicaState state;
   private final EventLoop loop;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private long successorMillis = Long.MAX_VALUE;
 
   /** The fleet of {@link #successors}. Ranking it takes one hash per host. */
@@ -37,7 +37,7 @@ final class AddressHints {
 
   private List<Endpoint> successors = List.of();
 
-  AddressHints(ReplicaState state, EventLoop loop, SessionTable sessions) {
+  AddressHints(ReplicaState state, EventLoop loop, SyncSessionTable sessions) {
     this.state = state;
     this.loop = loop;
     this.sessions = sessions;
@@ -75,7 +75,7 @@ final class AddressHints {
     }
     successorMillis = Math.min(successorMillis, loop.getNowMillis() + SUCCESSOR_DELAY_MILLIS);
     if (hosting.getHostList().getHostCount() <= HostList.HOSTS_PER_GROUP
-        || !loop.isDue(successorMillis)) {
+        || !loop.pollDeadline(successorMillis)) {
       return List.of();
     }
     if (!hosting.equals(rankedHosting)) {
@@ -85,7 +85,7 @@ final class AddressHints {
     return successors;
   }
 
-  private boolean leadsToHost(Session session) {
+  private boolean leadsToHost(SyncSession session) {
     return state.getMembership().isHost(session.getPeerHub().id());
   }
 

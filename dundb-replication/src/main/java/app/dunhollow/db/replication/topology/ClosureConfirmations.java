@@ -3,8 +3,8 @@ package app.dunhollow.db.replication.topology;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.membership.InvitationClosures;
+import app.dunhollow.db.replication.progress.PeerCursors;
 import app.dunhollow.db.replication.proto.LogItem;
-import app.dunhollow.db.replication.session.Progress;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -16,13 +16,13 @@ import java.util.TreeSet;
  */
 final class ClosureConfirmations {
   private final ReplicaState state;
-  private final Progress progress;
+  private final PeerCursors cursors;
   private final NavigableSet<Long> closurePositions = new TreeSet<>();
   private long membershipVersion;
 
-  ClosureConfirmations(ReplicaState state, Progress progress) {
+  ClosureConfirmations(ReplicaState state, PeerCursors cursors) {
     this.state = state;
-    this.progress = progress;
+    this.cursors = cursors;
   }
 
   /** Returns the last position that may count as replicated. */
@@ -34,7 +34,7 @@ final class ClosureConfirmations {
     long confirmedPosition = Long.MAX_VALUE;
     for (Endpoint host : state.getMembership().listOtherHosts(state.getSelf())) {
       confirmedPosition =
-          Math.min(confirmedPosition, progress.getCursor(host.id()).getConfirmedPosition());
+          Math.min(confirmedPosition, cursors.getCursor(host.id()).getConfirmedPosition());
     }
     Long closurePosition = closurePositions.higher(confirmedPosition);
     return closurePosition == null ? Long.MAX_VALUE : closurePosition - 1;

@@ -2,8 +2,8 @@ package app.dunhollow.db.replication.topology;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.channel.EventLoop;
-import app.dunhollow.db.replication.session.Session;
-import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.session.SyncSession;
+import app.dunhollow.db.replication.session.SyncSessionTable;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -19,24 +19,24 @@ final class CongestedPeers {
   private static final int MIN_OWN_LINK_PEER_COUNT = 3;
 
   private final EventLoop loop;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private final Map<MachineId, Long> expiryMillis = new LinkedHashMap<>(0);
-  private @Nullable Session upstream;
+  private @Nullable SyncSession upstream;
   private boolean ownLinkCongested;
 
-  CongestedPeers(EventLoop loop, SessionTable sessions) {
+  CongestedPeers(EventLoop loop, SyncSessionTable sessions) {
     this.loop = loop;
     this.sessions = sessions;
   }
 
-  void update(@Nullable Session newUpstream) {
+  void updateCongestion(@Nullable SyncSession newUpstream) {
     upstream = newUpstream;
-    for (Session session : sessions) {
+    for (SyncSession session : sessions) {
       if (session.getChannel().getStream().isCongested()) {
         expiryMillis.put(session.getPeer(), loop.getNowMillis() + MEMORY_MILLIS);
       }
     }
-    expiryMillis.values().removeIf(loop::isDue);
+    expiryMillis.values().removeIf(loop::pollDeadline);
     ownLinkCongested = expiryMillis.size() >= (ownLinkCongested ? 1 : MIN_OWN_LINK_PEER_COUNT);
   }
 

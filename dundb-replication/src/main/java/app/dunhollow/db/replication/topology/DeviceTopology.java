@@ -8,15 +8,15 @@ import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.channel.Candidate;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.fetch.RecordRepair;
+import app.dunhollow.db.replication.progress.Durability;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.session.BacklogSources;
 import app.dunhollow.db.replication.session.DialTable;
 import app.dunhollow.db.replication.session.LogSummarizer;
 import app.dunhollow.db.replication.session.PeerInstance;
-import app.dunhollow.db.replication.session.Progress;
 import app.dunhollow.db.replication.session.RedundancyWindow;
-import app.dunhollow.db.replication.session.Session;
-import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.session.SyncSession;
+import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -54,14 +54,14 @@ public final class DeviceTopology {
 
   private final ReplicaState state;
   private final EventLoop loop;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private final DialTable dials;
   private final LogSummarizer summarizer;
   private final RecordRepair repair;
   private final BacklogSources sources;
   private final ReliefPeriod relief;
   private final Dialer dialer;
-  private final Map<Session, Long> bridgeDeadlines = new HashMap<>();
+  private final Map<SyncSession, Long> bridgeDeadlines = new HashMap<>();
   private final long startMillis;
   private final FleetHandover handover;
   private final AddressHints hints;
@@ -75,7 +75,7 @@ public final class DeviceTopology {
       Comparator.<MachineId>comparingInt(this::getRankClass)
           .thenComparing(Comparator.naturalOrder());
   private List<Endpoint> hosts = List.of();
-  private @Nullable Session upstream;
+  private @Nullable SyncSession upstream;
   private boolean hadUpstream;
   private boolean settled;
   private boolean relievingFounder;
@@ -89,9 +89,9 @@ public final class DeviceTopology {
   public DeviceTopology(
       ReplicaState state,
       EventLoop loop,
-      SessionTable sessions,
+      SyncSessionTable sessions,
       DialTable dials,
-      Progress progress,
+      Durability durability,
       LogSummarizer summarizer,
       RecordRepair repair,
       BacklogSources sources,
@@ -106,7 +106,7 @@ public final class DeviceTopology {
     this.sources = sources;
     this.relief = relief;
     this.dialer = dialer;
-    handover = new FleetHandover(state, loop, sessions, progress);
+    handover = new FleetHandover(state, loop, sessions, durability.getCursors());
     hints = new AddressHints(state, loop, sessions);
     absentMembers = new AbsentMemberSearch(state, loop, sessions);
     congestedPeers = new CongestedPeers(loop, sessions);
@@ -124,21 +124,21 @@ public final class DeviceTopology {
         memberSelector.isSearchPostponed() && !summarizer.wasIdleAt(loop.getNowMillis()));
   }
 
-  public void update() {
+  public void updateDials() {
     hosts = state.getMembership().getHosts();
-    Map<PeerInstance, Session> sessionsByPeer = new LinkedHashMap<>();
+    Map<PeerInstance, SyncSession> sessionsByPeer = new LinkedHashMap<>();
     sessions.stream()
-        .filter(Session::isResponsive)
+        .filter(SyncSession::isResponsive)
         .forEach(session -> sessionsByPeer.putIfAbsent(session.getPeerInstance(), session));
 
     selectUpstream(sessionsByPeer);
     history.recordUpstream(upstream);
-    memberSelector.update(upstream, sessionsByPeer.values());
+    memberSelector.recordSessions(upstream, sessionsByPeer.values());
     List<Candidate> uninformedHosts = handover.listUninformedHosts();
     searchStartMillis = settled ? loop.getNowMillis() : searchStartMillis;
     settled = isSettled();
     List<Candidate> recorded = new ArrayList<>(settled ? List.of() : listCandidates());
-    congestedPeers.update(upstream);
+    congestedPeers.updateCongestion(upstream);
     recorded.removeIf(
         peer ->
             congestedPeers.shouldAvoid(peer.id())
@@ -166,13 +166,13 @@ public final class DeviceTopology {
             (peer.equals(candidates.get(0)) || isExpectedHost(peer.endpoint()))
                 && outranks(peer.id(), getHub().id()));
     bridgeDeadlines.keySet().removeIf(session -> session.getChannel().isClosed());
-    for (Session session : sessions) {
+    for (SyncSession session : sessions) {
       if (session.getChannel().isStalled() || session.getChannel().isPeerBlocked()) {
         continue; // It keeps its route, in case it recovers.
       }
       if (session == upstream
           || !session.isTrusted()
-          || isNeededToVouch(session)
+          || isNeededToAttest(session)
           || (isQuotaExceeded() && state.getMembership().getRole(session.getPeer()) != null)
           || uninformedHosts.stream().anyMatch(host -> host.id().equals(session.getPeer()))) {
         session.getExchange().setRoute(createActiveRoute(session));
@@ -196,7 +196,7 @@ public final class DeviceTopology {
     }
   }
 
-  private Route createActiveRoute(Session session) {
+  private Route createActiveRoute(SyncSession session) {
     Route route = sessions.createRoute(true, true);
     return session == upstream && session.isPeerHost() && absentMembers.needsConnectedPeers()
         ? route.toBuilder().setNeedsConnectedPeers(true).build()
@@ -222,22 +222,22 @@ public final class DeviceTopology {
     }
     if (!sufficient) {
       settledMillis =
-          hadUpstream || loop.isDue(startMillis + SLOWEST_CONNECT_MILLIS)
+          hadUpstream || loop.pollDeadline(startMillis + SLOWEST_CONNECT_MILLIS)
               ? Long.MAX_VALUE
               : settledMillis;
       return false;
     }
     settledMillis = Math.min(settledMillis, loop.getNowMillis() + RedundancyWindow.DURATION_MILLIS);
-    return loop.isDue(settledMillis);
+    return loop.pollDeadline(settledMillis);
   }
 
-  private void selectUpstream(Map<PeerInstance, Session> sessionsByPeer) {
-    Session previous = upstream;
+  private void selectUpstream(Map<PeerInstance, SyncSession> sessionsByPeer) {
+    SyncSession previous = upstream;
     PeerInstance best = getSelf();
     for (PeerInstance peer : sessionsByPeer.keySet()) {
       best = outranks(peer, best) ? peer : best;
     }
-    Session donor = relief.findDonor();
+    SyncSession donor = relief.findDonor();
     relievingFounder = donor != null;
     if (donor == null
         && sessionsByPeer.get(best) != previous
@@ -267,11 +267,11 @@ public final class DeviceTopology {
       return false;
     }
     switchMillis = Math.min(switchMillis, loop.getNowMillis() + DialTable.ANSWER_SPREAD_MILLIS);
-    return !loop.isDue(switchMillis);
+    return !loop.pollDeadline(switchMillis);
   }
 
   /** An upstream that is a reader cannot pass on a former writer's commits; other writers can. */
-  private boolean isNeededToVouch(Session session) {
+  private boolean isNeededToAttest(SyncSession session) {
     return upstream != null
         && upstream.hasRefusedCommits()
         && state.getMembership().isTrustedForwarder(session.getPeer());
@@ -295,7 +295,7 @@ public final class DeviceTopology {
   }
 
   /** Returns whether active sessions other than {@code session} already connect its two ends. */
-  private boolean isInSameTree(Session session) {
+  private boolean isInSameTree(SyncSession session) {
     PeerInstance peerHub = session.getPeerHub();
     if (peerHub.equals(getHub()) || peerHub.equals(getSelf())) {
       return true;
@@ -306,7 +306,7 @@ public final class DeviceTopology {
         && !upstream.getPeerRoute().getUnreachableHostsList().contains(peerHub.id().bytes());
   }
 
-  private long computeBridgeMillis(Session session) {
+  private long computeBridgeMillis(SyncSession session) {
     long nowMillis = loop.getNowMillis();
     if (upstream == null || !upstream.isPeerHost()) {
       return nowMillis + BRIDGE_DELAY_MILLIS;
@@ -322,11 +322,11 @@ public final class DeviceTopology {
    * ends with different control records can each rank their own tree better, so neither waits
    * forever.
    */
-  private boolean isBridgeDue(Session session, long deadlineMillis) {
+  private boolean isBridgeDue(SyncSession session, long deadlineMillis) {
     PeerInstance peerHub = session.getPeerHub();
     return (session.isPeerHost() || !state.isTrusted(peerHub.id()) || outranks(peerHub, getHub()))
-        ? loop.isDue(deadlineMillis)
-        : !session.isActive() && loop.isDue(deadlineMillis + PEER_BRIDGE_TIMEOUT_MILLIS);
+        ? loop.pollDeadline(deadlineMillis)
+        : !session.isActive() && loop.pollDeadline(deadlineMillis + PEER_BRIDGE_TIMEOUT_MILLIS);
   }
 
   /** Returns the peers to connect to, best first. An app open normally dials only one host. */
@@ -334,11 +334,11 @@ public final class DeviceTopology {
     List<Candidate> candidates = Candidate.listOf(hosts, DialPriority.NORMAL);
     if (!hadUpstream && !hosts.isEmpty()) {
       if (!dials.hasFailed(hosts.get(0).id())
-          && !loop.isDue(startMillis + OTHER_HOSTS_DELAY_MILLIS)) {
+          && !loop.pollDeadline(startMillis + OTHER_HOSTS_DELAY_MILLIS)) {
         return candidates.subList(0, 1);
       }
       if (!hosts.stream().map(Endpoint::id).allMatch(dials::hasFailed)
-          && !loop.isDue(startMillis + MEMBERS_DELAY_MILLIS)) {
+          && !loop.pollDeadline(startMillis + MEMBERS_DELAY_MILLIS)) {
         return candidates;
       }
     }
@@ -356,7 +356,7 @@ public final class DeviceTopology {
   }
 
   /** A former host passes its entries to the present hosts itself, so it needs no bridge. */
-  private boolean isWithFormerHost(Session session) {
+  private boolean isWithFormerHost(SyncSession session) {
     return !session.isPeerHost() && state.getMembership().getRole(session.getPeer()) == null;
   }
 

@@ -7,12 +7,12 @@ import app.dunhollow.db.replication.channel.Candidate;
 import app.dunhollow.db.replication.channel.ChannelTable;
 import app.dunhollow.db.replication.channel.DialBackoff;
 import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.progress.Durability;
 import app.dunhollow.db.replication.session.DialTable;
 import app.dunhollow.db.replication.session.LogSummarizer;
 import app.dunhollow.db.replication.session.OutgoingHandshake;
-import app.dunhollow.db.replication.session.Progress;
 import app.dunhollow.db.replication.session.SessionFactory;
-import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.HashMap;
 import java.util.List;
@@ -29,10 +29,10 @@ public final class Dialer {
   private final EventLoop loop;
   private final ChannelTable channels;
   private final DialBackoff backoff;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private final DialTable dials;
   private final SessionFactory sessionFactory;
-  private final Progress progress;
+  private final Durability durability;
   private final LogSummarizer summarizer;
 
   public Dialer(
@@ -40,10 +40,10 @@ public final class Dialer {
       EventLoop loop,
       ChannelTable channels,
       DialBackoff backoff,
-      SessionTable sessions,
+      SyncSessionTable sessions,
       DialTable dials,
       SessionFactory sessionFactory,
-      Progress progress,
+      Durability durability,
       LogSummarizer summarizer) {
     this.state = state;
     this.loop = loop;
@@ -52,7 +52,7 @@ public final class Dialer {
     this.sessions = sessions;
     this.dials = dials;
     this.sessionFactory = sessionFactory;
-    this.progress = progress;
+    this.durability = durability;
     this.summarizer = summarizer;
   }
 
@@ -89,7 +89,7 @@ public final class Dialer {
                 sessions,
                 dials,
                 sessionFactory,
-                progress,
+                durability,
                 summarizer,
                 peer,
                 sessions.createRoute(true, startsActive.test(peer))));

@@ -9,10 +9,10 @@ import app.dunhollow.db.replication.channel.Candidate;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.membership.FleetChange;
 import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.progress.PeerCursors;
 import app.dunhollow.db.replication.proto.LogItem;
-import app.dunhollow.db.replication.session.Progress;
-import app.dunhollow.db.replication.session.Session;
-import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.session.SyncSession;
+import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -32,16 +32,17 @@ final class FleetHandover {
 
   private final ReplicaState state;
   private final EventLoop loop;
-  private final SessionTable sessions;
-  private final Progress progress;
+  private final SyncSessionTable sessions;
+  private final PeerCursors cursors;
   private final Map<ByteString, Long> positionsByRecord = new HashMap<>();
   private final Map<ByteString, Long> voidingPositionsByRecord = new HashMap<>();
 
-  FleetHandover(ReplicaState state, EventLoop loop, SessionTable sessions, Progress progress) {
+  FleetHandover(
+      ReplicaState state, EventLoop loop, SyncSessionTable sessions, PeerCursors cursors) {
     this.state = state;
     this.loop = loop;
     this.sessions = sessions;
-    this.progress = progress;
+    this.cursors = cursors;
   }
 
   /** Returns the hosts that have not confirmed their part of the log. The log must be durable. */
@@ -59,9 +60,9 @@ final class FleetHandover {
         if (state.isTrusted(host.id()) || hasConfirmed(host, position)) {
           continue;
         }
-        Session session = findSession(host);
+        SyncSession session = findSession(host);
         if (session != null && session.getConfirmations().getPeerStoredPosition() >= position) {
-          progress.recordDelivery(host.id(), position);
+          cursors.recordDelivery(host.id(), position);
           session.getChannel().close();
           continue;
         }
@@ -121,10 +122,10 @@ final class FleetHandover {
   }
 
   private boolean hasConfirmed(Endpoint host, long position) {
-    return progress.getCursor(host.id()).getConfirmedPosition() >= position;
+    return cursors.getCursor(host.id()).getConfirmedPosition() >= position;
   }
 
-  private @Nullable Session findSession(Endpoint host) {
+  private @Nullable SyncSession findSession(Endpoint host) {
     return sessions.stream()
         .filter(session -> session.getPeer().equals(host.id()))
         .findFirst()

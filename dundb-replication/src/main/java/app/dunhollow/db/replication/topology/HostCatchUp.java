@@ -11,8 +11,8 @@ import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.session.DialTable;
 import app.dunhollow.db.replication.session.OutgoingHandshake;
-import app.dunhollow.db.replication.session.Session;
-import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.session.SyncSession;
+import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.HashMap;
 import java.util.List;
@@ -42,7 +42,7 @@ public final class HostCatchUp {
   private final ReplicaState state;
   private final EventLoop loop;
   private final ChannelTable channels;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private final DialTable dials;
   private final HostPolicy policy;
   private final GroupId groupId;
@@ -55,7 +55,7 @@ public final class HostCatchUp {
       ReplicaState state,
       EventLoop loop,
       ChannelTable channels,
-      SessionTable sessions,
+      SyncSessionTable sessions,
       DialTable dials,
       HostPolicy policy) {
     this.state = state;
@@ -140,9 +140,7 @@ public final class HostCatchUp {
     }
   }
 
-  /**
-   * A former host vouches for commits, but learns of removals only in the sessions that it opens.
-   */
+  /** A former host attests commits, but learns of removals only in the sessions that it opens. */
   private boolean hasExpired() {
     Membership membership = state.getMembership();
     return stage != Stage.CATCHING_UP
@@ -173,7 +171,7 @@ public final class HostCatchUp {
       if (dial != null) {
         dialedChannel = dial.getChannel();
       }
-      for (Session session : sessions) {
+      for (SyncSession session : sessions) {
         if (session.getPeer().equals(host) && session.getChannel().isBidirectional()) {
           synced |= session.isCaughtUp();
           long byteCount = session.getChannel().getReceivedBytes();
@@ -196,7 +194,7 @@ public final class HostCatchUp {
       return policy.isUnreachable(host)
           || (!responding && dials.hasFailed(host))
           || (dialedChannel != null && dialedChannel.getRefusal() != null)
-          || loop.isDue(
+          || loop.pollDeadline(
               progressMillis
                   + (responding
                       ? RESPONDING_TIMEOUT_MILLIS

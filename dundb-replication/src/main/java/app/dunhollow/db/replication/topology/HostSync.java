@@ -8,8 +8,8 @@ import app.dunhollow.db.replication.channel.ChannelTable;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.fetch.RecordRepair;
 import app.dunhollow.db.replication.membership.Membership;
-import app.dunhollow.db.replication.session.Session;
-import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.session.SyncSession;
+import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +26,7 @@ public final class HostSync {
   private final ReplicaState state;
   private final EventLoop loop;
   private final ChannelTable channels;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private final RecordRepair repair;
   private final HostPolicy policy;
   private final Predicate<MachineId> targets;
@@ -39,7 +39,7 @@ public final class HostSync {
       ReplicaState state,
       EventLoop loop,
       ChannelTable channels,
-      SessionTable sessions,
+      SyncSessionTable sessions,
       RecordRepair repair,
       HostPolicy policy,
       Predicate<MachineId> targets,
@@ -91,7 +91,7 @@ public final class HostSync {
             session -> session.isPeerHost() && !session.getChannel().getStream().isWritable())) {
       deadlineMillis = loop.getNowMillis() + CONFIRMATION_TIMEOUT_MILLIS;
     }
-    if (pending && !loop.isDue(deadlineMillis)) {
+    if (pending && !loop.pollDeadline(deadlineMillis)) {
       return false;
     }
     result.complete(new HostSyncResult(hosts, confirmedHosts, usedByOthers));
@@ -104,7 +104,7 @@ public final class HostSync {
 
   private boolean hasReachedTarget(MachineId host) {
     boolean confirmed = false;
-    for (Session session : sessions) {
+    for (SyncSession session : sessions) {
       if (session.getPeer().equals(host)) {
         if (session.isOfferingSnapshot()) {
           return false;

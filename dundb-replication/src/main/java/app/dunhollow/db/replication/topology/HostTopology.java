@@ -8,11 +8,11 @@ import app.dunhollow.db.replication.channel.Candidate;
 import app.dunhollow.db.replication.channel.DialBackoff;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.fetch.RecordRepair;
+import app.dunhollow.db.replication.progress.PeerCursors;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.session.DialTable;
-import app.dunhollow.db.replication.session.Progress;
-import app.dunhollow.db.replication.session.Session;
-import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.session.SyncSession;
+import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,14 +41,14 @@ public final class HostTopology {
   private final ReplicaState state;
   private final EventLoop loop;
   private final DialBackoff backoff;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private final DialTable dials;
-  private final Progress progress;
+  private final PeerCursors cursors;
   private final RecordRepair repair;
   private final List<HostSync> syncs = new ArrayList<>(0);
   private final HostPolicy policy;
   private final Dialer dialer;
-  private final BooleanSupplier hasParkedRequest;
+  private final BooleanSupplier hasDeferredRequest;
   private final BooleanSupplier isVoting;
   private final HostCatchUp catchUp;
   private final ClosureConfirmations closures;
@@ -62,29 +62,29 @@ public final class HostTopology {
       ReplicaState state,
       EventLoop loop,
       DialBackoff backoff,
-      SessionTable sessions,
+      SyncSessionTable sessions,
       DialTable dials,
-      Progress progress,
+      PeerCursors cursors,
       RecordRepair repair,
       Dialer dialer,
       HostPolicy policy,
       HostCatchUp catchUp,
-      BooleanSupplier hasParkedRequest,
+      BooleanSupplier hasDeferredRequest,
       BooleanSupplier isVoting) {
     this.state = state;
     this.loop = loop;
     this.backoff = backoff;
     this.sessions = sessions;
     this.dials = dials;
-    this.progress = progress;
+    this.cursors = cursors;
     this.repair = repair;
     this.dialer = dialer;
     this.policy = policy;
     contentVersion = computeContentVersion();
     this.catchUp = catchUp;
-    this.hasParkedRequest = hasParkedRequest;
+    this.hasDeferredRequest = hasDeferredRequest;
     this.isVoting = isVoting;
-    closures = new ClosureConfirmations(state, progress);
+    closures = new ClosureConfirmations(state, cursors);
     catchUp.updateStage();
     // A group under repair needs only one source.
     if (!catchUp.canAdmit() && !policy.isAwaitingRepair(state.getGroupId())) {
@@ -107,12 +107,12 @@ public final class HostTopology {
     long version = computeContentVersion();
     if (!syncRequested
         && sessions.wasUsedByDevice()
-        && (version != contentVersion || progress.getAwaitedPosition() > 0 || repair.isPending())) {
+        && (version != contentVersion || cursors.getAwaitedPosition() > 0 || repair.isPending())) {
       requestSync();
       loop.markTopologyChanged();
     }
-    // A parked join may await the commits of its inviter.
-    loop.markTopologyChangedIf(version != contentVersion && hasParkedRequest.getAsBoolean());
+    // A deferred join may await the commits of its inviter.
+    loop.markTopologyChangedIf(version != contentVersion && hasDeferredRequest.getAsBoolean());
     contentVersion = version;
     sessions.resetDeviceUse();
   }
@@ -132,7 +132,7 @@ public final class HostTopology {
 
   /** Returns the prefix of this log that the other hosts are asked to confirm at once. */
   public long getAwaitedPosition() {
-    long position = progress.getAwaitedPosition();
+    long position = cursors.getAwaitedPosition();
     for (HostSync sync : syncs) {
       position = Math.max(position, sync.getTargetPosition());
     }
@@ -146,13 +146,13 @@ public final class HostTopology {
   /** Returns the prefix of this log that a majority of the group's hosts has stored. */
   public long getMajorityPosition() {
     List<Endpoint> hosts = state.getMembership().getHosts();
-    List<Session> hostSessions = new ArrayList<>(sessions);
+    List<SyncSession> hostSessions = new ArrayList<>(sessions);
     hostSessions.removeIf(session -> !session.isPeerHost());
     long[] positions = new long[hosts.size()];
     for (int index = 0; index < positions.length; index++) {
       MachineId host = hosts.get(index).id();
       positions[index] = host.equals(state.getSelf()) ? state.getLog().getEnd() : 0;
-      for (Session session : hostSessions) {
+      for (SyncSession session : hostSessions) {
         if (session.getPeer().equals(host)) {
           positions[index] =
               Math.max(positions[index], session.getConfirmations().getPeerStoredPosition());
@@ -170,7 +170,7 @@ public final class HostTopology {
                 host ->
                     host.id().equals(state.getSelf())
                         ? state.getLog().getEnd()
-                        : progress.getCursor(host.id()).getConfirmedPosition())
+                        : cursors.getCursor(host.id()).getConfirmedPosition())
             .toArray());
   }
 
@@ -181,11 +181,11 @@ public final class HostTopology {
         : Math.min(positions[(positions.length - 1) / 2], closures.computeLimit());
   }
 
-  public void update() {
+  public void updateDials() {
     Set<MachineId> connected = sessions.findResponsivePeers();
     List<Endpoint> otherHosts = policy.listOtherHosts(state.getMembership(), state.getSelf());
     boolean inUse =
-        hasParkedRequest.getAsBoolean()
+        hasDeferredRequest.getAsBoolean()
             || isVoting.getAsBoolean()
             || (sessions.stream().anyMatch(session -> session.isTrusted() && !session.isPeerHost())
                 && !canDeferSessions(otherHosts));
@@ -214,21 +214,21 @@ public final class HostTopology {
     sessions.setDefaultRoute(
         newRoute.equals(sessions.getDefaultRoute()) ? sessions.getDefaultRoute() : newRoute);
     if (syncRequested) {
-      boolean settled =
+      boolean inSync =
           !inUse
               && caughtUpCount == otherHosts.size()
               && otherHosts.stream().allMatch(this::hasSentAll);
-      policy.setSettled(state.getGroupId(), settled);
-      if (settled) {
+      policy.setSynchronized(state.getGroupId(), inSync);
+      if (inSync) {
         // The next write must not wait for the minimum interval between dials.
         otherHosts.forEach(host -> backoff.allowDial(host.id()));
       }
     }
     if (syncRequested && !inUse) {
       syncDeadlineMillis = Math.min(syncDeadlineMillis, loop.getNowMillis() + SYNC_TIMEOUT_MILLIS);
-      syncRequested = !reachableHostsCaughtUp && !loop.isDue(syncDeadlineMillis);
+      syncRequested = !reachableHostsCaughtUp && !loop.pollDeadline(syncDeadlineMillis);
       if (!syncRequested) {
-        progress.setAwaitedPosition(0);
+        cursors.setAwaitedPosition(0);
       }
     }
     unreachableMillis.keySet().removeIf(host -> !isNeeded(host));
@@ -257,7 +257,7 @@ public final class HostTopology {
   /** A device that announces new entries gets the sessions at once, which saves a round trip. */
   private boolean canDeferSessions(List<Endpoint> otherHosts) {
     return !syncRequested
-        && policy.isSettled(state.getGroupId(), otherHosts)
+        && policy.isSynchronized(state.getGroupId(), otherHosts)
         && sessions.stream().noneMatch(session -> session.getSender().hasUnknownPeerTips());
   }
 
@@ -272,7 +272,7 @@ public final class HostTopology {
     return state.getLog().getEnd() + state.getSnapshots().getCurrentWeight();
   }
 
-  private void updateRoute(Session session) {
+  private void updateRoute(SyncSession session) {
     boolean active =
         !session.isTrusted()
             || (session.isPeerHost()
@@ -303,7 +303,7 @@ public final class HostTopology {
    * When two hosts dialed each other, both keep the session that the greater id opened, once it has
    * proved to work. The order of arrival cannot decide, because it differs between the two.
    */
-  private boolean isRedundant(Session session) {
+  private boolean isRedundant(SyncSession session) {
     return !isOpenedByGreaterId(session)
         && sessions.stream()
             .anyMatch(
@@ -313,7 +313,7 @@ public final class HostTopology {
                         && other.isCaughtUp());
   }
 
-  private boolean isOpenedByGreaterId(Session session) {
+  private boolean isOpenedByGreaterId(SyncSession session) {
     return session.getChannel().isConnected() == (state.getSelf().compareTo(session.getPeer()) > 0);
   }
 
@@ -322,6 +322,6 @@ public final class HostTopology {
     long deadlineMillis =
         unreachableMillis.computeIfAbsent(
             host, unused -> loop.getNowMillis() + UNREACHABLE_TIMEOUT_MILLIS);
-    return policy.isUnreachable(host) || dials.hasFailed(host) || loop.isDue(deadlineMillis);
+    return policy.isUnreachable(host) || dials.hasFailed(host) || loop.pollDeadline(deadlineMillis);
   }
 }

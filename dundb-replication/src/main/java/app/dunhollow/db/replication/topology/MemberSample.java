@@ -3,8 +3,8 @@ package app.dunhollow.db.replication.topology;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.session.LogSummarizer;
-import app.dunhollow.db.replication.session.Session;
-import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.session.SyncSession;
+import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -39,7 +39,7 @@ final class MemberSample {
 
   private final ReplicaState state;
   private final EventLoop loop;
-  private final SessionTable sessions;
+  private final SyncSessionTable sessions;
   private final LogSummarizer summarizer;
   private final MemberTree tree;
   private List<MachineId> sample = List.of();
@@ -56,7 +56,7 @@ final class MemberSample {
   MemberSample(
       ReplicaState state,
       EventLoop loop,
-      SessionTable sessions,
+      SyncSessionTable sessions,
       LogSummarizer summarizer,
       MemberTree tree) {
     this.state = state;
@@ -68,7 +68,7 @@ final class MemberSample {
     nextMillis = startMillis + ROOT_DELAY_MILLIS;
   }
 
-  void recordUpstream(@Nullable Session upstream) {
+  void recordUpstream(@Nullable SyncSession upstream) {
     belowMember = upstream != null && !upstream.isPeerHost();
     isolationMillis =
         upstream != null && isIsolatedBelow(upstream)
@@ -85,7 +85,8 @@ final class MemberSample {
 
   /** Returns whether this device has just started, and has no recent entries to deliver. */
   boolean isStartingIdle() {
-    return summarizer.wasIdleAt(startMillis) && !loop.isDue(startMillis + START_DELAY_MILLIS);
+    return summarizer.wasIdleAt(startMillis)
+        && !loop.pollDeadline(startMillis + START_DELAY_MILLIS);
   }
 
   /** Returns the sample of {@code members}. Sets no timer while it would not change. */
@@ -95,15 +96,15 @@ final class MemberSample {
         && tree.containsMember(state.getSelf())
         && absent.size() * members.size() <= MAX_FULL_SEARCH_DIAL_COUNT
         && !absent.isEmpty()
-        && !loop.isDue(summarizer.getIdleMillis())) {
+        && !loop.pollDeadline(summarizer.getIdleMillis())) {
       return absent;
     }
     if (isolationMillis != Long.MAX_VALUE
         && members.size() <= ROOT_SAMPLE_COUNT
-        && loop.isDue(isolationMillis)) {
+        && loop.pollDeadline(isolationMillis)) {
       return List.copyOf(members);
     }
-    if (!absent.isEmpty() && loop.isDue(nextMillis)) {
+    if (!absent.isEmpty() && loop.pollDeadline(nextMillis)) {
       if (root && absent.size() <= ROOT_SAMPLE_COUNT) {
         return absent;
       }
@@ -114,7 +115,7 @@ final class MemberSample {
       endMillis = loop.getNowMillis() + DURATION_MILLIS;
       nextMillis = loop.getNowMillis() + (root ? DURATION_MILLIS : PERIOD_MILLIS);
     }
-    return sample.isEmpty() || loop.isDue(endMillis) ? List.of() : sample;
+    return sample.isEmpty() || loop.pollDeadline(endMillis) ? List.of() : sample;
   }
 
   /**
@@ -122,7 +123,7 @@ final class MemberSample {
    * Of the devices below that host that have met, only the one with the smallest id goes on
    * searching.
    */
-  private boolean isIsolatedBelow(Session upstream) {
+  private boolean isIsolatedBelow(SyncSession upstream) {
     return upstream.isPeerHost()
         && 2 * upstream.getPeerRoute().getUnreachableHostsCount()
             >= state.getMembership().getHosts().size()

@@ -8,8 +8,8 @@ import app.dunhollow.db.replication.channel.Candidate;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.session.DialTable;
 import app.dunhollow.db.replication.session.LogSummarizer;
-import app.dunhollow.db.replication.session.Session;
-import app.dunhollow.db.replication.session.SessionTable;
+import app.dunhollow.db.replication.session.SyncSession;
+import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -65,7 +65,7 @@ final class MemberSelector {
   MemberSelector(
       ReplicaState state,
       EventLoop loop,
-      SessionTable sessions,
+      SyncSessionTable sessions,
       LogSummarizer summarizer,
       Comparator<MachineId> rankOrder,
       MemberTree tree,
@@ -81,10 +81,10 @@ final class MemberSelector {
   }
 
   /** Records the present {@code upstream} and the trusted {@code sessions}. */
-  void update(@Nullable Session upstream, Collection<Session> sessions) {
+  void recordSessions(@Nullable SyncSession upstream, Collection<SyncSession> sessions) {
     // Below a host, a device need not even list the members.
     if ((upstream == null || !upstream.isPeerHost()) && MemberTree.isTracked(countDevices())) {
-      tree.update(upstream, sessions);
+      tree.updateTree(upstream, sessions);
 
     } else {
       tree.clear();
@@ -99,7 +99,7 @@ final class MemberSelector {
   }
 
   /** Returns the members to connect to, best first. A member can occur more than once. */
-  List<Candidate> selectMembers(@Nullable Session upstream) {
+  List<Candidate> selectMembers(@Nullable SyncSession upstream) {
     if (countDevices() <= DialTable.MAX_MESH_DEVICE_COUNT) {
       List<Candidate> all = Candidate.listOf(members.values(), DialPriority.NORMAL);
       all.sort(Comparator.comparing(Candidate::id, rankOrder));
@@ -126,7 +126,7 @@ final class MemberSelector {
    * When trees merge, the dials between them go on, because their sessions share out the backlog,
    * and one of them may be the only path to a member.
    */
-  private void updateSearch(@Nullable Session upstream) {
+  private void updateSearch(@Nullable SyncSession upstream) {
     Set<MachineId> searched = new LinkedHashSet<>(sample.selectMembers(members.keySet()));
     if (MemberTree.isTracked(deviceCount) && !searchPostponed && !sample.isStartingIdle()) {
       members.keySet().stream().filter(tree::isAssignedToSelf).forEach(searched::add);
@@ -151,7 +151,7 @@ final class MemberSelector {
     }
     searchEndMillis
         .values()
-        .removeIf(endMillis -> endMillis != Long.MAX_VALUE && loop.isDue(endMillis));
+        .removeIf(endMillis -> endMillis != Long.MAX_VALUE && loop.pollDeadline(endMillis));
   }
 
   /** The log's growth during the search estimates the backlog that the dials have to share out. */
@@ -175,7 +175,7 @@ final class MemberSelector {
         && history.wasRecentlyInPrimaryTree();
   }
 
-  private List<Endpoint> listLikelyUpstreams(@Nullable Session upstream) {
+  private List<Endpoint> listLikelyUpstreams(@Nullable SyncSession upstream) {
     if (upstream != null && (upstream.isPeerHost() || isFounder(upstream.getPeer()))) {
       return List.of();
     }

@@ -4,7 +4,7 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.session.DialTable;
-import app.dunhollow.db.replication.session.Session;
+import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.Collection;
 import java.util.HashSet;
@@ -47,7 +47,7 @@ final class MemberTree {
   }
 
   /** Updates the tree from the trusted {@code sessions}. */
-  void update(@Nullable Session upstream, Collection<Session> sessions) {
+  void updateTree(@Nullable SyncSession upstream, Collection<SyncSession> sessions) {
     List<Integer> peerPrefixes =
         sessions.stream()
             .map(session -> getPrefix(session.getPeer()))
@@ -55,7 +55,7 @@ final class MemberTree {
             .collect(Collectors.toList());
     if (!peerPrefixes.equals(announcedPeers)
         && sessions.stream().anyMatch(this::isChild)
-        && loop.isDue(nextAnnouncementMillis)) {
+        && loop.pollDeadline(nextAnnouncementMillis)) {
       announcedPeers = peerPrefixes;
       nextAnnouncementMillis = loop.getNowMillis() + ANNOUNCEMENT_INTERVAL_MILLIS;
     }
@@ -71,7 +71,7 @@ final class MemberTree {
   }
 
   /** Returns {@code route} with this device's peers, if it is the upstream of {@code session}. */
-  Route addAnnouncement(Route route, Session session) {
+  Route addAnnouncement(Route route, SyncSession session) {
     return !announcedPeers.isEmpty() && isChild(session)
         ? route.toBuilder().addAllConnectedPeers(announcedPeers).build()
         : route;
@@ -96,7 +96,7 @@ final class MemberTree {
     return computeWeight(getPrefix(state.getSelf()), getPrefix(member));
   }
 
-  private boolean isChild(Session session) {
+  private boolean isChild(SyncSession session) {
     return session.getPeerRoute().getUpstream().equals(state.getSelf().bytes());
   }
 

@@ -1,7 +1,7 @@
 package app.dunhollow.db.replication.topology;
 
 import app.dunhollow.db.replication.channel.EventLoop;
-import app.dunhollow.db.replication.session.Session;
+import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.state.ReplicaState;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +18,7 @@ public final class ReliefPeriod {
 
   private final ReplicaState state;
   private final EventLoop loop;
-  private @Nullable Session donor;
+  private @Nullable SyncSession donor;
   private long endMillis;
 
   public ReliefPeriod(ReplicaState state, EventLoop loop) {
@@ -26,7 +26,7 @@ public final class ReliefPeriod {
     this.loop = loop;
   }
 
-  public void start(Session donorSession) {
+  public void start(SyncSession donorSession) {
     donor = donorSession;
     endMillis =
         loop.getNowMillis()
@@ -35,14 +35,14 @@ public final class ReliefPeriod {
   }
 
   /** Returns the session with the donor, or null outside the period. */
-  @Nullable Session findDonor() {
-    if (donor != null && (!leadsToFounder(donor) || loop.isDue(endMillis))) {
+  @Nullable SyncSession findDonor() {
+    if (donor != null && (!leadsToFounder(donor) || loop.pollDeadline(endMillis))) {
       donor = null;
     }
     return donor;
   }
 
-  private boolean leadsToFounder(Session session) {
+  private boolean leadsToFounder(SyncSession session) {
     return !session.getChannel().isClosed()
         && !session.getChannel().isPeerBlocked()
         && session.isTrusted()

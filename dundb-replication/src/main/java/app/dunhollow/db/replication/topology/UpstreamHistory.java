@@ -3,7 +3,7 @@ package app.dunhollow.db.replication.topology;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.membership.Membership;
-import app.dunhollow.db.replication.session.Session;
+import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,7 @@ final class UpstreamHistory {
   }
 
   /** Records the present {@code upstream}, which must have worked in both directions. */
-  void recordUpstream(@Nullable Session upstream) {
+  void recordUpstream(@Nullable SyncSession upstream) {
     long nowMillis = loop.getNowMillis();
     MachineId upstreamId = upstream == null ? null : upstream.getPeer();
     if (!Objects.equals(upstreamId, present)) {
@@ -61,10 +61,10 @@ final class UpstreamHistory {
    * this holds have the same entries.
    */
   boolean wasRecentlyInPrimaryTree() {
-    return primaryTreeExpiryMillis == Long.MAX_VALUE || !loop.isDue(primaryTreeExpiryMillis);
+    return primaryTreeExpiryMillis == Long.MAX_VALUE || !loop.pollDeadline(primaryTreeExpiryMillis);
   }
 
-  private boolean isPrimaryRoot(Session upstream) {
+  private boolean isPrimaryRoot(SyncSession upstream) {
     Membership membership = state.getMembership();
     return membership.getHosts().isEmpty()
         ? upstream.getPeer().equals(membership.getFounding().getFounder())

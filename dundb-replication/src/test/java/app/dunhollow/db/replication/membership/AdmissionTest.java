@@ -71,15 +71,15 @@ class AdmissionTest {
   }
 
   @Test
-  void writerParksAnUnknownInvitationAndAnAdminInvitation() {
+  void writerDefersAnUnknownInvitationAndAnAdminInvitation() {
     ControlReplica writer = group.addMember(founder, Role.WRITER);
     Invitation adminInvitation = founder.createInvitation(Role.ADMIN);
     writer.syncFrom(founder);
 
     assertThat(joiner.redeemInvitation(adminInvitation, writer))
-        .isEqualTo(new AdmissionDecision.Park());
+        .isEqualTo(new AdmissionDecision.Defer());
     assertThat(joiner.redeemInvitation(founder.createInvitation(Role.WRITER), writer))
-        .isEqualTo(new AdmissionDecision.Park());
+        .isEqualTo(new AdmissionDecision.Defer());
     assertThatThrownBy(() -> writer.createInvitation(Role.READER))
         .isInstanceOf(PermissionDeniedException.class);
   }

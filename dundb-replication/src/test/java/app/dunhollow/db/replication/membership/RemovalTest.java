@@ -86,7 +86,7 @@ class RemovalTest {
   }
 
   @Test
-  void readerBetweenAVouchingWriterAndTheFounderErasesOnlyOnce() {
+  void readerBetweenAAttestingWriterAndTheFounderErasesOnlyOnce() {
     group = new TestGroup(0, 50);
     List<TestMachine> writers = group.addMembers(2);
     TestMachine reader = group.addMember(group.founder, Role.READER);

@@ -101,7 +101,7 @@ final class Connectivity {
   /**
    * Returns the writes that {@code receiver} must get from its {@code component}, each with the
    * delay of the fastest path from a replica that holds it. Those of a {@code restricted} author
-   * travel only through hosts and writers, because a reader cannot vouch for them.
+   * travel only through hosts and writers, because a reader cannot attest them.
    */
   Map<Integer, Long> findExpectedWrites(
       SimulatedReplica receiver,
@@ -109,7 +109,7 @@ final class Connectivity {
       Map<SimulatedReplica, BitSet> deliverableWrites,
       Set<MachineId> restricted) {
     Map<SimulatedReplica, Long> anyPaths = findPathDelays(receiver, component::contains);
-    Map<SimulatedReplica, Long> vouchingPaths =
+    Map<SimulatedReplica, Long> attestingPaths =
         restricted.isEmpty()
             ? anyPaths
             : findPathDelays(
@@ -122,7 +122,7 @@ final class Connectivity {
     Map<Integer, Long> expected = new TreeMap<>();
     for (SimulatedReplica source : component) {
       for (int number : requireNonNull(deliverableWrites.get(source)).stream().toArray()) {
-        Long delayMillis = (restrictedWrites.get(number) ? vouchingPaths : anyPaths).get(source);
+        Long delayMillis = (restrictedWrites.get(number) ? attestingPaths : anyPaths).get(source);
         if (delayMillis != null) {
           expected.merge(number, delayMillis, Math::min);
         }

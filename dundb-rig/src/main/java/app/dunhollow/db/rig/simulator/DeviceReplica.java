@@ -241,9 +241,7 @@ final class DeviceReplica extends SimulatedReplica {
     return synced ? (BitSet) writes.clone() : new BitSet();
   }
 
-  /**
-   * A device that has lost its role, and any reader, cannot vouch for a former writer's commits.
-   */
+  /** A device that has lost its role, and any reader, cannot attest a former writer's commits. */
   @Override
   BitSet getDeliverableWrites(Set<MachineId> restricted) {
     BitSet writes = getHeldWrites();
@@ -333,7 +331,7 @@ final class DeviceReplica extends SimulatedReplica {
   }
 
   /**
-   * An inviter that is no writer cannot vouch for refusable writes. And an invitation lists only
+   * An inviter that is no writer cannot attest refusable writes. And an invitation lists only
    * sequences, so another branch of a forked chain can stand in for a destroyed one.
    */
   private BitSet findOptionalWrites(TrackedInvitation invitation) {

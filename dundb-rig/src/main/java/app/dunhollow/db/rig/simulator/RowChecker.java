@@ -33,7 +33,7 @@ final class RowChecker {
    * Checks the {@code view} of a synced {@code device}.
    *
    * @param mayArriveLate the writes that can be missing before their successors: their key has not
-   *     arrived, or their author has lost its role and no writer has vouched for them yet
+   *     arrived, or their author has lost its role and no writer has attested them yet
    * @param controlHashes the device's control records, which decide whether a drop is void
    */
   void checkView(

@@ -36,7 +36,7 @@ final class FleetPolicy implements HostPolicy {
   private final Set<MachineId> comparedHosts = ConcurrentHashMap.newKeySet();
 
   /** The groups whose latest sync has not reached all of their hosts. */
-  private final Set<GroupId> unsettledGroups = ConcurrentHashMap.newKeySet();
+  private final Set<GroupId> unsynchronizedGroups = ConcurrentHashMap.newKeySet();
 
   /** The number of each group's tasks in the {@link RepairQueue}. */
   private final Map<GroupId, Integer> repairTaskCounts = new ConcurrentHashMap<>();
@@ -108,7 +108,7 @@ final class FleetPolicy implements HostPolicy {
   }
 
   void removeGroupState(GroupId groupId) {
-    unsettledGroups.remove(groupId);
+    unsynchronizedGroups.remove(groupId);
     epoch.markErased(groupId);
   }
 
@@ -136,18 +136,18 @@ final class FleetPolicy implements HostPolicy {
   }
 
   @Override
-  public boolean isSettled(GroupId groupId, List<Endpoint> otherHosts) {
+  public boolean isSynchronized(GroupId groupId, List<Endpoint> otherHosts) {
     return otherHosts.stream().allMatch(host -> isCompared(host.id()))
         && !isAwaitingRepair(groupId)
-        && !unsettledGroups.contains(groupId);
+        && !unsynchronizedGroups.contains(groupId);
   }
 
   @Override
-  public void setSettled(GroupId groupId, boolean settled) {
-    if (settled) {
-      unsettledGroups.remove(groupId);
+  public void setSynchronized(GroupId groupId, boolean inSync) {
+    if (inSync) {
+      unsynchronizedGroups.remove(groupId);
     } else {
-      unsettledGroups.add(groupId);
+      unsynchronizedGroups.add(groupId);
     }
   }
 

@@ -110,9 +110,9 @@ public final class RocksDbEngine implements HostStorage {
     try {
       database =
           registerResource(
-              WalRecovery.openDatabase(
+              RocksDbWalRecovery.openDatabase(
                   createOptions(), directory, nativeDirectory.getName(), this::registerResource));
-      WalRecovery.verifySequence(database, directory);
+      RocksDbWalRecovery.verifySequence(database, directory);
       groupCount.set(scanRange(GROUP_PREFIX, DATA_PREFIX, (key, value) -> true));
     } catch (RocksDBException e) {
       releaseResources();
@@ -170,7 +170,7 @@ public final class RocksDbEngine implements HostStorage {
 
   private synchronized void markImportsUnflushed() {
     try {
-      WalRecovery.permitGaps(directory);
+      RocksDbWalRecovery.permitGaps(directory);
     } catch (IOException e) {
       throw writeFailures.recordFailure(
           StorageException.forFullDisk("Cannot start an import in " + directory + ": " + e, e));
@@ -193,7 +193,7 @@ public final class RocksDbEngine implements HostStorage {
   public void setImporting(boolean newImporting) {
     if (importing.getAndSet(newImporting) != newImporting) {
       if (!newImporting) {
-        WalRecovery.forbidGaps(directory);
+        RocksDbWalRecovery.forbidGaps(directory);
       }
       callDatabase(
           () -> {
@@ -223,7 +223,7 @@ public final class RocksDbEngine implements HostStorage {
     closeLock.writeLock().lock();
     try {
       if (!nativeResources.isEmpty()) {
-        WalRecovery.recordCleanStop(database, directory);
+        RocksDbWalRecovery.recordCleanStop(database, directory);
       }
       releaseResources();
     } finally {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The copies that a transaction has made into tables of its own creation. Their rows stay out of
- * the payload until the transaction ends, because a {@link TableRebuilder} can discard them.
+ * the payload until the transaction ends, because a {@link CopyMigration} can discard them.
  */
 final class PendingCopies {
   private final TableStore store;

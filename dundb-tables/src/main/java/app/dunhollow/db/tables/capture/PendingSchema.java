@@ -349,8 +349,7 @@ final class PendingSchema {
   }
 
   private void rebuildDroppedTable(TableCopy copy, boolean wasDeferred) {
-    rebuilds.addRebuild(
-        copy, new TableRebuilder(store, versions, copy).dropsColumns(), wasDeferred);
+    rebuilds.addRebuild(copy, new CopyMigration(store, versions, copy).dropsColumns(), wasDeferred);
     rebuildTable(copy);
   }
 
@@ -360,7 +359,7 @@ final class PendingSchema {
     publishLocalColumns(copy.sourceId());
     references.runDeferredChecks();
     savePendingRows.run();
-    TableRebuilder rebuilder = new TableRebuilder(store, versions, copy);
+    CopyMigration rebuilder = new CopyMigration(store, versions, copy);
     CatalogTable target = requireNonNull(store.getCatalog().findTableById(copy.targetId()));
     CatalogTable source = requireNonNull(store.getCatalog().findTableById(copy.sourceId()));
 
@@ -371,7 +370,7 @@ final class PendingSchema {
         redefinableNames.add(Names.normalize(dependent.name()));
       }
     }
-    TableRebuilder.Output output = rebuilder.rebuildTable(merger, rebuilds.hasTemporaryName(copy));
+    CopyMigration.Output output = rebuilder.rebuildTable(merger, rebuilds.hasTemporaryName(copy));
     schemaChanges = new ArrayList<>(schemaChanges);
     schemaChanges.removeIf(rebuilder::isDiscarded);
     schemaChanges.addAll(output.changes());

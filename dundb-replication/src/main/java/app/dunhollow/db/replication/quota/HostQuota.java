@@ -1,0 +1,135 @@
+package app.dunhollow.db.replication.quota;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.HostPolicy;
+import app.dunhollow.db.replication.fleet.GroupHosting;
+import app.dunhollow.db.replication.fleet.wire.GroupAuthorization;
+import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.membership.Founding;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.state.ReplicaState;
+import app.dunhollow.db.replication.store.RecordType;
+import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a host stores a group, and how much of it. A device has no such limits. */
+public final class HostQuota {
+  public static final String EXCEEDED_CODE = "QUOTA_EXCEEDED";
+
+  /** Control records stay in memory while a group is loaded, so they have their own limit. */
+  private static final long MAX_CONTROL_BYTES = 64L << 20;
+
+  /** Only admins can use this part, so that they can remove a member who filled the rest. */
+  private static final long ADMIN_RESERVE_BYTES = 16L << 20;
+
+  /** A larger remainder is not worth the bytes that its announcement adds to every reconnect. */
+  private static final long MAX_ANNOUNCED_BYTES = 256L << 20;
+
+  private static final ByteString KEY = RecordType.QUOTA.createKey();
+
+  private final ReplicaState state;
+  private final @Nullable HostPolicy policy;
+  private long initialQuotaBytes;
+
+  public HostQuota(ReplicaState state, @Nullable HostPolicy policy) {
+    this.state = state;
+    this.policy = policy;
+  }
+
+  public boolean acceptsFounding(Founding founding) {
+    return policy != null && policy.acceptsGroup(founding);
+  }
+
+  /** Stores the founding record of {@code proven}, if this host's fleet authorized the group. */
+  public void acceptGroup(Membership proven) {
+    if (state.hasFounding()) {
+      return;
+    }
+    if (!acceptsFounding(proven.getFounding())) {
+      GroupHosting hosting = findFleetChange(proven);
+      if (hosting != null) {
+        // The fleet change reaches this log only after the commits that precede it.
+        state.getStore().putMessage(KEY, hosting.toDocument().getAuthorization());
+      } else if (policy == null || proven.getHostsInFleet(policy.getHostList()).isEmpty()) {
+        throw new RefusedInputException(
+            "PERMISSION_DENIED", "The fleet has not authorized this host to store the group");
+      }
+    }
+    state.storeFounding(proven.getFounding());
+  }
+
+  /**
+   * Returns why {@code addedBytes} of commits or snapshots from {@code peer} do not fit, or null.
+   */
+  public @Nullable RefusedInputException findExcess(MachineId peer, long addedBytes) {
+    if (policy == null) {
+      return null;
+    }
+    long totalBytes = state.countLogBytes() + addedBytes;
+    long quotaBytes = getQuotaBytes(policy);
+    return totalBytes <= quotaBytes || isFleetHost(peer)
+        ? null
+        : new RefusedInputException(
+            EXCEEDED_CODE,
+            "The group needs " + totalBytes + " bytes on the host, quota " + quotaBytes);
+  }
+
+  /** Returns how many more bytes {@code peer} may store here, or null if no limit is near. */
+  public @Nullable Long findRemainingBytes(MachineId peer) {
+    if (policy == null || isFleetHost(peer)) {
+      return null;
+    }
+    long remainingBytes = Math.max(0, getQuotaBytes(policy) - state.countLogBytes());
+    return remainingBytes < MAX_ANNOUNCED_BYTES ? remainingBytes : null;
+  }
+
+  /** Membership changes are accepted past the quota, up to the limit for control records. */
+  public void checkControlRecord(MachineId peer, Entry entry) {
+    long totalBytes =
+        state.getLog().getLastItem().getTotalControlBytes() + entry.getPayload().size();
+    long limitBytes =
+        state.getMembership().getRole(entry.getAuthor()) == Role.ADMIN
+            ? MAX_CONTROL_BYTES
+            : MAX_CONTROL_BYTES - ADMIN_RESERVE_BYTES;
+    if (policy != null && totalBytes > limitBytes && !isFleetHost(peer)) {
+      throw new RefusedInputException(
+          EXCEEDED_CODE,
+          "The group's control records have " + totalBytes + " bytes, limit " + limitBytes);
+    }
+  }
+
+  /** A host accepts whatever another host of its own fleet accepted. */
+  private boolean isFleetHost(MachineId peer) {
+    return policy != null && policy.getHostList().containsHost(peer);
+  }
+
+  private long getQuotaBytes(HostPolicy hostPolicy) {
+    GroupHosting hosting = findFleetChange(state.getMembership());
+    if (hosting != null) {
+      return hosting.getQuotaBytes();
+    }
+    if (initialQuotaBytes == 0) {
+      long storedBytes =
+          state.getStore().getMessageOrEmpty(KEY, GroupAuthorization.parser()).getQuotaBytes();
+      initialQuotaBytes = storedBytes > 0 ? storedBytes : -1;
+    }
+    return initialQuotaBytes > 0
+        ? initialQuotaBytes
+        : hostPolicy.getQuotaBytes(state.getMembership().getFounding());
+  }
+
+  /**
+   * Returns the present hosting if an admin chose this host's fleet. Its signatures are verified.
+   */
+  private @Nullable GroupHosting findFleetChange(Membership membership) {
+    GroupHosting hosting = membership.getHosting();
+    return policy != null
+            && hosting != null
+            && hosting != membership.getFounding().getHosting()
+            && hosting.getHostList().getOperator().equals(policy.getHostList().getOperator())
+        ? hosting
+        : null;
+  }
+}

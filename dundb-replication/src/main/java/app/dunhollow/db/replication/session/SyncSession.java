@@ -1,0 +1,533 @@
+package app.dunhollow.db.replication.session;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.channel.Channel;
+import app.dunhollow.db.replication.channel.ChannelHandler;
+import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.fetch.FetchScheduler;
+import app.dunhollow.db.replication.fetch.ObjectServer;
+import app.dunhollow.db.replication.fetch.OfferSender;
+import app.dunhollow.db.replication.fetch.OrderedMessages;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.progress.Durability;
+import app.dunhollow.db.replication.progress.PeerCursors;
+import app.dunhollow.db.replication.proto.Batch;
+import app.dunhollow.db.replication.proto.GateRecord;
+import app.dunhollow.db.replication.proto.ObjectPurpose;
+import app.dunhollow.db.replication.proto.Route;
+import app.dunhollow.db.replication.proto.SnapshotBuildRequest;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.snapshot.StoredSnapshot;
+import app.dunhollow.db.replication.state.ReplicaState;
+import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A symmetric sync session with one peer. While either side marks it active, both push their logs.
+ * A passive session exchanges only routes, and is ready to take over.
+ */
+public final class SyncSession implements ChannelHandler {
+
+  /** The route of a joiner, which announces none until it has synced. */
+  public static final Route ACTIVE_ROUTE =
+      Route.newBuilder().setNeeded(true).setActive(true).build();
+
+  /** One round trip at 900 ms. */
+  private static final long CONFIRMATION_MILLIS = 2_000;
+
+  /** The parts of a session that send this machine's log. */
+  public record Sending(
+      LogSender log,
+      SendPolicy policy,
+      OfferSender offers,
+      ObjectServer server,
+      Confirmations confirmations,
+      RefusedItems refusedItems) {}
+
+  /** The parts of a session that receive the peer's log. */
+  public record Receiving(
+      OrderedMessages messages, LogReceiver log, SnapshotReceiver snapshots, CommitFilter filter) {}
+
+  private final ReplicaState state;
+  private final EventLoop loop;
+  private final SyncSessionTable sessions;
+  private final PeerCursors cursors;
+  private final FetchScheduler fetchScheduler;
+  private final BacklogSources sources;
+  private final BiConsumer<SyncSession, SyncMessage> groupHandler;
+  private final Channel channel;
+  private final MachineId peer;
+  private final Confirmations confirmations;
+  private final ObjectServer server;
+  private final OfferSender offers;
+  private final OrderedMessages orderedMessages;
+  private final SnapshotReceiver snapshotReceiver;
+  private final LogSender sender;
+  private final LogReceiver receiver;
+  private final CommitFilter filter;
+  private final RefusedItems refusedItems;
+  private final SendPolicy sendPolicy;
+  private final StateExchange exchange;
+  private final StandbyExchange standby;
+
+  private final long startMillis;
+
+  private boolean trusted;
+  private long trustVersion;
+
+  /** The peer's own log has ended its membership, so a new admission may follow in that log. */
+  private boolean removedByOwnLog;
+
+  private boolean peerIsHost;
+  private boolean peerRefusedCommits;
+  private long peerSnapshotWeight;
+  private final Set<ByteString> offeredRequiredIds = new HashSet<>(0);
+  private @Nullable SnapshotBuildRequest buildRequest;
+  private boolean awaitingBuild;
+
+  private final TransferProgress transferProgress = new TransferProgress();
+
+  /** On a donor: the end of the log when it accepted the peer's join. */
+  private long joinTargetPosition;
+
+  /** The prefix that the peer may receive before its admission has arrived in order. */
+  private long provedPosition;
+
+  /** Takes over {@code channel}, on which this side has announced {@code route}. */
+  public SyncSession(
+      ReplicaState state,
+      EventLoop loop,
+      SyncSessionTable sessions,
+      Durability durability,
+      FetchScheduler fetchScheduler,
+      BacklogSources sources,
+      Channel channel,
+      Sending sending,
+      Receiving receiving,
+      Function<SyncSession, StateExchange> createExchange,
+      BiConsumer<SyncSession, SyncMessage> groupHandler) {
+    this.state = state;
+    this.loop = loop;
+    this.sessions = sessions;
+    cursors = durability.getCursors();
+    this.fetchScheduler = fetchScheduler;
+    this.sources = sources;
+    this.channel = channel;
+    this.groupHandler = groupHandler;
+    peer = channel.getPeer();
+    startMillis = loop.getNowMillis();
+    confirmations = sending.confirmations();
+    server = sending.server();
+    offers = sending.offers();
+    sender = sending.log();
+    sendPolicy = sending.policy();
+    orderedMessages = receiving.messages();
+    filter = receiving.filter();
+    snapshotReceiver = receiving.snapshots();
+    snapshotReceiver.setPeerRemovalListener(() -> removedByOwnLog = true);
+    receiver = receiving.log();
+    refusedItems = sending.refusedItems();
+    exchange = createExchange.apply(this);
+    standby = new StandbyExchange(state, durability, channel);
+    orderedMessages.setHandler(this::handleOrderedMessage);
+    channel.setHandler(this);
+    channel.getStream().markAuthorized();
+  }
+
+  public MachineId getPeer() {
+    return peer;
+  }
+
+  public PeerInstance getPeerInstance() {
+    return new PeerInstance(peer, getPeerRoute().getInstance());
+  }
+
+  /** Returns the peer's upstream, or the peer if it is the root of a tree. */
+  public PeerInstance getPeerHub() {
+    return getPeerRoute().getUpstream().size() == MachineId.LENGTH
+        ? new PeerInstance(
+            new MachineId(getPeerRoute().getUpstream()), getPeerRoute().getUpstreamInstance())
+        : getPeerInstance();
+  }
+
+  public Channel getChannel() {
+    return channel;
+  }
+
+  public TransferProgress getTransferProgress() {
+    return transferProgress;
+  }
+
+  public LogSender getSender() {
+    return sender;
+  }
+
+  public Confirmations getConfirmations() {
+    return confirmations;
+  }
+
+  public StateExchange getExchange() {
+    return exchange;
+  }
+
+  SendPolicy getSendPolicy() {
+    return sendPolicy;
+  }
+
+  public Route getRoute() {
+    return exchange.getRoute();
+  }
+
+  public Route getPeerRoute() {
+    return exchange.getPeerRoute();
+  }
+
+  public long getStartMillis() {
+    return startMillis;
+  }
+
+  /** Returns whether the peer is a host or member by the stored control records. */
+  public boolean isTrusted() {
+    return trusted;
+  }
+
+  /** Returns whether the topology may rely on this session. */
+  public boolean isUsable() {
+    return trusted && channel.isBidirectional();
+  }
+
+  /** Returns whether this session is usable, and shows no sign of a cut. */
+  public boolean isResponsive() {
+    return isUsable() && !channel.isStalled();
+  }
+
+  /** Returns whether this session is too new to have shown that both directions work. */
+  public boolean isAwaitingConfirmation() {
+    return !loop.pollDeadline(startMillis + CONFIRMATION_MILLIS);
+  }
+
+  public boolean isPeerHost() {
+    return peerIsHost;
+  }
+
+  /** Returns whether the peer is a host that reaches a majority of the hosts. */
+  public boolean isHostWithMajority() {
+    return state.hasFounding()
+        && state.getMembership().isHost(peer)
+        && 2 * getPeerRoute().getUnreachableHostsCount() < state.getMembership().getHosts().size();
+  }
+
+  public boolean isActive() {
+    return getRoute().getActive() || getPeerRoute().getActive();
+  }
+
+  /** Returns whether this machine needs the peer's whole log to be caught up. */
+  public boolean isSource() {
+    // A joiner sends no batch while its gate is closed, even if it holds the target.
+    boolean joining =
+        isServingJoin() || (joinTargetPosition > 0 && receiver.getPeerPosition() == 0);
+    return isActive()
+        && trusted
+        && !joining
+        && !channel.isSuspected()
+        && (channel.isBidirectional() || isOnlyActivePeerBlocked());
+  }
+
+  /** A blocked peer stays a source while no other exists, so that the status names it. */
+  private boolean isOnlyActivePeerBlocked() {
+    return channel.isPeerBlocked()
+        && sessions.stream().noneMatch(other -> other.isActive() && other.isUsable());
+  }
+
+  public boolean isCaughtUp() {
+    return receiver.isCaughtUp() && !orderedMessages.isWaiting();
+  }
+
+  /** Returns null unless this is a passive session between two devices. */
+  public @Nullable StandbyExchange findStandbyExchange() {
+    return trusted && !isActive() && !state.isHost() && state.getMembership().getRole(peer) != null
+        ? standby
+        : null;
+  }
+
+  /** Returns whether the peer has named an entry that this machine lacks and would accept. */
+  public boolean hasNamedMissingEntry() {
+    Membership membership = state.getMembership();
+    return Stream.concat(sender.getUnknownPeerTips().stream(), standby.getPeerTips().stream())
+        .anyMatch(
+            tip ->
+                !state.getAncestry().mayContainEntry(tip)
+                    && (membership.isTrustedForwarder(peer)
+                        || membership.isWriter(tip.chain().author())));
+  }
+
+  /** Returns how many parts of commits and snapshots this session has sent. */
+  public long getSentObjectCount() {
+    return server.getSentObjectCount();
+  }
+
+  public boolean isOfferingSnapshot() {
+    return server.hasTransfer(ObjectPurpose.OPTIONAL_SNAPSHOT);
+  }
+
+  public boolean isDownloadingOptionalSnapshot() {
+    return snapshotReceiver.hasOptionalDownload() && !channel.isSuspected();
+  }
+
+  /** Returns whether the peer has offered commits that this machine did not store. */
+  public boolean hasRefusedCommits() {
+    return filter.hasRefused();
+  }
+
+  public @Nullable ReplicaError findSnapshotError() {
+    return filter.findSnapshotError();
+  }
+
+  public boolean isServingJoin() {
+    return confirmations.getPeerStoredPosition() < joinTargetPosition;
+  }
+
+  /** Returns the unanswered request of the peer, a host. */
+  public @Nullable SnapshotBuildRequest getBuildRequest() {
+    return buildRequest;
+  }
+
+  /** Asks the peer, a writer, for a snapshot that replaces one of {@code weight}. */
+  public void requestBuild(long weight) {
+    awaitingBuild = true;
+    channel.sendMessage(
+        SyncMessage.newBuilder()
+            .setBuildRequest(SnapshotBuildRequest.newBuilder().setSnapshotWeight(weight)));
+  }
+
+  /** Returns whether the peer has offered no snapshot since {@link #requestBuild}. */
+  public boolean isAwaitingBuild() {
+    return awaitingBuild;
+  }
+
+  /** Records that the peer has proved its membership against all records of the present log. */
+  public void markMembershipProved(Membership proof) {
+    sender.getDeletedValues().recordProof(proof);
+    provedPosition = state.getLog().getEnd();
+  }
+
+  public void markJoinTarget() {
+    joinTargetPosition = state.getLog().getEnd();
+  }
+
+  /** Reevaluates the peer's membership, and ends the session if the peer has none. */
+  public void updateTrust() {
+    if (trusted && trustVersion == state.getMembershipVersion()) {
+      return;
+    }
+    trustVersion = state.getMembershipVersion();
+    boolean wasTrusted = trusted;
+    trusted = state.isTrusted(peer);
+    peerIsHost = trusted && sessions.isHost(peer);
+    confirmations.handleRoleChange();
+    // A peer that proved its membership may push until its admission has arrived in order.
+    if (!trusted
+        && state.canSync()
+        && ((wasTrusted && (!removedByOwnLog || isCaughtUp()))
+            || (isCaughtUp() && sessions.getDeliveryPosition(peer) == 0))) {
+      if (removedByOwnLog) {
+        // The peer may be unable to dial this machine, which never dials a former member.
+        sender.sendConfirmation();
+      }
+      channel.close();
+    }
+    removedByOwnLog &= !trusted;
+  }
+
+  void recordPeerSnapshot(long weight) {
+    peerSnapshotWeight = Math.max(peerSnapshotWeight, weight);
+  }
+
+  /**
+   * Offers {@code snapshot} to a host that lacks or has requested it, once that holds its entries.
+   */
+  public void offerSnapshot(@Nullable StoredSnapshot snapshot) {
+    if (!canOfferSnapshot()) {
+      return;
+    }
+    if (snapshot != null
+        && (buildRequest != null || snapshot.getManifest().getWeight() > peerSnapshotWeight)) {
+      peerSnapshotWeight = snapshot.getManifest().getWeight();
+      offers.offerOptionalSnapshot(snapshot);
+    }
+    buildRequest = null;
+  }
+
+  /** Offers {@code snapshot} whatever its weight. Returns false if entries must precede it. */
+  public boolean tryOfferSnapshot(StoredSnapshot snapshot) {
+    boolean offered = canOfferSnapshot();
+    if (offered) {
+      offers.offerOptionalSnapshot(snapshot);
+    }
+    return offered;
+  }
+
+  /** Offers {@code snapshot} once to a host that lacks one for an invitation. */
+  public void offerRequiredSnapshot(StoredSnapshot snapshot) {
+    if (confirmations.isPeerAwaitingSnapshot()
+        && canOfferSnapshot()
+        && !isOfferingSnapshot()
+        && offeredRequiredIds.add(snapshot.getManifest().getId())) {
+      offers.offerOptionalSnapshot(snapshot);
+    }
+  }
+
+  /** Returns whether the peer has refused a commit, and so confirms no further position. */
+  boolean hasPeerRefusedCommits() {
+    return peerRefusedCommits;
+  }
+
+  public RefusedItems getRefusedItems() {
+    return refusedItems;
+  }
+
+  private boolean canOfferSnapshot() {
+    return sendPolicy.isSending() && sender.hasSentAll();
+  }
+
+  /** Sends whatever is due. The log must be durable. */
+  public void sendPending(long awaitedPosition, boolean holdFanOut) {
+    exchange.sendPendingState();
+    if (isActive()) {
+      channel.getExchanges().sendPendingRequest(channel);
+    } else if (findStandbyExchange() != null) {
+      standby.sendPending();
+    }
+    if (holdFanOut
+        && !peerIsHost
+        && !isServingJoin()
+        && sender.hasAnnouncedEnd()
+        && !confirmations.isReplyOwed()) {
+      return;
+    }
+    if (trusted) {
+      sendPolicy.sendItems(this, Math.max(awaitedPosition, joinTargetPosition));
+
+      sender.sendPositions();
+      filter.reviewRefusals(isCaughtUp(), receiver.getPeerPosition());
+      refusedItems.reviewItems(getPeerInstance());
+    } else if (sendPolicy.hasPeerSummary()) {
+      long endPosition = Math.max(provedPosition, sessions.getDeliveryPosition(peer));
+      if (endPosition > 0) {
+        sendPolicy.sendPrefix(this, endPosition);
+      }
+    }
+  }
+
+  public void sendObjects() {
+    server.sendObjects(ObjectPurpose.OPTIONAL_SNAPSHOT);
+  }
+
+  @Override
+  public void handleMessage(SyncMessage message) {
+    transferProgress.handleMessage(message);
+    if (message.hasBatch()) {
+      confirmations.recordPeerState(message.getBatch());
+    }
+    switch (message.getKindCase()) {
+      case STATE -> exchange.handleState(message.getState());
+      case STANDBY_QUERY -> standby.handleQuery(message.getStandbyQuery());
+      case STANDBY_REPORT -> standby.handleReport(message.getStandbyReport());
+      case FRONTIER_REQUEST -> exchange.sendFrontier(/* restart= */ false);
+      case OBJECT_REQUEST -> server.handleRequest(message.getObjectRequest());
+      default -> {
+        if (!state.getGate().isSendOnly() || message.hasCommitsRefused()) {
+          orderedMessages.addMessage(message);
+        }
+      }
+    }
+  }
+
+  private void handleOrderedMessage(SyncMessage message) {
+    switch (message.getKindCase()) {
+      case BATCH -> handleBatch(message.getBatch());
+      case SNAPSHOT_OFFER -> {
+        awaitingBuild &= !message.getSnapshotOffer().getOptional();
+        if (message.getSnapshotOffer().getOptional() || !receiver.isAwaitingRestart()) {
+          snapshotReceiver.handleOffer(message.getSnapshotOffer());
+        }
+      }
+      case COMMIT_OFFER -> {
+        if (!receiver.isAwaitingRestart()) {
+          receiver.handleCommitOffer(message.getCommitOffer());
+        }
+      }
+      case OBJECT_REPLY -> fetchScheduler.handleReply(channel, message.getObjectReply());
+      case BUILD_REQUEST -> buildRequest = peerIsHost ? message.getBuildRequest() : null;
+      case COMMITS_REFUSED -> {
+        peerRefusedCommits = true;
+        refusedItems.handleReport(message.getCommitsRefused());
+      }
+
+      default -> groupHandler.accept(this, message);
+    }
+  }
+
+  /**
+   * A joiner asks other donors meanwhile. Any other session starts anew, because both logs may
+   * change.
+   */
+  @Override
+  public boolean outlastsOutage() {
+    return state.getGate().getPhase() == GateRecord.Phase.JOINING || isServingJoin();
+  }
+
+  @Override
+  public void handleClose() {
+    sessions.remove(this);
+    server.close();
+    orderedMessages.releaseObjects();
+    fetchScheduler.removePeer(channel);
+  }
+
+  private void handleBatch(Batch batch) {
+
+    boolean restartRequested = receiver.isAwaitingRestart() && !batch.getRestarted();
+    boolean wasCaughtUp = isCaughtUp();
+
+    boolean wasMember = batch.getEntriesCount() > 0 && state.isTrusted(peer);
+    receiver.handleBatch(batch);
+    removedByOwnLog |= wasMember && !state.isTrusted(peer);
+    if (receiver.isCaughtUp()) {
+      confirmations.recordCaughtUp(batch);
+    }
+    sources.recordBatch(this, batch);
+    loop.markTopologyChangedIf(isCaughtUp() != wasCaughtUp);
+    if (isCaughtUp()
+        && state.getGate().isRebuilding()
+        && state.getMembership().isTrustedForwarder(peer)) {
+      state.getRewrite().markCaughtUp();
+    }
+    if (!receiver.isAwaitingRestart()) {
+      if (!filter.hasRefused()) {
+        confirmations.recordStoredBatch(batch, isActive());
+        if (!wasCaughtUp && isCaughtUp() && hasEqualLog()) {
+          cursors.recordEqualLog(peer, batch.getPosition(), isActive());
+        }
+      }
+    } else if (!restartRequested) {
+      exchange.sendFrontier(/* restart= */ true);
+    }
+  }
+
+  /** On a device that has caught up: returns whether the peer holds all of its log too. */
+  private boolean hasEqualLog() {
+    return !state.isHost()
+        && state.isTrusted(peer)
+        && sender.isHeldByPeerAfter(
+            Math.max(
+                confirmations.getPeerStoredPosition(),
+                cursors.getCursor(peer).getConfirmedPosition()));
+  }
+}
