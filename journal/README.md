@@ -1,6 +1,6 @@
 # Journal
 
-Each file `bug-NAME.md` records one bug: its finder, symptom, cause, fix, test and cost. Each file below records one design
+Each file `bugs/NAME.md` records one bug: its finder, symptom, cause, fix, test and cost. Each file below records one design
 decision: the options that were tried, their numbers, and what failed.
 
 ## Joins and objects

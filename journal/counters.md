@@ -26,7 +26,7 @@ lack the session's last commit. A clone of a running process's memory would shar
 - **Increments belong to the row's anchor, not to a position in version order.** A total cannot be split at a concurrent
   insert's version. Concurrent upserts and seeds share their anchor, so all their increments count.
 - **Every change is a difference.** An ORM writes `SET n = ?`, so the syntax cannot tell an increment from a reset. Only the
-  [literal 0](bug-counter-resets-subtract-twice.md) is one.
+  [literal 0](bugs/counter-resets-subtract-twice.md) is one.
 - **The declaration affects only the writer.** Any integer shows its increments, so concurrent definitions and rebuilds
   need no rule, and stored records keep their meaning.
 - **`INTEGER COUNTER` is a type name in SQLite,** so an export needs no other syntax.

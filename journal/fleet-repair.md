@@ -119,7 +119,7 @@ The existing one-shot host sync could not do this. It ended when the *dialer* ha
 empty host is at once, and it did not wait for the snapshot. `HostSync` waits for both.
 
 In seed 903530, only the former host had a commit whose author was removed meanwhile. So [a former host
-vouches](bug-former-host-cannot-vouch.md) for such commits.
+vouches](bugs/former-host-cannot-vouch.md) for such commits.
 
 An erasure also loses the host's votes on limited invitations, so it counts as a restart of that group.
 

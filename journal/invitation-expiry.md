@@ -37,6 +37,6 @@ conclude that they had lost the count of a limited invitation.
 
 ## What remains
 
-A fast inviter's invitation [counts from its delivery](bug-fast-inviter-outlives-expiry.md). A sole host has nobody to outvote it. A host that has just started knows no
+A fast inviter's invitation [counts from its delivery](bugs/fast-inviter-outlives-expiry.md). A sole host has nobody to outvote it. A host that has just started knows no
 time yet, so a join can meet the invitation before its correction.
 If a majority of the hosts is fast, or was until their latest polls, an inviter extends its invitation by their error.

@@ -8,7 +8,7 @@ commits would break convergence, and accepting all of them would make removal me
 ## Vouching
 
 A host or writer that forwards such a commit vouches for it. The connection is authenticated, and a writer could write the
-same rows itself. Only a writer behind a reader needs a [signed receipt](bug-reader-cannot-deliver-vouched-commit.md).
+same rows itself. Only a writer behind a reader needs a [signed receipt](bugs/reader-cannot-deliver-vouched-commit.md).
 
 ## What a refusal does
 
@@ -38,7 +38,7 @@ a renamed table and a rebuild had the same effect. Only the last option was buil
 | --- | --- |
 | Refuse the later commits too | Hides more acknowledged writes. |
 | The writer signs a voucher | It may lose its disk before it learns of the removal. |
-| Each commit names the tips that its author held, and so vouches for them | Restores causal closure. But the proof arrives after the commit that it covers, and hosts would need it in plaintext in every entry. Added later [for rows](bug-lost-writer-vouched-for-nothing.md). |
+| Each commit names the tips that its author held, and so vouches for them | Restores causal closure. But the proof arrives after the commit that it covers, and hosts would need it in plaintext in every entry. Added later [for rows](bugs/lost-writer-vouched-for-nothing.md). |
 | Each writer defines the table again | Needs no new format, but the catalog and every snapshot grow with authors times tables. |
 | **A writer's first commit to a table repeats the table's schema changes, under their original authors** | Chosen. The catalog is a set, so only the log grows: by one definition per author, table and change. |
 

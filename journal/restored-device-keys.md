@@ -28,5 +28,5 @@ until its next probe.
 
 ## What remains
 
-A fixed port [answers for every key](bug-restore-strands-offline-member.md), but its sessions carry outgoing streams for only one.
-A change of ownership [after a crash](bug-chown-counts-as-restore.md) counts as a restore, and adds a device id.
+A fixed port [answers for every key](bugs/restore-strands-offline-member.md), but its sessions carry outgoing streams for only one.
+A change of ownership [after a crash](bugs/chown-counts-as-restore.md) counts as a restore, and adds a device id.

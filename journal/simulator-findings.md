@@ -265,7 +265,7 @@ With invitations that never require a snapshot, 4 of seeds 1-12 now fail `NO_DEL
 | 1018870, 1107158 | A stale peer had sent excluded commits. A replay with a corrupt snapshot applied them without their tombstones. | They wait for the snapshot. |
 | 1033724 | One of two clones refused a commit that the other held. A reader discarded and fetched it forever. | A clone counts as another peer. |
 | 1110600 | A host stored an unconfirmed key link without a session, and so did not pass it on. | It syncs with the other hosts. |
-| 1107389 | The deletions that an invitation requires were destroyed. No machine can tell that from a holder that is offline. | The reader [states that its tables hold them](bug-reader-stalls-after-lost-snapshot.md). |
+| 1107389 | The deletions that an invitation requires were destroyed. No machine can tell that from a holder that is offline. | The reader [states that its tables hold them](bugs/reader-stalls-after-lost-snapshot.md). |
 | 1009264 | The check was wrong twice. A clone's fleet change, concurrent with the deletion, added hosts that `ErasureRules` did not count. And the retention period ended only on the machines that the admin had known, so the new host's clock did not confirm it. | `ErasureRules` requires a receipt from each host that a stored list names, which also replaces its exemption of every group with a host change. All clocks advance. |
 | 1207909 | Several writers in turn discarded an invalid build, and offered their old snapshot. After each answer the host waited for its 10 s timeout, so `replicated` stayed false for longer than `QUIESCENCE` waits. | While an invitation is unserved, a host backs off from 50 ms after an answer, as a device does after its own build. Doing so only if the current snapshot is unchanged failed: an old one of equal weight replaces it. |
 | 1210316 | A reader held a snapshot, and after it two of its own earlier commits that were inside it. A new host could not prove that, refused them, and so confirmed nothing further. | The reader compares its tables with the snapshot, and skips such commits. A host cannot skip them by sequence, because they could be a fork. |
@@ -281,7 +281,7 @@ These seeds fail on commit 8f49daf2. Only the first cause was confirmed by an ex
 | 2091668, 2042864 | `QUIESCENCE` | `VirtualConnection` answers data for a closed socket with no reset. After a long stall, connections that both ends had closed still held 3.7 and 21.8 MB for links of 1 Mbit/s. With those buffers discarded at the heal, both seeds pass. The first guess, a collapsed congestion window, was wrong. |
 | 2046545 | `QUIESCENCE` | Two relayed devices at 900 ms, one without UDP, each report a stall and dial again every 3.8 s. Each dial ends a session of the other. Every heal met its limit, and both end caught up; the loop costs about 430 payload bytes per second. 400 directed runs reproduced it neither there nor on the final code, so it may remain, and has no test. |
 | 2021616 | `QUIESCENCE` | A former host with an erased disk dials another former host every 8.6 s, which refuses it as no member. It holds only the founding record, and a host dials while it has a parked join. Those joiners wait for an invitation that a removed device never delivered. The retry is intended, and breaks no promise. |
-| 2012397 | `JOIN_COMPLETES` | The only writer was restored to a time before it added the hosts and invited. It dials no host, and the hosts need its snapshot. [Open](bug-join-awaits-restored-writer.md). |
+| 2012397 | `JOIN_COMPLETES` | The only writer was restored to a time before it added the hosts and invited. It dials no host, and the hosts need its snapshot. [Open](bugs/join-awaits-restored-writer.md). |
 | 2042452 | `JOIN_COMPLETES` | The inviter was erased, and the host truncated its corrupt log. It parks the joiner, because it lacks commits that the inviter held. No member remains and the last copy is destroyed, so an open gate would break promise 2. |
 | 2084104 | `JOIN_COMPLETES` | The joiner awaits a content key. Two devices were erased, and the only synced one is unconfirmed. The joiner used a revoked invitation, and no confirmed member remains to grant a key, so no promise applies. |
 
@@ -330,7 +330,7 @@ seeds.
 
 | Invariant | Seeds | Cause |
 | --- | --- | --- |
-| `TIMELY_CONVERGENCE` | 2056381, 2058015, 2060004 | The heals had not ended 60 s after their limit. The second is [fixed](bug-snapshot-hides-readmission.md); the others are [open](bug-relayed-members-not-dialed.md). |
+| `TIMELY_CONVERGENCE` | 2056381, 2058015, 2060004 | The heals had not ended 60 s after their limit. The second is [fixed](bugs/snapshot-hides-readmission.md); the others are [open](bugs/relayed-members-not-dialed.md). |
 | | 55 others | Not diagnosed. Half of them ended within 12 s. Earlier ones mostly had a large backlog that [several slow hops store and forward](heal-slack.md#what-remains). |
 | `QUIESCENCE` | 2042864, 2091668 | The virtual network lets a closed connection drain its buffer. |
 | | 2021616, 2046545 | Two former hosts, or two relayed devices, keep dialing each other. |

@@ -26,7 +26,7 @@ and all own commits count as concurrent.
 | Each cell keeps what it overwrote | 4 bytes for every overwrite in history, in every join. |
 | **Each device records the losses of other authors, and snapshots carry them** | About 16 bytes per cell that had a conflict. |
 
-Two devices that run different bulk updates could fill the header, so the records [travel with their rows](bug-many-losses-list-false-conflicts.md). Which of three concurrent writes counts as
+Two devices that run different bulk updates could fill the header, so the records [travel with their rows](bugs/many-losses-list-false-conflicts.md). Which of three concurrent writes counts as
 lost depends on arrival order, as it does for commits, so the list is outside the table digests.
 
 ## A cloned author

@@ -107,8 +107,8 @@ interrupted creation or deletion. After a clean stop, SQLite needs space for a n
 
 ## What remains
 
-- Queries verify nothing, so damage to a value or an index goes unnoticed [until the next open](bug-damaged-row-spreads.md).
-- Digests are compared after a new snapshot and [at most hourly](bug-divergence-unnoticed.md), and a host serves a snapshot with wrong rows until it gets the next one.
+- Queries verify nothing, so damage to a value or an index goes unnoticed [until the next open](bugs/damaged-row-spreads.md).
+- Digests are compared after a new snapshot and [at most hourly](bugs/divergence-unnoticed.md), and a host serves a snapshot with wrong rows until it gets the next one.
 - If no host or writer holds the commits behind a snapshot as entries, or no writer may read them, nothing can tell which
   rows are right. Both devices then report `TABLES_DIVERGED`.
-- A file that has lost its whole log or the device's admission [needs a new join](bug-unreadable-file-strands-writes.md), and is listed as unreadable.
+- A file that has lost its whole log or the device's admission [needs a new join](bugs/unreadable-file-strands-writes.md), and is listed as unreadable.

@@ -16,7 +16,7 @@ Only the last was built; the others fail by reasoning.
 
 SQLite then knows no constraint for `ON CONFLICT (name)`. The statement is rewritten to look up the matching row's
 primary key, and to conflict on that. SQLite computes all source rows first, so it [runs once per
-row](bug-upsert-overwrites-wrong-row.md).
+row](bugs/upsert-overwrites-wrong-row.md).
 
 A comparison with SQLite over random statements found one more difference: the trigger skips a row for DO NOTHING
 before its CHECK runs. It stays, because no row differs and a fix would evaluate each CHECK twice.

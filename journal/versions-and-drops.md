@@ -43,7 +43,7 @@ grows and that an honest edit can raise.
 By causal closure a receiver has at least the commits that the author had, and the edit itself adds one. So an
 honest commit never waits. Refusing an early commit would diverge, because a device with a longer log accepts
 it; it waits instead, in the queue that already holds commits without a key. A device builds no snapshot
-meanwhile, [until the author's removal](bug-early-commit-blocks-snapshots.md). A snapshot is checked against its
+meanwhile, [until the author's removal](bugs/early-commit-blocks-snapshots.md). A snapshot is checked against its
 own frontier.
 
 ## DROP TABLE

@@ -39,4 +39,4 @@ and reviewed the rows from `HealBudget` on. A *coverage gap* relaxes no assertio
 | The benchmarks' load was reduced | **Coverage gap** | Code | The manual states the intervals. The former load was not measured again. |
 | Surviving and uncovered mutants | **Coverage gap** | Docs | Mutation testing was not repeated. |
 | JmDNS and the proxy and WebSocket client decoders are not fuzzed | **Coverage gap** | Code | `SocketFuzzTest` covers only a listening port. |
-| `LostValuePropertyTest` exempts a restored device's later writes that return in a snapshot | Removed | Code | [The bug](bug-restored-device-unlisted-increment.md) is fixed. |
+| `LostValuePropertyTest` exempts a restored device's later writes that return in a snapshot | Removed | Code | [The bug](bugs/restored-device-unlisted-increment.md) is fixed. |

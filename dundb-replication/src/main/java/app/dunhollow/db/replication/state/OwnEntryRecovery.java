@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Takes the unsent entries of this device from the records of a damaged store. It trusts only
- * signatures and ciphertexts there. See journal/bug-unreadable-file-strands-writes.md.
+ * signatures and ciphertexts there. See journal/bugs/unreadable-file-strands-writes.md.
  */
 final class OwnEntryRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(OwnEntryRecovery.class);

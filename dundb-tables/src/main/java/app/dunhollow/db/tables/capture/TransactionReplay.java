@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Records the calls of a transaction while a later statement can still change their {@link
  * StatementChoices}, and runs them again if one does. See
- * journal/bug-rebuild-stores-temporary-keys.md.
+ * journal/bugs/rebuild-stores-temporary-keys.md.
  */
 final class TransactionReplay {
   private static final int MAX_RECORDED_BYTES = 64 * 1024 * 1024;

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The sessions under which this process increments counters. A clone of its memory continues the
  * same running totals, of which a merge keeps only one, so this class computes totals that add the
- * rest. See journal/bug-memory-clones-share-counter-total.md.
+ * rest. See journal/bugs/memory-clones-share-counter-total.md.
  */
 public final class CounterSessions {
   private static final int MAX_KNOWN_VERSION_COUNT = 65_536;

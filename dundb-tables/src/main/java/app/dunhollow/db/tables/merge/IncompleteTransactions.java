@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the local transactions of which a salvage lacks a change, and withholds their other
- * changes. See journal/bug-salvage-delivers-partial-transaction.md.
+ * changes. See journal/bugs/salvage-delivers-partial-transaction.md.
  */
 public final class IncompleteTransactions {
   private record RowId(ByteString tableId, ByteString key) {}

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Encrypts a lost value for its author, so that snapshots can carry it without revealing it to
- * other members. See journal/bug-restored-device-unlisted-increment.md.
+ * other members. See journal/bugs/restored-device-unlisted-increment.md.
  */
 public final class LossSealer {
   private static final int RECIPIENT_PREFIX_BYTES = 4;

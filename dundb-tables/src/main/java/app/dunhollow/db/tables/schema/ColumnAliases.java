@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The second stored ids of a table's columns. Of two concurrent runs of a rebuild, one can continue
- * a column to which the other gives a new id. See journal/bug-rebuild-differs-across-releases.md.
+ * a column to which the other gives a new id. See journal/bugs/rebuild-differs-across-releases.md.
  *
  * @param storedIds the id of each continued column, by its alias
  */

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Verifies all rows and indexes of a group's file, because a statement verifies only the rows that
- * it changes. See journal/bug-damaged-row-spreads.md. Thread-safe.
+ * it changes. See journal/bugs/damaged-row-spreads.md. Thread-safe.
  */
 public final class FileVerifier implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FileVerifier.class);

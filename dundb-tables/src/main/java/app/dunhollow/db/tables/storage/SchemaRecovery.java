@@ -20,7 +20,7 @@ import java.util.List;
 /**
  * Makes a group's file readable again after damage to SQLite's header or schema. The internal
  * tables have the same root pages in every file, and a property lists those of the local tables.
- * See journal/bug-unreadable-file-strands-writes.md.
+ * See journal/bugs/unreadable-file-strands-writes.md.
  */
 public final class SchemaRecovery {
   /** A JSON array with the rows of sqlite_master that locate the local tables and their indexes. */

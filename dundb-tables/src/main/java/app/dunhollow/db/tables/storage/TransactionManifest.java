@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Names the changes of one local transaction, without their values. A salvage needs it if damage
- * has destroyed the commit. See journal/bug-salvage-delivers-partial-transaction.md.
+ * has destroyed the commit. See journal/bugs/salvage-delivers-partial-transaction.md.
  */
 public final class TransactionManifest {
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Commits that SQLite would silently drop at the next open, because it takes the first invalid
- * frame of a WAL for the torn write of a crash. See journal/bug-damaged-wal-drops-writes.md, and
+ * frame of a WAL for the torn write of a crash. See journal/bugs/damaged-wal-drops-writes.md, and
  * https://sqlite.org/walformat.html for the formats.
  *
  * @param frameCount the number of frames that the WAL is known to have committed
