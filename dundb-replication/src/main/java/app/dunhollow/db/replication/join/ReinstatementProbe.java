@@ -107,7 +107,7 @@ public final class ReinstatementProbe {
     }
   }
 
-  /** Makes the next {@link #update} ask the peers. */
+  /** Makes the next {@link #updateProbes} ask the peers. */
   public void restart() {
     probes.forEach(Channel::close);
     probes.clear();

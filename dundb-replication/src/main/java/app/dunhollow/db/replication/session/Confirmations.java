@@ -96,7 +96,7 @@ public final class Confirmations {
     return durability.limitConfirmation(peer, position, reachesMajority);
   }
 
-  /** See {@link Durability#recordLostCommit}. */
+  /** See {@link app.dunhollow.db.replication.progress.PeerCursors#recordLostCommit}. */
   void recordLostCommit(long position) {
     durability.getCursors().recordLostCommit(peer, position);
   }
