@@ -3,6 +3,7 @@ package app.dunhollow.db.replication;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
@@ -29,6 +30,14 @@ public interface HostPolicy {
       }
     }
     return hosts;
+  }
+
+  /**
+   * Returns the features that this host shares with another {@code host} of its fleet, according to
+   * the latest answer of that host; none before its first. A host may since have been rolled back.
+   */
+  default FeatureSet getSharedFeatures(MachineId host) {
+    return FeatureSet.NONE;
   }
 
   /** Returns how many bytes of log the group may store. */

@@ -7,6 +7,7 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.PeerNetwork;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.replication.feature.FeatureSet;
 import java.util.List;
 
 /**
@@ -17,6 +18,7 @@ import java.util.List;
  *     absent
  * @param confirmedClock measures the retention periods before an erasure
  * @param keys all keys of a restored device, oldest first; else empty
+ * @param features what the machine announces; it uses no other optional feature
  */
 public record Machine(
     Identity identity,
@@ -25,7 +27,8 @@ public record Machine(
     long startedAtMillis,
     long diskCreatedAtMillis,
     ConfirmedClock confirmedClock,
-    List<DeviceKey> keys) {
+    List<DeviceKey> keys,
+    FeatureSet features) {
   /** Describes a process that starts now, on a disk of unknown age. */
   public Machine(Identity identity, Environment environment, PeerNetwork network) {
     this(
@@ -35,7 +38,8 @@ public record Machine(
         environment.clock().getWallMillis(),
         Long.MIN_VALUE,
         new ConfirmedClock(environment.clock()),
-        List.of());
+        List.of(),
+        FeatureSet.ALL);
   }
 
   public Machine withDiskCreatedAt(long wallMillis) {
@@ -46,7 +50,20 @@ public record Machine(
         Math.max(startedAtMillis, wallMillis),
         wallMillis,
         confirmedClock,
-        keys);
+        keys,
+        features);
+  }
+
+  public Machine withFeatures(FeatureSet newFeatures) {
+    return new Machine(
+        identity,
+        environment,
+        network,
+        startedAtMillis,
+        diskCreatedAtMillis,
+        confirmedClock,
+        keys,
+        newFeatures);
   }
 
   public Machine withKeys(List<DeviceKey> deviceKeys) {
@@ -57,7 +74,8 @@ public record Machine(
         startedAtMillis,
         diskCreatedAtMillis,
         confirmedClock,
-        deviceKeys);
+        deviceKeys,
+        features);
   }
 
   /** Returns this machine as it acts under the one of its {@code keys} that has {@code id}. */
@@ -71,7 +89,8 @@ public record Machine(
             startedAtMillis,
             diskCreatedAtMillis,
             confirmedClock,
-            keys);
+            keys,
+            features);
       }
     }
     throw StorageException.forFailure(

@@ -7,6 +7,8 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.core.runtime.Clock;
+import app.dunhollow.db.replication.feature.Feature;
+import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.Refusal;
@@ -53,6 +55,8 @@ public final class Channel implements StreamListener {
   private @Nullable Long peerClockOffsetMillis;
   private boolean peerTimePending;
   private @Nullable MachineId peerActingId;
+  private FeatureSet peerFeatures = FeatureSet.NONE;
+  private boolean featuresAnnounced;
 
   /** The wall time minus the monotonic time when this side last reported its clock. */
   private volatile long reportedClockOffsetMillis = Long.MIN_VALUE / 2;
@@ -84,6 +88,8 @@ public final class Channel implements StreamListener {
             : openingMessage;
     ExchangeTracker tracker = ExchangeTracker.forDial(newTable);
     exchanges = tracker;
+    long features = newTable.getState().getMachine().features().bits();
+    featuresAnnounced = true;
     attach(
         newTable,
         newTable
@@ -93,7 +99,11 @@ public final class Channel implements StreamListener {
             .openStream(
                 peer.endpoint(),
                 peer.priority(),
-                () -> OpeningMessage.encode(groupId, tracker.addRequest(message.get())),
+                () ->
+                    OpeningMessage.encode(
+                        groupId,
+                        tracker.addRequest(
+                            message.get().toBuilder().setFeatures(features).build())),
                 this));
   }
 
@@ -118,6 +128,16 @@ public final class Channel implements StreamListener {
 
   public MachineId getPeer() {
     return getStream().getPeer();
+  }
+
+  /** Returns what the peer has announced in its first message; nothing before that message. */
+  public FeatureSet getPeerFeatures() {
+    return peerFeatures;
+  }
+
+  /** Returns whether both ends announce {@code feature}; false before the peer's first message. */
+  public boolean hasFeature(Feature feature) {
+    return peerFeatures.contains(feature) && getState().getMachine().features().contains(feature);
   }
 
   public boolean isConnected() {
@@ -191,6 +211,10 @@ public final class Channel implements StreamListener {
   }
 
   public void sendMessage(SyncMessage.Builder message) {
+    if (!featuresAnnounced && !message.hasProofRequest()) {
+      featuresAnnounced = true;
+      message.setFeatures(getState().getMachine().features().bits());
+    }
     if (message.hasState() && !connected && !getState().getMachine().keys().isEmpty()) {
       message.setActingDeviceId(getState().getSelf().bytes());
     }
@@ -262,6 +286,9 @@ public final class Channel implements StreamListener {
             peerBlocked = message.getBlocked();
             getTable().getLoop().markTopologyChanged();
             return;
+          }
+          if (message.getFeatures() != 0) {
+            peerFeatures = new FeatureSet(message.getFeatures());
           }
           if (message.hasWallMillis()) {
             peerClockOffsetMillis = message.getWallMillis() - getNowMillis();

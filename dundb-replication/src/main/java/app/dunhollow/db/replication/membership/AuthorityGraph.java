@@ -85,7 +85,10 @@ final class AuthorityGraph {
   /** For each deletion's record id: the machines that have acknowledged it. */
   final Map<ByteString, Set<MachineId>> deletionReceipts = new HashMap<>();
 
-  AuthorityGraph(Founding founding) {
+  final GroupLevel level;
+
+  AuthorityGraph(Founding founding, int readableLevel) {
+    level = new GroupLevel(readableLevel);
     groupId = founding.getGroupId();
     MachineId founder = founding.getFounder();
     root =

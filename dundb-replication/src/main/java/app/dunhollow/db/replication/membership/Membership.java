@@ -8,6 +8,8 @@ import app.dunhollow.db.core.crypto.SignatureVerifier;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.error.FeatureLevelException;
+import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.fleet.GroupHosting;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.membership.wire.AddressRecord;
@@ -43,8 +45,13 @@ public final class Membership {
   private final List<MachineId> unknownRecordAuthors = new ArrayList<>(0);
 
   public Membership(Founding founding) {
+    this(founding, FeatureSet.LATEST_LEVEL);
+  }
+
+  /** A level record above {@code readableLevel} counts as a record of an unknown kind. */
+  public Membership(Founding founding, int readableLevel) {
     this.founding = founding;
-    graph = new AuthorityGraph(founding);
+    graph = new AuthorityGraph(founding, readableLevel);
     linker = new RecordLinker(graph, this::includeRecord);
   }
 
@@ -52,9 +59,29 @@ public final class Membership {
     return founding;
   }
 
+  /** Returns which formats the group's control records, commits and snapshots may have. */
+  public int getFeatureLevel() {
+    return graph.level.getLevel();
+  }
+
+  /** Throws {@link FeatureLevelException} below {@code level}; it names {@code operation}. */
+  public void checkFeatureLevel(int level, String operation) {
+    if (getFeatureLevel() < level) {
+      throw new FeatureLevelException(
+          operation
+              + " needs feature level "
+              + level
+              + ": groupId="
+              + graph.groupId
+              + ", featureLevel="
+              + getFeatureLevel()
+              + "; upgrade the machines that the group's status names, or let an admin require the level");
+    }
+  }
+
   /** Returns an independent membership with the same records, in time linear in their number. */
   public Membership copy() {
-    Membership copy = new Membership(founding);
+    Membership copy = new Membership(founding, graph.level.getReadableLevel());
     copy.addRecordsOf(this);
     return copy;
   }
@@ -465,7 +492,8 @@ public final class Membership {
   private void addNode(RecordNode record) {
     if (records.putIfAbsent(record.id, record) == null) {
       record.arrivalIndex = records.size();
-      if (record.content.getActionCase() == ControlRecord.ActionCase.ACTION_NOT_SET
+      if ((record.content.getActionCase() == ControlRecord.ActionCase.ACTION_NOT_SET
+              || graph.level.isUnreadable(record))
           && !unknownRecordAuthors.contains(record.author)) {
         unknownRecordAuthors.add(record.author);
       }

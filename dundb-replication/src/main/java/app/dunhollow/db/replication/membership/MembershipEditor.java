@@ -13,6 +13,7 @@ import app.dunhollow.db.replication.membership.wire.ClockCorrectionRecord;
 import app.dunhollow.db.replication.membership.wire.ConfirmationRecord;
 import app.dunhollow.db.replication.membership.wire.DeletionRecord;
 import app.dunhollow.db.replication.membership.wire.DropRecord;
+import app.dunhollow.db.replication.membership.wire.FeatureLevelRecord;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.membership.wire.KeyRecord;
 import app.dunhollow.db.replication.membership.wire.KeyShares;
@@ -240,6 +241,15 @@ public final class MembershipEditor {
     return membership
         .createRecordBuilder(getAuthority(Role.ADMIN, "Dropping"))
         .setDrop(drop)
+        .build()
+        .toByteString();
+  }
+
+  /** Raises the group's feature level to {@code level}. Needs a writer. */
+  public ByteString createLevelRecord(int level) {
+    return membership
+        .createRecordBuilder(getAuthority(Role.WRITER, "Raising the feature level"))
+        .setFeatureLevel(FeatureLevelRecord.newBuilder().setLevel(level))
         .build()
         .toByteString();
   }

@@ -154,6 +154,10 @@ final class RecordLinker {
                           .deletionReceipts
                           .computeIfAbsent(id, unused -> new HashSet<>())
                           .add(record.author));
+      case FEATURE_LEVEL -> {
+        findAuthority(record, Role.WRITER);
+        graph.level.addRecord(record);
+      }
       case ACTION_NOT_SET -> throw new IllegalArgumentException("unknown action");
     }
   }

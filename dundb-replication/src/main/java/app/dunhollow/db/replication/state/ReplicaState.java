@@ -544,7 +544,7 @@ public final class ReplicaState {
   }
 
   private void initializeMembership(Founding founding) {
-    membership = new Membership(founding);
+    membership = new Membership(founding, machine.features().getReadableLevel());
     reviewer = new RevocationReviewer(this, machine.identity().getId());
     membershipVersion++;
   }

@@ -142,6 +142,7 @@ final class FleetCallServer implements PeerNetwork.StreamAcceptor {
               .setInstance(context.policy().getEpoch().getId())
               .setStoredGroupCount(context.storage().getGroupCount())
               .setPendingRepairCount(maintenance.getPendingRepairCount())
+              .setFeatures(context.policy().getOwnFeatures().bits())
               .setUnderLoad(context.underLoad().getAsBoolean()));
     }
     return response;

@@ -7,6 +7,7 @@ import app.dunhollow.db.core.runtime.SerialExecutor;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.HostEpoch;
 import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.fleet.FleetHost;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.server.fleet.FleetCall;
@@ -217,6 +218,7 @@ final class FleetPeers {
     if (response.hasWallMillis()) {
       policy.getFleetClock().recordTime(peer, response.getWallMillis(), policy.getHostList());
     }
+    policy.recordFeatures(peer, new FeatureSet(response.getStatus().getFeatures()));
     FleetResponse last = lastResponses.put(peer, response);
     pollPeer(peer);
     if (last == null

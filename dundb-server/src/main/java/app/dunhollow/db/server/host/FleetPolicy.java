@@ -6,6 +6,7 @@ import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.replication.HostEpoch;
 import app.dunhollow.db.replication.HostPolicy;
+import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.fleet.GroupHosting;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.membership.Founding;
@@ -41,7 +42,13 @@ final class FleetPolicy implements HostPolicy {
   /** The number of each group's tasks in the {@link RepairQueue}. */
   private final Map<GroupId, Integer> repairTaskCounts = new ConcurrentHashMap<>();
 
-  FleetPolicy(HostList hostList, Environment environment) {
+  private final FeatureSet ownFeatures;
+
+  /** What each host announced in its latest answer to a poll. */
+  private final Map<MachineId, FeatureSet> hostFeatures = new ConcurrentHashMap<>();
+
+  FleetPolicy(HostList hostList, Environment environment, FeatureSet ownFeatures) {
+    this.ownFeatures = ownFeatures;
     this.hostList = hostList;
     this.environment = environment;
     epoch = new HostEpoch(environment.random().nextLong());
@@ -80,6 +87,14 @@ final class FleetPolicy implements HostPolicy {
   void markReachable(MachineId host) {
     reachedHosts.add(host);
     unreachableHosts.remove(host);
+  }
+
+  FeatureSet getOwnFeatures() {
+    return ownFeatures;
+  }
+
+  void recordFeatures(MachineId host, FeatureSet features) {
+    hostFeatures.put(host, features);
   }
 
   FleetClock getFleetClock() {
@@ -121,6 +136,11 @@ final class FleetPolicy implements HostPolicy {
   @Override
   public HostList getHostList() {
     return hostList;
+  }
+
+  @Override
+  public FeatureSet getSharedFeatures(MachineId host) {
+    return hostFeatures.getOrDefault(host, FeatureSet.NONE).intersect(ownFeatures);
   }
 
   @Override

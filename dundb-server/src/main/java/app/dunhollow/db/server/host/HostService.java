@@ -35,7 +35,7 @@ public final class HostService implements MeterBinder {
       Machine machine, HostList hostList, HostStorage storage, Consumer<HostList> saveHostList) {
     MachineId self = machine.identity().getId();
 
-    policy = new FleetPolicy(hostList, machine.environment());
+    policy = new FleetPolicy(hostList, machine.environment(), machine.features());
     policy.startPauseDetection();
     SerialExecutor executor = new SerialExecutor(machine.environment().scheduler());
     groups = new HostedGroups(machine, policy, storage::getStore);

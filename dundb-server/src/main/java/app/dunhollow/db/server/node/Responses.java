@@ -73,7 +73,7 @@ final class Responses {
           HttpResponseStatus.BAD_REQUEST;
       case PERMISSION_DENIED -> HttpResponseStatus.FORBIDDEN;
       case NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
-      case CONSTRAINT_VIOLATION -> HttpResponseStatus.CONFLICT;
+      case CONSTRAINT_VIOLATION, FEATURE_LEVEL_TOO_LOW -> HttpResponseStatus.CONFLICT;
       case LIMIT_EXCEEDED -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
       case STORAGE_FULL -> HttpResponseStatus.INSUFFICIENT_STORAGE;
       default -> HttpResponseStatus.INTERNAL_SERVER_ERROR;

@@ -6,6 +6,7 @@ import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.server.fleet.FleetCall;
 import app.dunhollow.db.server.proto.CopyRequest;
@@ -105,7 +106,7 @@ public class FleetCallFuzzTest {
         () ->
             GroupCopies.buildRecords(
                 caller,
-                new FleetPolicy(fleet.hostList, fleet.environment),
+                new FleetPolicy(fleet.hostList, fleet.environment, FeatureSet.ALL),
                 receiver.key.getId(),
                 groupId,
                 RefusedInputException.parseInput(GroupCopy.parser(), input)));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.Founding;
@@ -144,7 +145,7 @@ class GroupCopiesTest {
   private SortedMap<ByteString, ByteString> buildRecords(GroupCopy received, MachineId sender) {
     return GroupCopies.buildRecords(
         fleet.createMachine(receiver.key, receiver.transport),
-        new FleetPolicy(fleet.hostList, fleet.environment),
+        new FleetPolicy(fleet.hostList, fleet.environment, FeatureSet.ALL),
         sender,
         founder.groupId,
         received);

@@ -1,0 +1,23 @@
+package app.dunhollow.db.replication.feature;
+
+/**
+ * An optional part of the protocol. Two machines use it only if both announce it. A bit index is
+ * part of the wire format, and is never reused. See docs/releases.md.
+ */
+public enum Feature {
+  /** The machine reads the control records, commits and snapshots of feature level 2. */
+  READS_LEVEL_2(0),
+
+  /** The machine lets its groups rise to feature level 2. An app or operator can withhold it. */
+  ALLOWS_LEVEL_2(1);
+
+  private final int bitIndex;
+
+  Feature(int bitIndex) {
+    this.bitIndex = bitIndex;
+  }
+
+  long getMask() {
+    return 1L << bitIndex;
+  }
+}
