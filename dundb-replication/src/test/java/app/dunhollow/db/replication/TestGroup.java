@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
+import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.fleet.FleetHost;
 import app.dunhollow.db.replication.fleet.HostList;
@@ -40,6 +42,10 @@ public final class TestGroup {
   public HostList hostList;
   public long quotaBytes = FleetCredential.DEFAULT_QUOTA_BYTES;
 
+  /** What the machines that are created later announce. */
+  public FeatureSet features;
+
+  private final List<TestMachine> allMachines = new ArrayList<>();
   private Identity fleetOperator;
   private int machineCount;
   private boolean relayed;
@@ -51,6 +57,11 @@ public final class TestGroup {
   public long messageBytes;
 
   public TestGroup(int hostCount, long delayMillis) {
+    this(hostCount, delayMillis, FeatureSet.ALL);
+  }
+
+  public TestGroup(int hostCount, long delayMillis, FeatureSet features) {
+    this.features = features;
     network.setDefaultDelayMillis(delayMillis);
     List<FleetHost> fleetHosts = new ArrayList<>();
     for (int index = 0; index < hostCount; index++) {
@@ -81,6 +92,7 @@ public final class TestGroup {
   public TestGroup(TestGroup original) {
     network.setDefaultDelayMillis(1);
     scheduler.advanceTime(original.scheduler.getMonotonicMillis());
+    features = original.features;
     groupId = original.groupId;
     hostList = original.hostList;
     founder = createCopy(original.founder);
@@ -241,6 +253,16 @@ public final class TestGroup {
 
   TestMachine createMachine(Identity identity, boolean host) {
     String address = relayed ? "relay+tcp://relay:1" : "machine-" + machineCount++ + ":1";
-    return new TestMachine(this, identity, Address.parse(address), host);
+    TestMachine machine = new TestMachine(this, identity, Address.parse(address), host);
+    allMachines.add(machine);
+    return machine;
+  }
+
+  FeatureSet getFeatures(MachineId id) {
+    return allMachines.stream()
+        .filter(machine -> machine.identity.getId().equals(id))
+        .map(machine -> machine.features)
+        .findFirst()
+        .orElse(FeatureSet.NONE);
   }
 }

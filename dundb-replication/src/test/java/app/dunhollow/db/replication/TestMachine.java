@@ -8,6 +8,7 @@ import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.replication.engine.Replica;
 import app.dunhollow.db.replication.engine.ReplicaRouter;
+import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
@@ -32,6 +33,9 @@ public final class TestMachine {
   public TestDisk disk = new TestDisk();
   public Replica replica;
   public long clockErrorMillis;
+
+  /** What the machine announces from its next start on. */
+  public FeatureSet features;
 
   /** The time that the replica has spent computing, which its clocks add to the virtual time. */
   public long cpuMillis;
@@ -61,13 +65,14 @@ public final class TestMachine {
     this.group = group;
     this.identity = identity;
     this.host = host;
+    features = group.features;
     transport = group.network.attach(identity.getId(), List.of(address));
   }
 
   public void start() {
     network = transport.startProcess(identity, group.environment);
     PeerNetwork counted = new CountingNetwork(network, this::countMessage);
-    Machine machine = new Machine(identity, createEnvironment(), counted);
+    Machine machine = new Machine(identity, createEnvironment(), counted).withFeatures(features);
     if (host) {
       network.followPeerModes();
       disk.createdAtMillis = Math.min(disk.createdAtMillis, machine.startedAtMillis());
@@ -237,6 +242,11 @@ public final class TestMachine {
       @Override
       public HostList getHostList() {
         return secondFleet == null ? group.hostList : secondFleet;
+      }
+
+      @Override
+      public FeatureSet getSharedFeatures(MachineId other) {
+        return group.getFeatures(other).intersect(features);
       }
 
       @Override
