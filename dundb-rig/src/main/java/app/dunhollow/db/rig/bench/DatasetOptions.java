@@ -1,7 +1,11 @@
 package app.dunhollow.db.rig.bench;
 
+import static app.dunhollow.db.rig.cluster.OptionChecks.requireAtLeast;
+
 import app.dunhollow.db.rig.dataset.Dataset;
+import app.dunhollow.db.rig.dataset.EditPattern;
 import app.dunhollow.db.rig.dataset.GeneratedDataset;
+import app.dunhollow.db.rig.dataset.GeneratedDataset.Workload;
 import app.dunhollow.db.rig.dataset.JsonLinesDataset;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,6 +23,23 @@ final class DatasetOptions {
   @Option(names = "--operations-per-row", description = "Length of the history per live row.")
   double operationsPerRow = GeneratedDataset.DEFAULT_OPERATIONS_PER_ROW;
 
+  @Option(names = "--deleted-per-row", description = "Deleted rows per live row.")
+  double deletedPerRow = Workload.DEFAULT_DELETED_PER_ROW;
+
+  @Option(
+      names = "--edit-pattern",
+      description = "The rows that updates and deletes select: ${COMPLETION-CANDIDATES}.")
+  EditPattern editPattern = EditPattern.RECENT;
+
+  @Option(names = "--age-days", description = "Time that the rows' timestamps span.")
+  int ageDays = Workload.DEFAULT_AGE_DAYS;
+
+  @Option(names = "--operations-per-commit", description = "Operations in each commit.")
+  int operationsPerCommit = Dataset.MAX_OPERATIONS_PER_COMMIT;
+
+  @Option(names = "--authors", description = "Devices that write the history, in turns.")
+  int authorCount = 3;
+
   @Option(
       names = "--dataset",
       paramLabel = "FILE",
@@ -26,8 +47,14 @@ final class DatasetOptions {
   @Nullable Path datasetFile;
 
   Dataset createDataset(long seed) throws IOException {
+    requireAtLeast("--authors", authorCount, 1);
     return datasetFile == null
-        ? new GeneratedDataset(seed, rowCount, tableCount, operationsPerRow)
+        ? new GeneratedDataset(
+            seed,
+            rowCount,
+            tableCount,
+            new Workload(
+                operationsPerRow, deletedPerRow, editPattern, ageDays, operationsPerCommit))
         : new JsonLinesDataset(datasetFile);
   }
 }

@@ -41,6 +41,25 @@ final class JoinBenchCommand implements Callable<Integer> {
       description = "Commits of the dataset that are loaded as one transaction.")
   int loadBatchSize = 1;
 
+  @Option(names = "--former-members", description = "Members that have written and been removed.")
+  int formerMemberCount;
+
+  @Option(
+      names = "--updates-before-invitation",
+      description =
+          "Updates before each batch's invitation, which is then redeemed after --invitation-age-ms. The inviter is on the joiners' link.")
+  int updateCount;
+
+  @Option(
+      names = "--invitation-age-ms",
+      description = "With --updates-before-invitation: time from the invitation to its redemption.")
+  int invitationAgeMillis = 1_000;
+
+  @Option(
+      names = "--inviter-paused",
+      description = "With --updates-before-invitation: the inviter is paused during the joins.")
+  boolean inviterPaused;
+
   @Mixin LinkOptions linkOptions = new LinkOptions(50, 50);
 
   @Option(names = "--donor", description = "One of: ${COMPLETION-CANDIDATES}.")
@@ -153,6 +172,16 @@ final class JoinBenchCommand implements Callable<Integer> {
     requireAtLeast("--batch", batchSize, 0);
     requireAtLeast("--start-interval-ms", startIntervalMillis, 0);
     requireAtLeast("--groups", groupCount, 1);
+    requireAtLeast("--former-members", formerMemberCount, 0);
+    requireAtLeast("--updates-before-invitation", updateCount, inviterPaused ? 1 : 0);
+    requireAtLeast("--invitation-age-ms", invitationAgeMillis, 0);
+    if (updateCount > 0 && datasetOptions.datasetFile != null) {
+      throw new IllegalArgumentException("--updates-before-invitation cannot edit a --dataset");
+    }
+    if (inviterPaused && donor != Donor.HOSTS) {
+      throw new IllegalArgumentException(
+          "--inviter-paused needs --donor hosts, but it is " + donor);
+    }
     if ((oneCore || joinAtStart) && !coldJvm) {
       throw new IllegalArgumentException("--one-core and --join-at-start need --cold-jvm");
     }

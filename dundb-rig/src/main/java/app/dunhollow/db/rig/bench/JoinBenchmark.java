@@ -1,7 +1,6 @@
 package app.dunhollow.db.rig.bench;
 
 import app.dunhollow.db.core.files.Directories;
-import app.dunhollow.db.rig.bench.JoinBenchCommand.Donor;
 import app.dunhollow.db.rig.bench.JoinReport.Sample;
 import app.dunhollow.db.rig.cluster.ChildProcess;
 import app.dunhollow.db.rig.cluster.EmulatedDevice;
@@ -55,7 +54,10 @@ final class JoinBenchmark {
     random = new Random(options.testbedOptions.getSeed());
     timeout = Duration.ofSeconds(options.timeoutSeconds);
     encodedByteCount =
-        Tasks.supplyAsync(() -> DatasetEncoder.measureByteCount(dataset, options.loadBatchSize));
+        Tasks.supplyAsync(
+            () ->
+                DatasetEncoder.measureByteCount(
+                    dataset, options.datasetOptions.authorCount, options.loadBatchSize));
     cluster = new JoinCluster(options, testbed, random);
   }
 
@@ -91,6 +93,7 @@ final class JoinBenchmark {
     CpuMeter joinerCpu =
         new CpuMeter(cluster.getJoiners().stream().map(EmulatedDevice::process).toList());
     List<CpuMeter> meters = List.of(donorCpu, relayCpu, joinerCpu);
+    JoinInvitations invitations = new JoinInvitations(options, cluster.getFounders());
     List<Sample> samples = new ArrayList<>();
     Duration emulatorLateTime = Duration.ZERO;
     int batchSize = options.batchSize > 0 ? options.batchSize : joiners.size();
@@ -98,7 +101,7 @@ final class JoinBenchmark {
       removeJoiners();
       List<Member> batch =
           joiners.subList(startIndex, Math.min(joiners.size(), startIndex + batchSize));
-      Tasks.runInParallel(groups, group -> group.renewInvitation(options.donor == Donor.HOSTS));
+      invitations.createInvitations(groups);
       LOGGER.info("Timing {} joins", batch.size());
       meters.forEach(CpuMeter::start);
       emulatorLateTime = emulatorLateTime.minus(testbed.getNetwork().getLateTime());
@@ -108,6 +111,7 @@ final class JoinBenchmark {
       // The CPU times include the fan-out of the last write.
       Tasks.sleep(Duration.ofMillis(profile.delay().maxMillis() + 100L));
       meters.forEach(CpuMeter::stop);
+      invitations.finishBatch();
       LOGGER.info("Checking the rows of {} joiners", joinedMembers.size());
       verifyMembers(joinedMembers, true);
       verifyMembers(
@@ -122,6 +126,7 @@ final class JoinBenchmark {
             donorCpu.getMillisPer(samples.size()),
             relayCpu.getMillisPer(samples.size()),
             joinerCpu.getMillisPer(samples.size())),
+        invitations.getSamples(),
         emulatorLateTime,
         samples,
         List.copyOf(failures));

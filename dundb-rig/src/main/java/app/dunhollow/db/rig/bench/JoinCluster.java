@@ -36,6 +36,8 @@ final class JoinCluster {
   private final Random random;
   private final EmulatedDevice warmupFounder;
   private final List<EmulatedDevice> founders;
+  private final List<EmulatedDevice> otherAuthors;
+  private final List<EmulatedDevice> formerMembers;
   private final List<EmulatedDevice> joiners = new ArrayList<>();
   private final List<List<EmulatedDevice>> warmupDevicesByProcess = new ArrayList<>();
 
@@ -47,6 +49,12 @@ final class JoinCluster {
     List<EmulatedDevice> started = startDonors();
     warmupFounder = started.get(started.size() - 1);
     founders = started.subList(0, Math.min(started.size(), options.groupCount));
+    int otherAuthorCount = options.datasetOptions.authorCount - 1;
+    int memberCount = otherAuthorCount + options.formerMemberCount;
+    List<EmulatedDevice> members =
+        memberCount == 0 ? List.of() : testbed.startDevices("member", memberCount, List.of());
+    otherAuthors = members.subList(0, otherAuthorCount);
+    formerMembers = members.subList(otherAuthorCount, memberCount);
     if (options.donorWarmupJoinCount > 0) {
       LOGGER.info("Running {} warm-up joins for the donors", options.donorWarmupJoinCount);
       DonorWarmUp.runJoins(
@@ -65,6 +73,10 @@ final class JoinCluster {
 
   List<EmulatedDevice> getJoiners() {
     return joiners;
+  }
+
+  List<EmulatedDevice> getFounders() {
+    return founders;
   }
 
   List<EmulatedMachine> getDonorMachines() {
@@ -97,6 +109,9 @@ final class JoinCluster {
     for (EmulatedMachine donor : getDonorMachines()) {
       configureDonorLink(donor);
     }
+    if (options.updateCount > 0 && options.donor == Donor.HOSTS) {
+      founders.forEach(founder -> founder.machine().configureLink(profile, random));
+    }
     return groups;
   }
 
@@ -121,7 +136,11 @@ final class JoinCluster {
             GeneratedDataset.DEFAULT_TABLE_COUNT,
             GeneratedDataset.DEFAULT_OPERATIONS_PER_ROW);
     DatasetGroup warmupGroup =
-        loadGroup(warmupFounder, warmupDataset, DatasetSummary.compute(warmupDataset));
+        new DatasetGroup(
+            warmupFounder,
+            warmupDataset,
+            DatasetSummary.compute(warmupDataset),
+            options.loadBatchSize);
     warmupGroup.renewInvitation(options.donor == Donor.HOSTS);
     long settledNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(options.settleSeconds);
     List<DatasetGroup> groups = loadGroups(dataset);
@@ -140,7 +159,10 @@ final class JoinCluster {
   }
 
   private DatasetGroup loadGroup(EmulatedDevice founder, Dataset dataset, DatasetSummary summary) {
-    DatasetGroup group = new DatasetGroup(founder, dataset, summary, options.loadBatchSize);
+    List<EmulatedDevice> authors = new ArrayList<>(otherAuthors);
+    authors.add(0, founder);
+    DatasetGroup group = new DatasetGroup(authors, dataset, summary, options.loadBatchSize);
+    group.addFormerMembers(formerMembers);
     if (options.donor == Donor.HOSTS) {
       founder.awaitReplicated(group.getGroupId());
     }

@@ -37,6 +37,7 @@ record JoinReport(
     long donorSentBytesPerJoin,
     Distribution competingShare,
     CpuMillis cpuMillisPerJoin,
+    List<InviterSample> inviterSamples,
     long emulatorLateMillis,
     List<Sample> samples,
     List<String> failures)
@@ -50,6 +51,9 @@ record JoinReport(
       long sentBytes,
       long offeredBytes,
       double competingShare) {}
+
+  /** What an inviter spent from an invitation after updates to the end of that batch's joins. */
+  record InviterSample(long sentBytes, double cpuMillis) {}
 
   /** Whole-process CPU time; {@code donor} is the founders' or the busiest host's. */
   record CpuMillis(double donor, double allDonors, double relay, double joiner) {}
@@ -103,6 +107,7 @@ record JoinReport(
       Parameters parameters,
       long donorSentByteCount,
       CpuMillis cpuMillisPerJoin,
+      List<InviterSample> inviterSamples,
       Duration emulatorLateTime,
       List<Sample> samples,
       List<String> failures) {
@@ -121,6 +126,7 @@ record JoinReport(
         donorSentByteCount / samples.size(),
         Distribution.of(samples, Sample::competingShare),
         cpuMillisPerJoin,
+        inviterSamples,
         emulatorLateTime.toMillis(),
         samples,
         failures);
@@ -162,6 +168,14 @@ record JoinReport(
             cpuMillisPerJoin.relay(),
             cpuMillisPerJoin.joiner()),
         "unfinished joins: " + unfinishedCount);
+    if (!inviterSamples.isEmpty()) {
+      lines.add(
+          Distribution.of(inviterSamples, sample -> (double) sample.sentBytes())
+              .formatLine("inviter's sent bytes", 0));
+      lines.add(
+          Distribution.of(inviterSamples, InviterSample::cpuMillis)
+              .formatLine("inviter's CPU (ms)", 0));
+    }
     if (parameters.competingFlow()) {
       lines.add(competingShare.formatLine("competing flow's share", 2));
     }

@@ -38,9 +38,6 @@ final class SnapshotBenchCommand implements Callable<Integer> {
   @Option(names = "--seed", description = "Seed of the dataset.")
   long seed = 1;
 
-  @Option(names = "--commit-interval-ms", description = "Mean virtual time between two commits.")
-  int commitIntervalMillis = DatasetEncoder.DEFAULT_COMMIT_INTERVAL_MILLIS;
-
   @Option(names = "--chunk-bytes", description = "Uncompressed values per chunk.")
   int chunkValueBytes = SnapshotEncoder.DEFAULT_CHUNK_VALUE_BYTES;
 
@@ -49,7 +46,7 @@ final class SnapshotBenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    DatasetEncoder encoder = new DatasetEncoder(seed, commitIntervalMillis);
+    DatasetEncoder encoder = new DatasetEncoder(seed, datasetOptions.authorCount, true);
     Dataset dataset = datasetOptions.createDataset(seed);
     DatasetSummary expected = DatasetSummary.compute(dataset);
     Path directory = Files.createTempDirectory("dundb-snapshot-");

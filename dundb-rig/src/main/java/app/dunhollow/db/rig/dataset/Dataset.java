@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A repeatable history of commits for benchmarks and tests, and the rows that it leaves. */
 public interface Dataset {
@@ -33,10 +34,10 @@ public interface Dataset {
   }
 
   /** Streams the final rows, table by table: the id, then the values in column order. */
-  void forEachLiveRow(BiConsumer<DatasetTable, List<Object>> visitor);
+  void forEachLiveRow(BiConsumer<DatasetTable, List<@Nullable Object>> visitor);
 
-  /** Returns one CREATE TABLE statement per table. */
+  /** Returns the statements that create the tables and their indexes. */
   default List<String> getSchema() {
-    return getTables().stream().map(DatasetTable::getCreateSql).toList();
+    return getTables().stream().flatMap(table -> table.listSchemaSql().stream()).toList();
   }
 }

@@ -6,6 +6,10 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The expected result of a dataset.
@@ -17,12 +21,18 @@ public record DatasetSummary(long rowCount, String digest, long floorByteCount) 
   private static final int FLOOR_COMPRESSION_LEVEL = 3;
 
   public static DatasetSummary compute(Dataset dataset) {
+    return summarizeRows(dataset::forEachLiveRow);
+  }
+
+  /** {@code rows} passes each row to its argument, as {@link Dataset#forEachLiveRow} does. */
+  public static DatasetSummary summarizeRows(
+      Consumer<BiConsumer<DatasetTable, List<@Nullable Object>>> rows) {
     ObjectMapper mapper = new ObjectMapper();
     RowDigest digest = new RowDigest();
     ByteCounter counter = new ByteCounter();
     try (OutputStream output =
         new BufferedOutputStream(new ZstdOutputStream(counter, FLOOR_COMPRESSION_LEVEL))) {
-      dataset.forEachLiveRow(
+      rows.accept(
           (table, values) -> {
             digest.addRow(table.name(), values);
             try {

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A history in a JSON Lines file, so that DunDB and other systems can be measured on the same data.
@@ -73,7 +74,7 @@ public final class JsonLinesDataset implements Dataset {
 
   /** Holds all live rows in memory. */
   @Override
-  public void forEachLiveRow(BiConsumer<DatasetTable, List<Object>> visitor) {
+  public void forEachLiveRow(BiConsumer<DatasetTable, List<@Nullable Object>> visitor) {
     Map<DatasetTable, Map<String, RowOperation>> rowsByTable = new LinkedHashMap<>();
     forEachOperation(
         operation -> {
@@ -135,14 +136,14 @@ public final class JsonLinesDataset implements Dataset {
     if (table == null) {
       throw new IllegalArgumentException("Unknown table " + operation.get("table"));
     }
-    Map<Column, Object> values = new LinkedHashMap<>();
+    Map<Column, @Nullable Object> values = new LinkedHashMap<>();
     for (Column column : table.columns()) {
       if (kind == Kind.INSERT || operation.path("values").has(column.name())) {
         JsonNode value = operation.path("values").required(column.name());
         values.put(column, parseValue(column, value));
       }
     }
-    return new RowOperation(kind, table, operation.required("id").asText(), values);
+    return new RowOperation(kind, table, operation.required("id").asText(), values, 0);
   }
 
   private static Object parseValue(Column column, JsonNode value) {

@@ -4,14 +4,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A change of one row, which {@link #getSql} and {@link #getParams} express as a statement.
  *
- * @param values the written columns, in iteration order; each value is a String, Long or Double
+ * @param values the written columns, in iteration order; each value is a String, Long, Double or
+ *     null
+ * @param timeMillis when the app made the change, or 0 if that is unknown
  */
 public record RowOperation(
-    Kind kind, DatasetTable table, String id, Map<DatasetTable.Column, Object> values) {
+    Kind kind,
+    DatasetTable table,
+    String id,
+    Map<DatasetTable.Column, @Nullable Object> values,
+    long timeMillis) {
   /** The statement type. */
   public enum Kind {
     INSERT,
@@ -36,8 +43,8 @@ public record RowOperation(
     };
   }
 
-  public List<Object> getParams() {
-    List<Object> params = new ArrayList<>(values.values());
+  public List<@Nullable Object> getParams() {
+    List<@Nullable Object> params = new ArrayList<>(values.values());
     params.add(kind == Kind.INSERT ? 0 : params.size(), id);
     return params;
   }

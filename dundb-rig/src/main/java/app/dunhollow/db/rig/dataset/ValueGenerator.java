@@ -15,11 +15,11 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Draws the keys and values of an organizer app. */
 public final class ValueGenerator {
   static final DatasetTable.Column TITLE = new DatasetTable.Column("title", ColumnType.TEXT);
-  static final DatasetTable.Column OWNER = new DatasetTable.Column("owner", ColumnType.TEXT);
 
   /** With this many words, the text compresses like English. See journal/packet-links.md. */
   private static final int VOCABULARY_SIZE = 25_000;
@@ -42,9 +42,9 @@ public final class ValueGenerator {
 
   /** Returns an insert of a new row into {@code table}. */
   public static RowOperation generateInsert(DatasetTable table, RandomGenerator random) {
-    Map<DatasetTable.Column, Object> values = new LinkedHashMap<>();
+    Map<DatasetTable.Column, @Nullable Object> values = new LinkedHashMap<>();
     table.columns().forEach(column -> values.put(column, generateValue(column, random)));
-    return new RowOperation(RowOperation.Kind.INSERT, table, generateUuid(random), values);
+    return new RowOperation(RowOperation.Kind.INSERT, table, generateUuid(random), values, 0);
   }
 
   /** Draws an index below {@code count} with probability about proportional to 1 / (index + 1). */
@@ -73,10 +73,8 @@ public final class ValueGenerator {
   }
 
   private static String generateText(DatasetTable.Column column, RandomGenerator random) {
-    if (column.equals(OWNER)) {
-      return OWNERS.get(drawZipfIndex(random, OWNERS.size()));
-    }
-    int wordCount = column.equals(TITLE) ? random.nextInt(2, 8) : random.nextInt(2, 32);
+
+    int wordCount = column.equals(TITLE) ? random.nextInt(2, 5) : random.nextInt(4, 16);
     StringBuilder text = new StringBuilder(generateWord(random));
     text.setCharAt(0, Character.toUpperCase(text.charAt(0)));
     for (int index = 1; index < wordCount; index++) {
@@ -87,7 +85,7 @@ public final class ValueGenerator {
 
   private static String generateWord(RandomGenerator random) {
     return switch (random.nextInt(30)) {
-      case 0 -> generateText(OWNER, random);
+      case 0 -> OWNERS.get(drawZipfIndex(random, OWNERS.size()));
       case 1 -> Integer.toString(random.nextInt(1, 1000));
       default -> WORDS.get(drawZipfIndex(random, WORDS.size(), WORD_RANK_OFFSET));
     };

@@ -13,6 +13,8 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +40,19 @@ class DatasetTest {
     assertThat(summary.rowCount()).isEqualTo(rowCount);
     assertThat(listOperations(dataset)).hasSize((int) Math.round(rowCount * operationsPerRow));
     assertThat(replayInSqlite(dataset)).isEqualTo(summary.digest());
+  }
+
+  @Test
+  void recentEditsSelectTheNewestRowsAndUniformEditsDoNot() {
+    assertThat(countEditsOfNewestTenth(EditPattern.RECENT)).isBetween(880L, 960L);
+    assertThat(countEditsOfNewestTenth(EditPattern.UNIFORM)).isBetween(60L, 140L);
+  }
+
+  private static long countEditsOfNewestTenth(EditPattern pattern) {
+    Random random = new Random(1);
+    return IntStream.range(0, 1_000)
+        .filter(unused -> pattern.drawIndex(random, 3_000) >= 2_700)
+        .count();
   }
 
   @Test
@@ -109,7 +124,7 @@ class DatasetTest {
     }
   }
 
-  private static int executeStatement(Connection connection, String sql, List<Object> params)
+  private static int executeStatement(Connection connection, String sql, List<?> params)
       throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       for (int index = 0; index < params.size(); index++) {
