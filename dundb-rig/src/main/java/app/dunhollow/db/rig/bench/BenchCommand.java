@@ -2,6 +2,7 @@ package app.dunhollow.db.rig.bench;
 
 import app.dunhollow.db.rig.fleetbench.FleetBenchCommand;
 import app.dunhollow.db.rig.fleetbench.FleetReportCommand;
+import app.dunhollow.db.rig.groupbench.GroupBenchCommand;
 import app.dunhollow.db.rig.handshake.HandshakeBenchCommand;
 import app.dunhollow.db.rig.sqlbench.SqlBenchCommand;
 import app.dunhollow.db.rig.storage.StorageBenchmarkCommand;
@@ -15,6 +16,7 @@ import picocli.CommandLine.Command;
       JoinBenchCommand.class,
       ReconnectBenchCommand.class,
       HealBenchCommand.class,
+      GroupBenchCommand.class,
       IdleBenchCommand.class,
       LinkBenchCommand.class,
       FleetBenchCommand.class,

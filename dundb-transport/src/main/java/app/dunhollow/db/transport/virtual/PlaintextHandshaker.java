@@ -17,7 +17,7 @@ import java.util.Random;
  * A handshake with the message sizes of Noise and without any cryptography, which would take most
  * of a simulation's time. It runs on the virtual network only.
  */
-record PlaintextHandshaker(MachineId localId, Random random) implements Handshaker {
+public record PlaintextHandshaker(MachineId localId, Random random) implements Handshaker {
   private static final int INITIATION_FILLER_BYTES = 102;
   private static final int RESPONSE_FILLER_BYTES = 50;
 

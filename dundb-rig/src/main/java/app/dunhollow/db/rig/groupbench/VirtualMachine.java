@@ -1,0 +1,115 @@
+package app.dunhollow.db.rig.groupbench;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.core.storage.MemoryGroupStore;
+import app.dunhollow.db.replication.HostPolicy;
+import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.ReplicaListener;
+import app.dunhollow.db.replication.engine.Replica;
+import app.dunhollow.db.replication.engine.ReplicaRouter;
+import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.proto.SignedEntry;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.rig.groupbench.TrafficLedger.Purpose;
+import app.dunhollow.db.transport.session.SessionNetwork;
+import app.dunhollow.db.transport.virtual.PlaintextHandshaker;
+import app.dunhollow.db.transport.virtual.VirtualTransport;
+import com.google.protobuf.ByteString;
+import java.util.BitSet;
+import java.util.function.IntConsumer;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A device or host that runs the production replication and transport on a store in memory. */
+final class VirtualMachine {
+  final Identity identity;
+  final VirtualTransport transport;
+  final CommitSet commits;
+  private final TrafficLedger ledger;
+  private final ToIntFunction<ByteString> getEntryIndex;
+  private final BitSet receivedEntries = new BitSet();
+  private @Nullable SessionNetwork sessions;
+  private @Nullable Replica replica;
+
+  /** {@code getEntryIndex} numbers the serialized entries of the group consecutively. */
+  VirtualMachine(
+      Identity identity,
+      VirtualTransport transport,
+      TrafficLedger ledger,
+      ToIntFunction<ByteString> getEntryIndex,
+      IntConsumer onNewCommit) {
+    this.identity = identity;
+    this.transport = transport;
+    this.ledger = ledger;
+    this.getEntryIndex = getEntryIndex;
+    commits = new CommitSet(onNewCommit);
+  }
+
+  /** Starts a host if {@code hostPolicy} is not null, else a device. */
+  void start(GroupId groupId, Environment environment, @Nullable HostPolicy hostPolicy) {
+    PlaintextHandshaker handshaker =
+        new PlaintextHandshaker(identity.getId(), environment.random());
+    sessions = transport.startProcess(new CountingHandshaker(handshaker, ledger), environment);
+    ObservedNetwork network = new ObservedNetwork(sessions, this::countMessage);
+    Machine machine = new Machine(identity, environment, network);
+    ReplicaListener listener = new ReplicaListener() {};
+    if (hostPolicy == null) {
+      replica = Replica.forDevice(machine, groupId, new MemoryGroupStore(), commits, listener);
+      replica.open();
+    } else {
+      sessions.followPeerModes();
+      Machine host = machine.withDiskCreatedAt(machine.startedAtMillis());
+      replica = Replica.forHost(host, groupId, new MemoryGroupStore(), hostPolicy, listener);
+    }
+    network.acceptStreams(new ReplicaRouter(id -> getReplica()));
+  }
+
+  Replica getReplica() {
+    return requireNonNull(replica);
+  }
+
+  void powerOff() {
+    transport.powerOff();
+    requireNonNull(sessions).close();
+    getReplica().close();
+  }
+
+  void writeCommit(int number) {
+    ByteString payload = CommitSet.createPayload(number);
+    getReplica().checkWritable();
+    commits.applyCommit(identity.getId(), payload, false);
+    getReplica().appendCommit(payload, false);
+    getReplica().flush();
+  }
+
+  private void countMessage(ByteString bytes) {
+    SyncMessage message = RefusedInputException.parseInput(SyncMessage.parser(), bytes);
+    long entryBytes = 0;
+    for (ByteString entry : message.getBatch().getEntriesList()) {
+      int index = getEntryIndex.applyAsInt(entry);
+      boolean duplicate = receivedEntries.get(index) || isOwnEntry(entry);
+      ledger.addMessageBytes(duplicate ? Purpose.DUPLICATE : Purpose.USEFUL, entry.size());
+      receivedEntries.set(index);
+      entryBytes += entry.size();
+    }
+    long frontierBytes =
+        message.getState().getSerializedSize()
+            - message.getState().getRoute().getSerializedSize()
+            + message.getBatch().getAssumedList().stream()
+                .mapToLong(tip -> tip.getSerializedSize())
+                .sum();
+    ledger.addMessageBytes(Purpose.FRONTIER, frontierBytes);
+    ledger.addMessageBytes(Purpose.STATUS, bytes.size() - entryBytes - frontierBytes);
+  }
+
+  private boolean isOwnEntry(ByteString entry) {
+    return RefusedInputException.parseInput(
+            SignedEntry.parser(), entry)
+        .getAuthor()
+        .equals(identity.getId().bytes());
+  }
+}
