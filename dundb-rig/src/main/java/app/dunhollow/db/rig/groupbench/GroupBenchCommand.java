@@ -184,7 +184,8 @@ public final class GroupBenchCommand implements Callable<Integer> {
             },
             TIMEOUT_MILLIS);
     if (!converged) {
-      failures.add("Commits are missing %d ms after the heal of %s".formatted(TIMEOUT_MILLIS, phase));
+      failures.add(
+          "Commits are missing %d ms after the heal of %s".formatted(TIMEOUT_MILLIS, phase));
       group.devices.forEach(device -> convergenceMillis.putIfAbsent(device, TIMEOUT_MILLIS));
     }
     group.scheduler.advanceTime(Math.max(0, healMillis + PROMISED_MILLIS - group.getNowMillis()));

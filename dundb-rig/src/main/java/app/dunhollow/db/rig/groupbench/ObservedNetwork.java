@@ -7,7 +7,6 @@ import app.dunhollow.db.core.net.LocalPort;
 import app.dunhollow.db.core.net.PeerNetwork;
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.core.net.RelayDirectory;
-import app.dunhollow.db.core.net.StreamAcceptor;
 import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Scheduler;

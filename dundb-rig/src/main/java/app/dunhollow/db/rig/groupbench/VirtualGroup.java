@@ -4,9 +4,9 @@ import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
-import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.HostEpoch;
 import app.dunhollow.db.replication.HostPolicy;
+import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.engine.Replica;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.fleet.FleetHost;
@@ -200,8 +200,7 @@ final class VirtualGroup {
             environment);
     replica.appendControl(issued.controlRecord());
     replica.flush();
-    requireWithinTimeout(
-        () -> hosts.isEmpty() || replica.getStatus().replicated(), "The founding");
+    requireWithinTimeout(() -> hosts.isEmpty() || replica.getStatus().replicated(), "The founding");
     for (int index = 0; index < options.deviceCount; index++) {
       VirtualMachine device = createMachine(RELAYS);
       device.transport.getUplink().setBytesPerSecond(options.uplinkKilobits * 125L);

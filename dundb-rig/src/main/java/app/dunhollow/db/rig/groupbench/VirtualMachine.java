@@ -107,8 +107,7 @@ final class VirtualMachine {
   }
 
   private boolean isOwnEntry(ByteString entry) {
-    return RefusedInputException.parseInput(
-            SignedEntry.parser(), entry)
+    return RefusedInputException.parseInput(SignedEntry.parser(), entry)
         .getAuthor()
         .equals(identity.getId().bytes());
   }
