@@ -5,15 +5,19 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.error.UnsupportedSchemaException;
 import app.dunhollow.db.tables.query.StatementResult;
+import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.Definition;
 import app.dunhollow.db.tables.schema.OutdatedDeclarations;
+import app.dunhollow.db.tables.schema.SchemaOverride;
 import app.dunhollow.db.tables.schema.SchemaStatement;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.sql.StatementNames;
 import app.dunhollow.db.tables.storage.TableStore;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -53,6 +57,9 @@ final class MigrationNames {
 
   StatementResult runStatement(
       ParsedStatement statement, Function<ParsedStatement, StatementResult> run) {
+    if (!statement.isQuery() && !store.hasDeclaredSchema()) {
+      replaceSupersededRules(statement);
+    }
     if (removed != null) {
       return runAfterRemoval(statement, removed, run);
     }
@@ -77,6 +84,7 @@ final class MigrationNames {
         };
     if ((isMigration(parsed)
             && StatementNames.containsAny(statement.sql(), outdated.getChangedTableNames()))
+        || (!isExistingObject(parsed) && referencesHiddenName(statement, outdated))
         || (outdated.hasReusedNames() && addsUndeclaredColumn(parsed))
         || (hasUnpublishedObjects()
             && !isRepeatable(parsed)
@@ -109,6 +117,7 @@ final class MigrationNames {
     if (removed == null
         && !store.hasDeclaredSchema()
         && (hasUnpublishedObjects()
+            || store.getCatalog().getOutdatedDeclarations().hasSupersededRules()
             || !store.getCatalog().getOutdatedDeclarations().getObjectNames().isEmpty())) {
       removeDeclarations();
     }
@@ -141,6 +150,48 @@ final class MigrationNames {
       removed = initial;
       isRemovalTentative = wasTentative;
     };
+  }
+
+  /**
+   * Migrations precede ensureSchema, so until that call a write can be a part of one. An old app
+   * version restores its rules by that call.
+   */
+  private void replaceSupersededRules(ParsedStatement write) {
+    Catalog catalog = store.getCatalog();
+    OutdatedDeclarations outdated = catalog.getOutdatedDeclarations();
+    if (outdated.hasSupersededRules()) {
+      SchemaOverride current =
+          outdated.replaceSupersededRules(
+              StatementNames.listNames(write.sql()).stream()
+                  .anyMatch(name -> catalog.findDefinition(name) instanceof Definition.View));
+      if (!current.equals(catalog.getOverride())) {
+        schema.editSchema(editor -> store.setOverride(current));
+      }
+    }
+  }
+
+  private boolean isExistingObject(@Nullable SchemaStatement statement) {
+    return statement instanceof SchemaStatement.Create create
+        && store.getCatalog().findDefinition(create.definition().name()) != null;
+  }
+
+  /** SQLite accepts a definition that names a missing table, so no failure would reveal that. */
+  private boolean referencesHiddenName(ParsedStatement statement, OutdatedDeclarations outdated) {
+    if (statement.kind() != ParsedStatement.Kind.SCHEMA_CHANGE) {
+      return false;
+    }
+    Catalog catalog = store.getCatalog();
+    Set<String> names = StatementNames.listNames(statement.sql());
+    boolean canNameColumn =
+        !store.hasDeclaredSchema()
+            && !Collections.disjoint(names, Set.of("references", "view", "trigger"));
+    names.retainAll(outdated.getHiddenNames());
+    return names.stream()
+        .anyMatch(
+            name ->
+                catalog.getReplicated().findTable(name) != null
+                    ? catalog.findDefinition(name) == null
+                    : canNameColumn);
   }
 
   private StatementResult runWithGroupNames(
@@ -185,7 +236,11 @@ final class MigrationNames {
   private OutdatedDeclarations removeDeclarations() {
     OutdatedDeclarations outdated = store.getCatalog().getOutdatedDeclarations();
     schema.editSchema(
-        editor -> store.setOverride(outdated.toCurrentOverride(!store.hasDeclaredSchema())));
+        editor -> {
+          store.setOverride(outdated.toCurrentOverride(!store.hasDeclaredSchema()));
+          store.setOverride(
+              store.getCatalog().getOutdatedDeclarations().replaceSupersededRules(true));
+        });
     removed = outdated;
     return outdated;
   }

@@ -138,6 +138,11 @@ public final class Catalog {
     return new Catalog(new SchemaHistory(groupId, allChanges, voidDropIds, history), hasRows);
   }
 
+  /** Returns the replicated catalog of the changes below {@code revision}. */
+  Catalog createCatalogBefore(int revision) {
+    return new Catalog(history.createPrefix(revision), tableId -> false);
+  }
+
   private void overrideTable(GroupId groupId, Definition.Table declared) {
     CatalogTable table = findTable(declared.name());
     if (table == null && !wasDropped(declared)) {
@@ -172,7 +177,7 @@ public final class Catalog {
         : declared;
   }
 
-  private boolean wasRebuilt(CatalogTable table) {
+  boolean wasRebuilt(CatalogTable table) {
     return getTableChanges(table.getId()).stream()
         .anyMatch(change -> change.action() == SchemaChange.Action.REBUILD);
   }

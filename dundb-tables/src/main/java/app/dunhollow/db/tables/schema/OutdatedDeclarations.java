@@ -11,10 +11,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parts of a device's {@link SchemaOverride} that revert a migration or a drop. All names are
- * in lower case. Nothing modifies it after its construction.
+ * in lower case. Thread-safe.
  */
 public final class OutdatedDeclarations {
 
@@ -30,6 +32,11 @@ public final class OutdatedDeclarations {
 
   /** The tables that have as many columns as in the group, but another one at some position. */
   private final Set<String> reorderedTableNames = new HashSet<>();
+
+  /** The results of {@link #replaceSupersededRules}, by its argument. */
+  private final Map<Boolean, SchemaOverride> currentRules = new ConcurrentHashMap<>();
+
+  private volatile @Nullable Boolean hasSupersededRules;
 
   OutdatedDeclarations(Catalog catalog) {
     this.catalog = catalog;
@@ -97,6 +104,26 @@ public final class OutdatedDeclarations {
             omitsUnpublished && unpublishedNames.contains(Names.normalize(definition.name())));
     definitions.replaceAll(catalog::toReplicatedNames);
     return SchemaOverride.fromDefinitions(definitions);
+  }
+
+  public boolean hasSupersededRules() {
+    Boolean result = hasSupersededRules;
+    if (result == null) {
+      result = !replaceSupersededRules(true).equals(catalog.getOverride());
+      hasSupersededRules = result;
+    }
+    return result;
+  }
+
+  /** See {@link SupersededRules#replaceRules(boolean)}. */
+  public SchemaOverride replaceSupersededRules(boolean replacesViews) {
+    return currentRules.computeIfAbsent(
+        replacesViews,
+        unused ->
+            catalog.getOverride().definitions().isEmpty()
+                    || (catalog.getRevision() == 0 && catalog.getDropIds().isEmpty())
+                ? catalog.getOverride()
+                : new SupersededRules(catalog, objectNames).replaceRules(replacesViews));
   }
 
   private void addIfOutdated(String name, Definition declared) {

@@ -77,6 +77,13 @@ final class SchemaHistory {
     }
   }
 
+  /** Returns the history of the changes below {@code revision}. */
+  SchemaHistory createPrefix(int revision) {
+    List<SchemaChange> earlier = new ArrayList<>(changes);
+    earlier.removeIf(change -> change.revision() >= revision);
+    return new SchemaHistory(groupId, earlier, voidDropIds, null);
+  }
+
   /** Returns whether {@code successorId} was defined before the last change of {@code tableId}. */
   boolean coexisted(ByteString tableId, ByteString successorId) {
     List<SchemaChange> successorChanges = changesByTable.getOrDefault(successorId, List.of());
