@@ -3,6 +3,7 @@ package app.dunhollow.db;
 import app.dunhollow.db.internal.Arguments;
 import app.dunhollow.db.internal.DefaultDevice;
 import app.dunhollow.db.internal.DeviceOptions;
+import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
@@ -86,6 +87,16 @@ public final class DeviceBuilder {
         FleetCredential.forBackend(
             Arguments.parseHostList(hostList),
             groupId -> authorizer.authorizeGroup(groupId.toString()));
+    return this;
+  }
+
+  /**
+   * Keeps this device's groups at or below feature level {@code level}, so that devices of the
+   * previous release can still join them during a rollout. By default, a group rises once all of
+   * its machines support the next level. The device still reads a group that has already risen.
+   */
+  public DeviceBuilder maxFeatureLevel(int level) {
+    options.features = FeatureSet.ALL.withMaxLevel(level);
     return this;
   }
 

@@ -45,7 +45,9 @@ final class DeviceNetworks {
   /** Opens the configured port, and returns the machine under its first key. */
   Machine createMachine(Environment environment) {
     openNetwork(listeningKey);
-    Machine machine = new Machine(keys.get(0).identity, environment, keys.get(0).getNetwork());
+    Machine machine =
+        new Machine(keys.get(0).identity, environment, keys.get(0).getNetwork())
+            .withFeatures(options.features);
     return keys.size() == 1 ? machine : machine.withKeys(List.copyOf(keys));
   }
 

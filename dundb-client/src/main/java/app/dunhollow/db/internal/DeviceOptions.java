@@ -2,6 +2,7 @@ package app.dunhollow.db.internal;
 
 import app.dunhollow.db.DeviceKeyStore;
 import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ public final class DeviceOptions {
   public @Nullable String proxyUri;
   public boolean lanDiscovery;
   public boolean localSharing = true;
+  public FeatureSet features = FeatureSet.ALL;
   public @Nullable FleetCredential fleet;
   public @Nullable DeviceKeyStore keyStore;
   public @Nullable Executor listenerExecutor;

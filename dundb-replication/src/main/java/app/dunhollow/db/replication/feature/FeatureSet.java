@@ -1,5 +1,7 @@
 package app.dunhollow.db.replication.feature;
 
+import app.dunhollow.db.error.InvalidRequestException;
+
 /**
  * The features that one machine announces, or that two machines share.
  *
@@ -51,11 +53,11 @@ public record FeatureSet(long bits) {
   /**
    * Returns these features with an allowed level of at most {@code maxLevel}.
    *
-   * @throws IllegalArgumentException if {@code maxLevel} is below {@link #BASE_LEVEL}
+   * @throws InvalidRequestException if {@code maxLevel} is below {@link #BASE_LEVEL}
    */
   public FeatureSet withMaxLevel(int maxLevel) {
     if (maxLevel < BASE_LEVEL) {
-      throw new IllegalArgumentException(
+      throw new InvalidRequestException(
           "maxFeatureLevel=" + maxLevel + ", expected at least " + BASE_LEVEL);
     }
     return maxLevel < LATEST_LEVEL ? without(Feature.ALLOWS_LEVEL_2) : this;

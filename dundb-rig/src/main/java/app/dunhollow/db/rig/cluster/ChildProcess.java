@@ -29,7 +29,11 @@ public final class ChildProcess implements AutoCloseable {
 
   private final String name;
   private final Path logFile;
-  private final ProcessBuilder builder;
+  private final ProcessBuilder builder = new ProcessBuilder();
+  private final List<String> javaCommand = new ArrayList<>();
+  private final List<String> arguments;
+  private Build build = Build.getCurrent();
+  private List<String> buildOptions = List.of();
   private @Nullable Process process;
   private Duration endedCpuTime = Duration.ZERO;
   private boolean closed;
@@ -37,15 +41,16 @@ public final class ChildProcess implements AutoCloseable {
   ChildProcess(
       String name,
       List<String> commandPrefix,
-      List<String> javaArguments,
+      List<String> jvmOptions,
+      List<String> arguments,
       Map<String, String> environment,
       Path logFile) {
     this.name = name;
     this.logFile = logFile;
-    List<String> command = new ArrayList<>(commandPrefix);
-    command.addAll(getJavaCommand());
-    command.addAll(javaArguments);
-    builder = new ProcessBuilder(command);
+    this.arguments = List.copyOf(arguments);
+    javaCommand.addAll(commandPrefix);
+    javaCommand.addAll(getJavaCommand());
+    javaCommand.addAll(jvmOptions);
     builder.redirectError(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
     builder.environment().putAll(environment);
   }
@@ -59,6 +64,16 @@ public final class ChildProcess implements AutoCloseable {
 
   public String getName() {
     return name;
+  }
+
+  public synchronized Build getBuild() {
+    return build;
+  }
+
+  /** Makes each later start run {@code newBuild}, with {@code options} after the arguments. */
+  public synchronized void setBuild(Build newBuild, List<String> options) {
+    build = newBuild;
+    buildOptions = List.copyOf(options);
   }
 
   /** Starts or restarts the server and waits for its {@code ready} line. */
@@ -133,8 +148,12 @@ public final class ChildProcess implements AutoCloseable {
     if (closed || isAlive()) {
       throw new IllegalStateException("Process " + name + " is closed or already running");
     }
+    List<String> command = new ArrayList<>(javaCommand);
+    command.addAll(build.javaArguments());
+    command.addAll(arguments);
+    command.addAll(buildOptions);
     try {
-      process = builder.start();
+      process = builder.command(command).start();
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot start process " + name, e);
     }

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * all of them. Thread-safe.
  */
 public final class LocalCluster implements AutoCloseable {
+  /** The name of the process of {@link #initFleet}. */
+  public static final String FLEET_INIT_NAME = "fleet-init";
+
   /** The options that bin/dundb gives a host. */
   private static final List<String> HOST_JVM_OPTIONS =
       List.of(
@@ -78,7 +81,8 @@ public final class LocalCluster implements AutoCloseable {
   private final Thread shutdownHook = new Thread(this::releaseResources, "cluster-shutdown");
   private final Map<String, List<String>> commandPrefixes = new HashMap<>();
   private final Map<String, ProcessPlacement> placements = new HashMap<>();
-  private Build build = Build.getCurrent();
+  private final Map<String, Build> builds = new HashMap<>();
+  private final Map<String, List<String>> buildOptions = new HashMap<>();
   private Path logDirectory;
   private boolean closed;
 
@@ -148,9 +152,10 @@ public final class LocalCluster implements AutoCloseable {
     return getPlacement(name).peerHost() + ":" + allocatePort();
   }
 
-  /** Applies to the processes that are created after this call. */
-  synchronized void setBuild(Build build) {
-    this.build = build;
+  /** Makes the later process {@code name} run {@code build}, with {@code options} for it alone. */
+  public synchronized void setBuild(String name, Build build, List<String> options) {
+    builds.put(name, build);
+    buildOptions.put(name, options);
   }
 
   /** Puts the later process {@code name} on an emulated network. */
@@ -215,7 +220,7 @@ public final class LocalCluster implements AutoCloseable {
     if (!relayAddresses.isEmpty()) {
       arguments.add("--relays=" + String.join(",", relayAddresses));
     }
-    try (ChildProcess process = createProcess("fleet-init", arguments)) {
+    try (ChildProcess process = createProcess(FLEET_INIT_NAME, arguments)) {
       process.runToCompletion();
     }
     return fleet;
@@ -311,16 +316,20 @@ public final class LocalCluster implements AutoCloseable {
       options.add("-XX:ActiveProcessorCount=" + MAX_DEVICES_PROCESSOR_COUNT);
     }
     options.addAll(jvmOptions);
-    options.addAll(build.getJavaArguments(arguments));
     List<String> commandPrefix = new ArrayList<>(IsolatedRig.getChildPrefix());
     commandPrefix.addAll(getPlacement(name).commandPrefix());
     commandPrefix.addAll(commandPrefixes.getOrDefault(name, List.of()));
-    return new ChildProcess(
-        name,
-        commandPrefix,
-        options,
-        Map.of(ApiToken.ENVIRONMENT_VARIABLE, apiToken),
-        logDirectory.resolve(name + ".log"));
+    ChildProcess process =
+        new ChildProcess(
+            name,
+            commandPrefix,
+            options,
+            arguments,
+            Map.of(ApiToken.ENVIRONMENT_VARIABLE, apiToken),
+            logDirectory.resolve(name + ".log"));
+    process.setBuild(
+        builds.getOrDefault(name, Build.getCurrent()), buildOptions.getOrDefault(name, List.of()));
+    return process;
   }
 
   private synchronized void releaseResources() {

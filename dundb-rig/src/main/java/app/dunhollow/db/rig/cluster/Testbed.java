@@ -12,8 +12,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,9 @@ public final class Testbed implements AutoCloseable {
   private final LocalCluster cluster;
   private final EmulatedNetwork network;
   private final long seed;
+  private final BuildOptions builds;
+  private final @Nullable Build otherBuild;
+  private final Set<String> deviceProcessNames = new HashSet<>();
   private LinkProfile deviceLink = LinkProfile.UNLIMITED;
   private @Nullable TlsProxies tlsProxies;
   private boolean relayRegistration = true;
@@ -46,11 +51,10 @@ public final class Testbed implements AutoCloseable {
   public Testbed(TestbedOptions options, EmulatedNetwork network) throws IOException {
     this.network = network;
     seed = options.seed;
+    builds = options.builds;
+    otherBuild = builds.findOtherBuild();
     cluster = LocalCluster.createTemporary(options.dataDirectory);
     cluster.addJvmOptions(options.jvmOptions);
-    if (options.buildDirectory != null) {
-      cluster.setBuild(Build.findInCheckout(options.buildDirectory));
-    }
     if (options.outputDirectory != null) {
       cluster.setLogDirectory(options.outputDirectory.resolve("logs"));
     }
@@ -119,6 +123,7 @@ public final class Testbed implements AutoCloseable {
             index -> {
               EmulatedMachine machine = network.createMachine("relay-" + index, Role.RELAY);
               placeProcess(machine);
+              cluster.setBuild(machine.getName(), builds.selectRelayBuild(index), List.of());
               if (tlsProxies != null) {
                 ChildProcess process =
                     cluster
@@ -140,6 +145,7 @@ public final class Testbed implements AutoCloseable {
     List<List<String>> hostOptions = new ArrayList<>();
     machines.forEach(machine -> hostOptions.add(new ArrayList<>(placeProcess(machine))));
     List<String> relayAddresses = relays.stream().map(Server::address).toList();
+    cluster.setBuild(LocalCluster.FLEET_INIT_NAME, builds.selectHostBuild(0), List.of());
     LocalCluster.Fleet fleet;
     if (tlsProxies == null) {
       fleet = cluster.initFleet(hostCount, relayAddresses);
@@ -150,6 +156,7 @@ public final class Testbed implements AutoCloseable {
     }
     for (int index = 0; index < hostCount; index++) {
       network.addListener(machines.get(index), fleet.hostAddresses().get(index));
+      cluster.setBuild(machines.get(index).getName(), builds.selectHostBuild(index), List.of());
     }
     List<Server> started = new ArrayList<>();
     for (LocalCluster.Host host : cluster.startHosts(fleet, hostOptions::get)) {
@@ -200,6 +207,7 @@ public final class Testbed implements AutoCloseable {
       machines.add(createDeviceMachine(name + "-" + index));
       linkConfigurer.accept(machines.get(index), index);
     }
+    assignDeviceBuild(name);
     LocalCluster.Node node =
         cluster.startDevices(
             name,
@@ -220,6 +228,7 @@ public final class Testbed implements AutoCloseable {
   public List<EmulatedDevice> startDeviceProcesses(
       String name, int deviceCount, int devicesPerProcess, List<String> options) {
     int processCount = (deviceCount + devicesPerProcess - 1) / devicesPerProcess;
+    IntStream.range(0, processCount).forEach(index -> assignDeviceBuild(name + index));
     List<List<EmulatedDevice>> devicesByProcess =
         Tasks.mapInParallel(
             processCount,
@@ -241,8 +250,18 @@ public final class Testbed implements AutoCloseable {
   }
 
   private EmulatedDevice startNode(EmulatedMachine machine, List<String> options) {
+    assignDeviceBuild(machine.getName());
     LocalCluster.Node node = cluster.startNode(machine.getName(), options);
     return new EmulatedDevice(node.getClient(), machine, node.process(), node.dataDirectory());
+  }
+
+  /** Selects the build of the process {@code name} by the order of the first calls. */
+  private synchronized void assignDeviceBuild(String name) {
+    if (deviceProcessNames.add(name)) {
+      Build build = builds.selectDeviceBuild(deviceProcessNames.size() - 1);
+      cluster.setBuild(
+          name, build, build.equals(otherBuild) ? List.of() : builds.getNewDeviceOptions());
+    }
   }
 
   private EmulatedMachine createDeviceMachine(String name) {

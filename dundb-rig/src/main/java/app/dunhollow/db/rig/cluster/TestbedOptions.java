@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of every command that runs a {@link Testbed}. */
@@ -31,11 +32,11 @@ public final class TestbedOptions {
       description = "Option for every child JVM; repeatable.")
   List<String> jvmOptions = new ArrayList<>();
 
-  @Option(
-      names = "--build",
-      paramLabel = "DIR",
-      description = "Another checkout, built by its bin/dundb, whose servers and devices are run.")
-  @Nullable Path buildDirectory;
+  @Mixin BuildOptions builds = new BuildOptions();
+
+  public BuildOptions getBuilds() {
+    return builds;
+  }
 
   public long getSeed() {
     return seed;

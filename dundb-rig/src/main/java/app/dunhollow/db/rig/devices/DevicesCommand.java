@@ -4,7 +4,6 @@ import app.dunhollow.db.Device;
 import app.dunhollow.db.DeviceBuilder;
 import app.dunhollow.db.DeviceRuntime;
 import app.dunhollow.db.error.InvalidRequestException;
-import app.dunhollow.db.rig.cluster.ParentWatchdog;
 import app.dunhollow.db.rig.network.packet.NetworkNamespace;
 import app.dunhollow.db.server.command.HttpOption;
 import app.dunhollow.db.server.command.NetworkOptions;
@@ -18,16 +17,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/**
- * {@code dundb rig devices}: many devices that share threads and one HTTP server, but no data. With
- * the rig's option {@code --build}, this class runs on an older build's classes, so it may use only
- * what that build has too.
- */
+/** {@code dundb rig devices}: many devices that share threads and one HTTP server, but no data. */
 @Command(
     name = "devices",
     description =
@@ -58,12 +52,6 @@ public final class DevicesCommand extends ServerCommand {
 
   @Mixin private final HttpOption http = new HttpOption();
   @Mixin private final NetworkOptions network = new NetworkOptions();
-
-  /** Runs this command without loading the others. */
-  public static void main(String[] arguments) {
-    ParentWatchdog.installIfRequested();
-    System.exit(new CommandLine(new DevicesCommand()).execute(arguments));
-  }
 
   @Override
   protected String start() throws IOException {

@@ -2,6 +2,7 @@ package app.dunhollow.db.rig.faulttest;
 
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.rig.checker.Event;
+import app.dunhollow.db.rig.cluster.Build;
 import app.dunhollow.db.rig.cluster.ChildProcess;
 import app.dunhollow.db.rig.cluster.EmulatedDevice;
 import app.dunhollow.db.rig.cluster.Sampling;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Draws each round's overlapping faults, and kills and pauses the processes. A round loses one disk
@@ -43,6 +46,7 @@ final class ClusterFaultInjector {
   private final Random random;
   private final LinkFaults networkFaults;
   private final DiskFaults diskFaults;
+  private @Nullable ReleaseSchedule releases;
 
   ClusterFaultInjector(
       Testbed testbed,
@@ -65,6 +69,10 @@ final class ClusterFaultInjector {
     diskFaults = new DiskFaults(workload, recorder);
   }
 
+  void setReleaseSchedule(ReleaseSchedule schedule) {
+    releases = schedule;
+  }
+
   /** Returns when every process runs again. One partition, at least, lasts until the heal. */
   void injectFaults(int round, Duration roundDuration) {
     List<CompletableFuture<Void>> removals = new ArrayList<>();
@@ -79,6 +87,9 @@ final class ClusterFaultInjector {
     faults.add(
         duration -> startDiskLoss(Workload.isRemovalRound(round) ? "HOST" : "DEVICE", duration));
 
+    if (releases != null) {
+      startReleaseChanges(releases, round, roundDuration);
+    }
     long startNanos = System.nanoTime();
     long roundNanos = roundDuration.toNanos();
     Collections.shuffle(faults, random);
@@ -99,6 +110,59 @@ final class ClusterFaultInjector {
 
   void healNetwork() {
     networkFaults.healAll();
+  }
+
+  /** Must precede the round's other faults, which then spare the processes that change. */
+  private void startReleaseChanges(ReleaseSchedule schedule, int round, Duration roundDuration) {
+    if (round != schedule.upgradeRound()) {
+      Target host =
+          shuffleIdleTargets("HOST").stream()
+              .min(
+                  Comparator.comparing(
+                      target -> schedule.isOld(target.process()) != schedule.prefersOldHost(round)))
+              .orElseThrow();
+      startProcessFault(
+          host,
+          () -> {
+            Tasks.sleep(roundDuration.dividedBy(6));
+            switchBuild(schedule, host);
+            Tasks.sleep(roundDuration.dividedBy(3));
+            switchBuild(schedule, host);
+          });
+    }
+    for (Target target : targets) {
+      boolean upgrades = schedule.upgradesProcess(round, target.process());
+      if (upgrades || (schedule.liftsLevelCap(round) && !getDevices(target).isEmpty())) {
+        Duration delay = Duration.ofNanos(random.nextLong(roundDuration.toNanos() / 2));
+        startProcessFault(
+            target,
+            () -> {
+              Tasks.sleep(delay);
+              if (upgrades) {
+                switchBuild(schedule, target);
+              } else {
+                target.process().setBuild(Build.getCurrent(), List.of());
+                restartGracefully("RESTART", target);
+              }
+            });
+      }
+    }
+  }
+
+  private void switchBuild(ReleaseSchedule schedule, Target target) {
+    String kind = schedule.getSwitchKind(target.process());
+    schedule.switchBuild(
+        target.process(), getDevices(target).isEmpty() ? List.of() : schedule.newDeviceOptions());
+    restartGracefully(kind, target);
+  }
+
+  private void restartGracefully(String kind, Target target) {
+    restartIfCrashed(target);
+    long startMicros = recorder.getTimeMicros();
+    target.process().terminate();
+    target.process().start();
+    recordOutage(kind, target, startMicros);
+    Tasks.runInParallel(getDevices(target), workload::exerciseDevice);
   }
 
   private void startRandomFault(Duration duration) {

@@ -5,6 +5,7 @@ import static app.dunhollow.db.rig.cluster.OptionChecks.requireAtLeast;
 import app.dunhollow.db.rig.checker.HistoryChecker;
 import app.dunhollow.db.rig.checker.HistoryFile;
 import app.dunhollow.db.rig.checker.HistoryReport;
+import app.dunhollow.db.rig.cluster.Build;
 import app.dunhollow.db.rig.cluster.EmulatedDevice;
 import app.dunhollow.db.rig.cluster.LinkOptions;
 import app.dunhollow.db.rig.cluster.Testbed;
@@ -22,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -73,6 +75,14 @@ public final class FaultTestCommand implements Callable<Integer> {
   @Option(names = "--writes-per-second", description = "Mean rate over all devices.")
   int writesPerSecond = 50;
 
+  @Option(
+      names = "--upgrade-round",
+      paramLabel = "N",
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "With mixed builds: upgrade all processes in this round, from 0, and lift the cap on the feature level in the next.")
+  int upgradeRound = ReleaseSchedule.NO_UPGRADE;
+
   @Mixin LinkOptions linkOptions = new LinkOptions(50, 900);
 
   @Mixin TestbedOptions options = new TestbedOptions();
@@ -87,6 +97,11 @@ public final class FaultTestCommand implements Callable<Integer> {
     requireAtLeast("--hosts", hostCount, 3);
     requireAtLeast("--relays", relayCount, 1);
     requireAtLeast("--writes-per-second", writesPerSecond, 1);
+    requireAtLeast("--upgrade-round", upgradeRound, 0);
+    if (upgradeRound != ReleaseSchedule.NO_UPGRADE && !options.getBuilds().isMixed()) {
+      throw new IllegalArgumentException(
+          "--upgrade-round needs --build-hosts, --build-relays or --build-device-percent");
+    }
     Path outputDirectory = options.getOutputDirectory();
     if (outputDirectory == null) {
       throw new IllegalArgumentException(
@@ -113,6 +128,11 @@ public final class FaultTestCommand implements Callable<Integer> {
         new Workload(recorder, devices, getHostedDeviceCount(), groupCount, random.nextLong());
     ClusterFaultInjector injector =
         new ClusterFaultInjector(testbed, devices, workload, recorder, random.nextLong());
+    Build oldBuild = options.getBuilds().findOtherBuild();
+    if (oldBuild != null && options.getBuilds().isMixed()) {
+      injector.setReleaseSchedule(
+          new ReleaseSchedule(oldBuild, upgradeRound, options.getBuilds().getNewDeviceOptions()));
+    }
     HealObserver observer = new HealObserver(recorder);
     workload.foundIdleGroups(idleGroupCount);
     boolean lastRound = false;

@@ -2,6 +2,7 @@ package app.dunhollow.db.rig.faulttest;
 
 import app.dunhollow.db.rig.checker.Call;
 import app.dunhollow.db.rig.checker.Event.ReadKind;
+import app.dunhollow.db.rig.cluster.Build;
 import app.dunhollow.db.rig.cluster.EmulatedDevice;
 import app.dunhollow.db.rig.cluster.Sampling;
 import app.dunhollow.db.rig.cluster.Tasks;
@@ -139,7 +140,7 @@ final class Workload {
             : devices.subList(hostedDeviceCount, devices.size());
     TestGroup group =
         recorder.foundGroup(
-            Sampling.drawOne(candidates, random),
+            Sampling.drawOne(selectNextBuild(candidates), random),
             (hosted ? "hosted-" : "hostless-") + groups.size());
     for (int index = 0; index < INITIAL_COMMIT_COUNT; index++) {
       recorder.runTransaction(group.founder, group, transactions.generateLargeInsert());
@@ -149,6 +150,14 @@ final class Workload {
     for (EmulatedDevice device : Sampling.shuffleItems(devices, random).subList(0, joinerCount)) {
       generators.add(Tasks.runAsync(() -> tryJoin(device, group)));
     }
+  }
+
+  /** Lets the builds take turns, so that each founds hosted and hostless groups, and invites. */
+  private List<EmulatedDevice> selectNextBuild(List<EmulatedDevice> candidates) {
+    List<Build> builds =
+        candidates.stream().map(device -> device.process().getBuild()).distinct().toList();
+    Build build = builds.get(groups.size() / 2 % builds.size());
+    return candidates.stream().filter(device -> device.process().getBuild().equals(build)).toList();
   }
 
   /**

@@ -47,6 +47,12 @@ public final class NetworkOptions {
       description = "Exchange no snapshots with other joiners on the local network.")
   private boolean noLocalSharing;
 
+  @Option(
+      names = "--max-feature-level",
+      paramLabel = "N",
+      description = "Keep groups at or below this feature level, so that older devices can join.")
+  private @Nullable Integer maxFeatureLevel;
+
   /** Returns whether the user gave none of these options. */
   public boolean isEmpty() {
     return fleetFile == null
@@ -54,6 +60,7 @@ public final class NetworkOptions {
         && advertisedAddresses.isEmpty()
         && listenAddress == null
         && proxy.getUri() == null
+        && maxFeatureLevel == null
         && !lanDiscovery
         && !noLocalSharing;
   }
@@ -66,6 +73,9 @@ public final class NetworkOptions {
     advertisedAddresses.forEach(builder::advertise);
     if (fleetFile != null) {
       builder.fleetCredential(FleetFiles.readCredential(fleetFile).encode());
+    }
+    if (maxFeatureLevel != null) {
+      builder.maxFeatureLevel(maxFeatureLevel);
     }
     if (listenAddress != null) {
       builder.listen(listenAddress);
