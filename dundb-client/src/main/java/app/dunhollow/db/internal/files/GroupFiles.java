@@ -19,7 +19,6 @@ import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.bouncycastle.util.encoders.Hex;
 
 /**
  * The directory with one SQLite file per group. Names are hexadecimal, because some file systems
@@ -58,7 +57,7 @@ public final class GroupFiles {
             for (Path file : files) {
               Matcher name = FILE_NAME.matcher(file.getFileName().toString());
               if (name.matches()) {
-                candidates.add(new GroupId(Bytes.wrap(Hex.decode(name.group(1)))));
+                candidates.add(new GroupId(Bytes.decodeHex(name.group(1))));
               }
             }
           }
@@ -153,7 +152,7 @@ public final class GroupFiles {
   }
 
   private Path getFile(GroupId groupId, String suffix) {
-    return directory.resolve(Hex.toHexString(groupId.bytes().toByteArray()) + suffix);
+    return directory.resolve(Bytes.encodeHex(groupId.bytes()) + suffix);
   }
 
   private void changeDirectory(FileOperation change) {

@@ -17,7 +17,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.bouncycastle.util.encoders.Hex;
 
 /**
  * The keys of a data directory: its first one, and one more for each restore. Each later key is
@@ -52,7 +51,7 @@ public final class KeyGenerations {
     }
     if (latestRestoreMillis != restoredAtMillis) {
       restoredAtMillis = latestRestoreMillis;
-      salts.add(Hex.toHexString(Bytes.generateRandom(random, SALT_LENGTH).toByteArray()));
+      salts.add(Bytes.encodeHex(Bytes.generateRandom(random, SALT_LENGTH)));
       try {
         writeFile();
       } catch (StorageException e) {

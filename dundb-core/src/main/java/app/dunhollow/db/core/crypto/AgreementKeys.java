@@ -5,13 +5,30 @@ import java.util.Arrays;
 import org.bouncycastle.crypto.digests.SHA512Digest;
 import org.bouncycastle.math.ec.rfc7748.X25519;
 import org.bouncycastle.math.ec.rfc7748.X25519Field;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The X25519 form of an Ed25519 key pair (the map of RFC 7748, section 4.1), so that one 32-byte id
  * serves for signatures, handshakes and sealed keys.
  */
 public final class AgreementKeys {
+  /** The length of a private key, a public key and a shared secret. */
+  public static final int LENGTH = X25519.POINT_SIZE;
+
   private AgreementKeys() {}
+
+  /** Returns the X25519 public key that belongs to {@code privateKey}. */
+  public static byte[] computePublicKey(byte[] privateKey) {
+    byte[] publicKey = new byte[LENGTH];
+    X25519.generatePublicKey(privateKey, 0, publicKey, 0);
+    return publicKey;
+  }
+
+  /** Returns the shared secret, or null if {@code publicKey} has small order. */
+  public static byte @Nullable [] computeSecret(byte[] privateKey, byte[] publicKey) {
+    byte[] secret = new byte[LENGTH];
+    return X25519.calculateAgreement(privateKey, 0, publicKey, 0, secret, 0) ? secret : null;
+  }
 
   /** Returns the clamped X25519 private key of {@code identity}. */
   public static byte[] derivePrivateKey(Identity identity) {

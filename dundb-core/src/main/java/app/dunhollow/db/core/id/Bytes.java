@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.Random;
+import org.bouncycastle.util.encoders.Hex;
 
 /** Conversions of immutable byte strings. */
 public final class Bytes {
@@ -33,6 +34,16 @@ public final class Bytes {
   /** Reverses {@link #encodeText}; throws {@link IllegalArgumentException} on other input. */
   public static ByteString decodeText(String text) {
     return wrap(Base64.getUrlDecoder().decode(text));
+  }
+
+  /** Returns lowercase hexadecimal digits. */
+  public static String encodeHex(ByteString bytes) {
+    return Hex.toHexString(bytes.toByteArray());
+  }
+
+  /** Reverses {@link #encodeHex}. {@code text} must be valid. */
+  public static ByteString decodeHex(String text) {
+    return wrap(Hex.decode(text));
   }
 
   /** Throws {@link IllegalArgumentException} unless {@code bytes} has {@code expectedLength}. */

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
-import org.bouncycastle.math.ec.rfc7748.X25519;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,15 +116,9 @@ public final class LossSealer {
   }
 
   private static ByteString computeSecret(Identity own, MachineId other) {
-    byte[] secret = new byte[X25519.POINT_SIZE];
-    return X25519.calculateAgreement(
-            AgreementKeys.derivePrivateKey(own),
-            0,
-            AgreementKeys.derivePublicKey(other),
-            0,
-            secret,
-            0)
-        ? Bytes.wrap(secret)
-        : ByteString.EMPTY;
+    byte[] secret =
+        AgreementKeys.computeSecret(
+            AgreementKeys.derivePrivateKey(own), AgreementKeys.derivePublicKey(other));
+    return secret == null ? ByteString.EMPTY : Bytes.wrap(secret);
   }
 }

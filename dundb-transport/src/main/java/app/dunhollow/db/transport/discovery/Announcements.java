@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import org.bouncycastle.util.encoders.Hex;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +25,7 @@ final class Announcements {
   private final Map<String, Announcement> announcementsByName = new LinkedHashMap<>();
 
   static String generateName(MachineId machine, Random random) {
-    return computeName(
-        Hex.toHexString(Bytes.generateRandom(random, NONCE_LENGTH / 2).toByteArray()), machine);
+    return computeName(Bytes.encodeHex(Bytes.generateRandom(random, NONCE_LENGTH / 2)), machine);
   }
 
   /** Ignores a malformed name, and forgets the oldest announcement above the limit. */
@@ -61,7 +59,7 @@ final class Announcements {
   private static String computeName(String nonce, MachineId machine) {
     ByteString hash =
         Hashes.computeHash("dundb.discovery.v1", ByteString.copyFromUtf8(nonce), machine.bytes());
-    return nonce + Hex.toHexString(hash.toByteArray()).substring(0, TAG_LENGTH);
+    return nonce + Bytes.encodeHex(hash).substring(0, TAG_LENGTH);
   }
 
   private static final class Announcement {

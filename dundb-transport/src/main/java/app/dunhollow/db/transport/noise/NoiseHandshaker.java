@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import javax.crypto.ShortBufferException;
-import org.bouncycastle.math.ec.rfc7748.X25519;
 
 /** The Noise IK handshake. */
 public final class NoiseHandshaker implements Handshaker {
@@ -141,7 +140,7 @@ public final class NoiseHandshaker implements Handshaker {
   }
 
   private final class NoiseInitiation implements Initiation {
-    private final ByteString ephemeralKey = Bytes.generateRandom(random, X25519.SCALAR_SIZE);
+    private final ByteString ephemeralKey = Bytes.generateRandom(random, AgreementKeys.LENGTH);
     private final MachineId peer;
     private final InitiatorPayload request;
     private HandshakeState handshake;

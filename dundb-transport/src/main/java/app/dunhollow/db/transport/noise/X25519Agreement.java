@@ -1,6 +1,6 @@
 package app.dunhollow.db.transport.noise;
 
-import org.bouncycastle.math.ec.rfc7748.X25519;
+import app.dunhollow.db.core.crypto.AgreementKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,11 +8,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface X25519Agreement {
   /** BouncyCastle's implementation, which is the default. */
-  X25519Agreement PORTABLE =
-      (privateKey, publicKey) -> {
-        byte[] secret = new byte[X25519.POINT_SIZE];
-        return X25519.calculateAgreement(privateKey, 0, publicKey, 0, secret, 0) ? secret : null;
-      };
+  X25519Agreement PORTABLE = AgreementKeys::computeSecret;
 
   /** Returns the shared secret, or null if {@code publicKey} has small order. */
   byte @Nullable [] computeSecret(byte[] privateKey, byte[] publicKey);

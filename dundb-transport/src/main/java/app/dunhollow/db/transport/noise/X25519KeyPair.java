@@ -1,16 +1,16 @@
 package app.dunhollow.db.transport.noise;
 
+import app.dunhollow.db.core.crypto.AgreementKeys;
 import com.southernstorm.noise.protocol.DHState;
 import java.util.Arrays;
 import java.util.function.Consumer;
-import org.bouncycastle.math.ec.rfc7748.X25519;
 
 /** Adapts X25519 to noise-java. */
 final class X25519KeyPair implements DHState {
   static volatile X25519Agreement agreement = X25519Agreement.PORTABLE;
 
-  private final byte[] privateKey = new byte[X25519.SCALAR_SIZE];
-  private final byte[] publicKey = new byte[X25519.POINT_SIZE];
+  private final byte[] privateKey = new byte[AgreementKeys.LENGTH];
+  private final byte[] publicKey = new byte[AgreementKeys.LENGTH];
   private final Consumer<byte[]> keyGenerator;
   private boolean hasPrivateKey;
   private boolean hasPublicKey;
@@ -23,7 +23,7 @@ final class X25519KeyPair implements DHState {
   /** Throws {@link IllegalArgumentException} for a key of small order, which anyone could use. */
   @Override
   public void calculate(byte[] sharedKey, int offset, DHState remote) {
-    byte[] remoteKey = new byte[X25519.POINT_SIZE];
+    byte[] remoteKey = new byte[AgreementKeys.LENGTH];
     remote.getPublicKey(remoteKey, 0);
     byte[] secret = agreement.computeSecret(privateKey, remoteKey);
     if (secret == null) {
@@ -42,7 +42,7 @@ final class X25519KeyPair implements DHState {
   @Override
   public void setPrivateKey(byte[] key, int offset) {
     System.arraycopy(key, offset, privateKey, 0, privateKey.length);
-    X25519.generatePublicKey(privateKey, 0, publicKey, 0);
+    System.arraycopy(AgreementKeys.computePublicKey(privateKey), 0, publicKey, 0, publicKey.length);
     hasPrivateKey = true;
     hasPublicKey = true;
   }
@@ -102,7 +102,7 @@ final class X25519KeyPair implements DHState {
 
   @Override
   public boolean isNullPublicKey() {
-    return hasPublicKey && Arrays.equals(publicKey, new byte[X25519.POINT_SIZE]);
+    return hasPublicKey && Arrays.equals(publicKey, new byte[AgreementKeys.LENGTH]);
   }
 
   @Override
@@ -112,16 +112,16 @@ final class X25519KeyPair implements DHState {
 
   @Override
   public int getPrivateKeyLength() {
-    return X25519.SCALAR_SIZE;
+    return AgreementKeys.LENGTH;
   }
 
   @Override
   public int getPublicKeyLength() {
-    return X25519.POINT_SIZE;
+    return AgreementKeys.LENGTH;
   }
 
   @Override
   public int getSharedKeyLength() {
-    return X25519.POINT_SIZE;
+    return AgreementKeys.LENGTH;
   }
 }
