@@ -31,6 +31,7 @@ final class SocketNetwork implements PacketNetwork, PacketListener {
   /** Not every platform reports a network change, so the interfaces are read again after this. */
   private static final long ADDRESS_CACHE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private final BufferBudget sendBudget = BufferBudget.forSendBuffers();
   private final SocketDialer dialer;
   private final RelayRegistrations registrations;
   private final @Nullable SocketServer server;
@@ -46,7 +47,11 @@ final class SocketNetwork implements PacketNetwork, PacketListener {
     relays = List.copyOf(options.relays);
     dialer =
         new SocketDialer(
-            threads.getEventLoops(), threads.getResolver(), options.proxy, options.sslContext);
+            threads.getEventLoops(),
+            threads.getResolver(),
+            sendBudget,
+            options.proxy,
+            options.sslContext);
     registrations = new RelayRegistrations(options.identity, dialer, policy, this);
     HandshakeQueue handshakes = threads.getHandshakeQueue();
     IntSupplier workQueueDepth = options.workQueueDepth;
@@ -62,9 +67,11 @@ final class SocketNetwork implements PacketNetwork, PacketListener {
             : new SocketServer(
                 options.listenAddress,
                 threads.getEventLoops(),
-                new SocketLimit(options.maxIncomingCount, handshakes::isHalfFull),
-                throttle,
-                BufferBudget.forSendBuffers(),
+                new SocketServer.Options(
+                    new SocketLimit(options.maxIncomingCount, handshakes::isHalfFull),
+                    throttle,
+                    sendBudget,
+                    throttle != null),
                 this);
 
     localPorts =

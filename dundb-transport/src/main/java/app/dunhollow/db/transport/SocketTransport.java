@@ -39,8 +39,7 @@ public final class SocketTransport implements AutoCloseable {
   private SocketTransport(Builder builder, TransportThreads threads) {
     this.threads = threads;
     localId = builder.identity.getId();
-    DialPolicy policy =
-        new DialPolicy(Environment.forProduction(new EventLoopScheduler(threads.getEventLoops())));
+    DialPolicy policy = new DialPolicy(Environment.forProduction(threads.getEventLoops()));
     sockets = new SocketNetwork(builder, threads, policy);
     sessions =
         new SessionNetwork(
@@ -153,7 +152,10 @@ public final class SocketTransport implements AutoCloseable {
       return this;
     }
 
-    /** Installs an {@link AcceptThrottle} that counts {@code queueDepth} and waiting handshakes. */
+    /**
+     * For a host: reads a UDP socket on each core, and installs an {@link AcceptThrottle} that
+     * counts {@code queueDepth} and waiting handshakes.
+     */
     public Builder throttleAccepts(IntSupplier queueDepth) {
       workQueueDepth = queueDepth;
       return this;

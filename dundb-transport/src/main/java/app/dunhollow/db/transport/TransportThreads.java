@@ -2,14 +2,10 @@ package app.dunhollow.db.transport;
 
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.DaemonThreads;
+import app.dunhollow.db.transport.loop.EventLoopGroup;
 import app.dunhollow.db.transport.session.HandshakeQueue;
 import app.dunhollow.db.transport.socket.HostResolver;
-import app.dunhollow.db.transport.socket.TicklessEventLoopGroup;
-import io.netty.channel.EventLoopGroup;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.List;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +16,12 @@ public final class TransportThreads {
   private static final int RESOLVER_THREAD_COUNT = 24;
   private static final int IDLE_SECONDS = 30;
 
-  /** About 1,000 handshakes, which one thread computes in well under a second. */
-  private static final int HANDSHAKE_BACKLOG_BYTES_PER_THREAD = 4 << 20;
+  /** About 500 handshakes, which one loop computes in well under a second. */
+  private static final int HANDSHAKE_BACKLOG_BYTES_PER_LOOP = 2 << 20;
 
   private static @Nullable TransportThreads shared;
 
   private final EventLoopGroup eventLoops;
-  private final ExecutorService handshakeExecutor;
   private final ExecutorService resolverExecutor;
   private final HandshakeQueue handshakeQueue;
   private final HostResolver resolver;
@@ -34,20 +29,19 @@ public final class TransportThreads {
 
   private TransportThreads() {
     int coreCount = Runtime.getRuntime().availableProcessors();
-    int handshakeThreadCount = Math.max(1, coreCount / 2);
-    eventLoops =
-        new TicklessEventLoopGroup(
-            "dundb-network",
-            coreCount,
-            loops -> new EventLoopChooser(List.of(loops), Clock.SYSTEM));
-    handshakeExecutor = createExecutor("dundb-handshake", handshakeThreadCount);
-    resolverExecutor = createExecutor("dundb-resolver", RESOLVER_THREAD_COUNT);
+    EventLoopGroup loops = new EventLoopGroup(coreCount, Clock.SYSTEM);
+    eventLoops = loops;
+    resolverExecutor =
+        DaemonThreads.createPool(
+            DaemonThreads.createFactory("dundb-resolver"), RESOLVER_THREAD_COUNT, IDLE_SECONDS);
     handshakeQueue =
         new HandshakeQueue(
-            handshakeExecutor,
+            loops::executeInBackground,
             Clock.SYSTEM,
-            handshakeThreadCount * HANDSHAKE_BACKLOG_BYTES_PER_THREAD);
-    resolver = new HostResolver(resolverExecutor, this::scheduleTask);
+            Math.max(2, coreCount) * HANDSHAKE_BACKLOG_BYTES_PER_LOOP);
+    resolver =
+        new HostResolver(
+            resolverExecutor, (task, delayMillis) -> loops.schedule(delayMillis, task));
   }
 
   /** Returns the process's instance. Each call needs one {@link #release}. */
@@ -65,8 +59,7 @@ public final class TransportThreads {
         return;
       }
     }
-    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
-    handshakeExecutor.shutdownNow();
+    eventLoops.stop();
     resolverExecutor.shutdownNow();
   }
 
@@ -80,14 +73,5 @@ public final class TransportThreads {
 
   HostResolver getResolver() {
     return resolver;
-  }
-
-  private void scheduleTask(Runnable task, long delayMillis) {
-    var unused = eventLoops.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
-  }
-
-  private static ExecutorService createExecutor(String name, int threadCount) {
-    return DaemonThreads.createPool(
-        new DefaultThreadFactory(name, true), threadCount, IDLE_SECONDS);
   }
 }

@@ -6,7 +6,6 @@ import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.runtime.DaemonThreads;
 import app.dunhollow.db.transport.noise.Handshaker;
 import app.dunhollow.db.transport.noise.NoiseHandshaker;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.DatagramChannel;
@@ -43,7 +42,7 @@ final class WarmUp {
   }
 
   private static void exerciseSocket() {
-    new NioSocketChannel().unsafe().closeForcibly();
+
     try {
       DatagramChannel.open().close();
     } catch (IOException e) {

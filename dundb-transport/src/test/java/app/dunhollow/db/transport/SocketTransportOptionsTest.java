@@ -47,7 +47,7 @@ class SocketTransportOptionsTest {
   void sessionTasksStayOnTheirNetworkThread() throws Exception {
     TransportThreads threads = TransportThreads.acquire();
     try {
-      Scheduler scheduler = new EventLoopScheduler(threads.getEventLoops());
+      Scheduler scheduler = threads.getEventLoops();
       CompletableFuture<Boolean> sameThread = new CompletableFuture<>();
 
       scheduler.execute(

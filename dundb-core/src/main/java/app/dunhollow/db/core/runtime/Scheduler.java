@@ -10,6 +10,15 @@ public interface Scheduler extends Executor {
   /** Runs a long computation without occupying the threads of {@link #execute}. */
   void executeInBackground(Runnable task);
 
+  /**
+   * Runs {@code work} on the calling thread. A scheduler whose tasks never block may then run the
+   * tasks that {@code work} has submitted on that thread too, which saves waking another. So the
+   * caller must hold no lock that those tasks need.
+   */
+  default void runBatch(Runnable work) {
+    work.run();
+  }
+
   /** Returns whether a background task may wait for a task of {@link #execute}. */
   default boolean hasBackgroundThreads() {
     return false;

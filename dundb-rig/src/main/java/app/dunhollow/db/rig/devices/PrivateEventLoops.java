@@ -1,8 +1,8 @@
 package app.dunhollow.db.rig.devices;
 
 import app.dunhollow.db.transport.TransportThreads;
-import io.netty.util.concurrent.EventExecutor;
 import java.lang.reflect.Field;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
@@ -28,14 +28,16 @@ public final class PrivateEventLoops {
       Field sharedInstance = TransportThreads.class.getDeclaredField("shared");
       sharedInstance.setAccessible(true);
       sharedInstance.set(null, null);
+      TransportThreads threads = TransportThreads.acquire();
+      // The type of the loops differs between builds.
+      for (Object loop :
+          (Iterable<?>) TransportThreads.class.getMethod("getEventLoops").invoke(threads)) {
+        // The first task starts the loop's thread, which inherits this thread's namespace.
+        ((Executor) loop).execute(() -> {});
+      }
+      return threads;
     } catch (ReflectiveOperationException e) {
-      throw new LinkageError("Cannot reset TransportThreads.shared", e);
+      throw new LinkageError("Cannot replace TransportThreads.shared", e);
     }
-    TransportThreads threads = TransportThreads.acquire();
-    for (EventExecutor eventLoop : threads.getEventLoops()) {
-      // The first task starts the loop's thread, which inherits this thread's namespace.
-      eventLoop.execute(() -> {});
-    }
-    return threads;
   }
 }

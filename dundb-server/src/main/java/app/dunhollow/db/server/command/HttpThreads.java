@@ -1,7 +1,6 @@
 package app.dunhollow.db.server.command;
 
 import app.dunhollow.db.server.node.ApiServer;
-import app.dunhollow.db.transport.socket.TicklessEventLoopGroup;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultEventExecutorChooserFactory;
 

@@ -29,9 +29,11 @@ public final class RelayServer implements AutoCloseable {
         new SocketServer(
             builder.listenAddress,
             threads.getEventLoops(),
-            new SocketLimit(SocketLimit.DEFAULT_MAX_SOCKET_COUNT, () -> false),
-            null,
-            budget,
+            new SocketServer.Options(
+                new SocketLimit(SocketLimit.DEFAULT_MAX_SOCKET_COUNT, () -> false),
+                null,
+                budget,
+                true),
             new RelayRouter(Clock.SYSTEM, new SecureRandom(), builder.meterRegistry));
     Gauge.builder("dundb.relay.buffered.bytes", budget::getTotalBytes)
         .description("Memory of the packets that wait for TCP connections")

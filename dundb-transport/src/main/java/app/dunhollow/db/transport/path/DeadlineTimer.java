@@ -2,6 +2,8 @@ package app.dunhollow.db.transport.path;
 
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.transport.loop.MovableTimer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a task under a lock at the earliest requested time. A later request changes nothing, so the
@@ -13,7 +15,7 @@ public final class DeadlineTimer {
   private final Environment environment;
   private final Object lock;
   private final Runnable task;
-  private Cancellable scheduled = () -> {};
+  private @Nullable Cancellable scheduled;
   private long deadlineMicros = Long.MAX_VALUE;
   private long generation;
 
@@ -28,37 +30,56 @@ public final class DeadlineTimer {
   }
 
   public void runAt(long timeMicros) {
-    if (timeMicros >= deadlineMicros) {
-      return;
+    if (timeMicros < deadlineMicros) {
+      setDeadline(timeMicros);
     }
-    cancel();
-    deadlineMicros = timeMicros;
-    long expectedGeneration = generation;
-    long delayMillis = (timeMicros - environment.clock().getMonotonicMicros() + 999) / 1_000;
-    scheduled =
-        environment
-            .scheduler()
-            .schedule(Math.max(0, delayMillis), () -> runTask(expectedGeneration));
   }
 
   /** Also postpones the task, because an obsolete deadline would wake a thread. */
   public void moveTo(long timeMicros) {
-    if (timeMicros - RESOLUTION_MICROS > deadlineMicros) {
+    if (timeMicros == Long.MAX_VALUE) {
       cancel();
+    } else if (timeMicros < deadlineMicros || timeMicros - RESOLUTION_MICROS > deadlineMicros) {
+      setDeadline(timeMicros);
     }
-    runAt(timeMicros);
   }
 
   public void cancel() {
-    scheduled.cancel();
+    if (scheduled != null) {
+      scheduled.cancel();
+      scheduled = null;
+    }
     deadlineMicros = Long.MAX_VALUE;
     generation++;
+  }
+
+  private void setDeadline(long timeMicros) {
+    long delayMillis =
+        Math.max(0, (timeMicros - environment.clock().getMonotonicMicros() + 999) / 1_000);
+    if (!(scheduled instanceof MovableTimer movable && movable.trySetDelay(delayMillis))) {
+      cancel();
+      scheduled = environment.scheduler().schedule(delayMillis, new Expiry(generation));
+    }
+    deadlineMicros = timeMicros;
+  }
+
+  private final class Expiry implements Runnable {
+    private final long expectedGeneration;
+
+    Expiry(long expectedGeneration) {
+      this.expectedGeneration = expectedGeneration;
+    }
+
+    @Override
+    public void run() {
+      runTask(expectedGeneration);
+    }
   }
 
   private void runTask(long expectedGeneration) {
     synchronized (lock) {
       if (generation == expectedGeneration) {
-        scheduled = () -> {};
+        scheduled = null;
         deadlineMicros = Long.MAX_VALUE;
         task.run();
       }

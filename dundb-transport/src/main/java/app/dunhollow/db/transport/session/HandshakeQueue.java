@@ -6,8 +6,8 @@ import java.util.Deque;
 import java.util.concurrent.Executor;
 
 /**
- * Runs the key agreements that unauthenticated peers request, off the event loops and with a
- * bounded backlog. A reconnect storm therefore cannot delay the packets of established sessions.
+ * Runs the key agreements that unauthenticated peers request, at a low priority and with a bounded
+ * backlog. A reconnect storm therefore cannot delay the packets of established sessions.
  *
  * <p>Under overload the newest request goes first. In arrival order, each would be answered after
  * its dialer had sent another or given up. See journal/fleet-capacity.md.

@@ -1,16 +1,14 @@
 package app.dunhollow.db.transport.socket;
 
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
+import app.dunhollow.db.core.runtime.Scheduler;
 import java.util.function.IntSupplier;
 
 /**
  * Accepts sockets only as fast as the server's queues drain. The excess overflows a short listen
  * backlog, so the kernel drops it at the first packet, before either end has computed a handshake.
- * One instance serves one port. See journal/fleet-overload.md.
+ * See journal/fleet-overload.md.
  */
-public final class AcceptThrottle extends ChannelInboundHandlerAdapter {
+public final class AcceptThrottle {
   /** About 60 ms of work. A socket that waits longer often meets its device's next attempt. */
   private static final int BACKLOG_PER_CORE = 64;
 
@@ -40,19 +38,16 @@ public final class AcceptThrottle extends ChannelInboundHandlerAdapter {
     return backlog;
   }
 
-  /** Netty calls this after at most 16 sockets. */
-  @Override
-  public void channelReadComplete(ChannelHandlerContext context) {
-    pauseWhileBusy(context.channel(), maxPauseMillis);
-    context.fireChannelReadComplete();
+  /** Runs {@code resume} when the next batch of sockets may be accepted, possibly at once. */
+  void runWhenReady(Scheduler loop, Runnable resume) {
+    pauseWhileBusy(loop, resume, maxPauseMillis);
   }
 
-  private void pauseWhileBusy(Channel listener, int remainingMillis) {
-    boolean paused = remainingMillis > 0 && queueDepth.getAsInt() > maxQueueDepth;
-    listener.config().setAutoRead(!paused);
-    if (paused) {
-      EventLoops.scheduleTask(
-          listener.eventLoop(), 1, () -> pauseWhileBusy(listener, remainingMillis - 1));
+  private void pauseWhileBusy(Scheduler loop, Runnable resume, int remainingMillis) {
+    if (remainingMillis > 0 && queueDepth.getAsInt() > maxQueueDepth) {
+      loop.schedule(1, () -> pauseWhileBusy(loop, resume, remainingMillis - 1));
+    } else {
+      resume.run();
     }
   }
 }

@@ -5,16 +5,16 @@ import java.net.InetSocketAddress;
 import java.util.List;
 
 /** One remote address of a listening UDP socket. */
-record AcceptedDatagramChannel(DatagramWriter writer, InetSocketAddress address)
+record AcceptedDatagramChannel(DatagramServer server, InetSocketAddress address)
     implements PacketChannel {
   @Override
   public void sendPacket(byte[] packet) {
-    writer.sendPackets(address, List.of(packet));
+    server.sendPackets(address, List.of(packet));
   }
 
   @Override
   public void sendPackets(List<byte[]> packets) {
-    writer.sendPackets(address, packets);
+    server.sendPackets(address, packets);
   }
 
   @Override

@@ -1,57 +1,116 @@
 package app.dunhollow.db.transport.socket;
 
+import app.dunhollow.db.transport.loop.EventLoop;
 import app.dunhollow.db.transport.packet.PacketListener;
-import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.SocketOption;
 import java.nio.channels.DatagramChannel;
-import java.nio.channels.SelectableChannel;
+import java.nio.channels.SelectionKey;
+import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A bound UDP socket that passes each packet on with a channel to its source. */
+/**
+ * A bound UDP port that passes each packet on with a channel to its source. It may have a socket on
+ * each of several loops, among which the kernel divides the sources.
+ */
 final class DatagramServer {
   private static final Logger LOG = LoggerFactory.getLogger(DatagramServer.class);
 
-  private final EventLoop loop;
-  private final DatagramReader reader;
-  private final DatagramWriter writer;
+  private final List<DatagramChannel> sockets;
+  private final List<EventLoop> loops;
+  private final List<DatagramWriter> writers = new ArrayList<>();
+  private final PacketListener listener;
 
-  DatagramServer(
-      DatagramChannel socket, EventLoop loop, List<EventLoop> otherLoops, PacketListener listener) {
-    this.loop = loop;
-    DatagramWriter sharedWriter = new DatagramWriter(socket);
-    writer = sharedWriter;
-    reader =
-        new DatagramReader(
-            socket,
-            loop,
-            otherLoops,
-            (source, packet) ->
-                listener.onPacket(new AcceptedDatagramChannel(sharedWriter, source), packet),
-            failure -> LOG.debug("Cannot read a datagram", failure));
-    EventLoops.submitTask(loop, reader::startReading);
+  /** Reads each of {@code sockets} on the element of {@code loops} with its index. */
+  DatagramServer(List<DatagramChannel> sockets, List<EventLoop> loops, PacketListener listener) {
+    this.sockets = sockets;
+    this.loops = loops;
+    this.listener = listener;
+    sockets.forEach(socket -> writers.add(new DatagramWriter(socket)));
+    for (int index = 0; index < sockets.size(); index++) {
+      DatagramChannel socket = sockets.get(index);
+      EventLoop loop = loops.get(index);
+      loop.execute(() -> startReading(socket, loop));
+    }
   }
 
-  static DatagramChannel bindSocket(InetSocketAddress address) throws IOException {
-    DatagramChannel socket = DatagramChannel.open();
+  /** Binds {@code maxCount} sockets to {@code address}, or one if they cannot share a port. */
+  static List<DatagramChannel> bindSockets(InetSocketAddress address, int maxCount)
+      throws IOException {
+    List<DatagramChannel> sockets = new ArrayList<>();
     try {
-      DatagramReader.configureSocket(socket);
-      return socket.bind(address);
+      boolean shared;
+      do {
+        DatagramChannel socket = DatagramChannel.open();
+        sockets.add(socket);
+        shared = maxCount > 1 && trySharePort(socket);
+        DatagramReader.configureSocket(socket);
+        socket.bind(address);
+      } while (shared && sockets.size() < maxCount);
+      return sockets;
     } catch (IOException e) {
-      socket.close();
+      sockets.forEach(TcpConnection::closeSocket);
       throw e;
     }
   }
 
-  SelectableChannel getSocket() {
-    return reader.selectableChannel();
+  /** Each loop sends on its own socket, because the JDK allows one sender at a time. */
+  void sendPackets(InetSocketAddress target, List<byte[]> packets) {
+    EventLoop loop = EventLoop.findCurrent();
+    int index = loop == null ? Thread.currentThread().hashCode() : loop.getIndex();
+    try {
+      writers.get(Math.floorMod(index, writers.size())).sendPackets(target, packets);
+    } catch (IOException e) {
+      LOG.debug("Discarded datagrams: address={}", target, e);
+    }
   }
 
   /** Must not be called on an event loop. */
   void close() {
-    writer.close();
-    loop.submit(reader::close).awaitUninterruptibly();
+    writers.forEach(DatagramWriter::close);
+    for (int index = 0; index < sockets.size(); index++) {
+      DatagramChannel socket = sockets.get(index);
+      loops.get(index).executeAndWait(() -> TcpConnection.closeSocket(socket));
+    }
+  }
+
+  /** The constant for this option needs Android 13. */
+  @SuppressWarnings("unchecked") // SO_REUSEPORT is a boolean option.
+  private static boolean trySharePort(DatagramChannel socket) throws IOException {
+    for (SocketOption<?> option : socket.supportedOptions()) {
+      if (option.name().equals("SO_REUSEPORT")) {
+        socket.setOption((SocketOption<Boolean>) option, true);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void startReading(DatagramChannel socket, EventLoop loop) {
+    try {
+      loop.registerSocket(socket, SelectionKey.OP_READ, new Reader(socket));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private final class Reader extends DatagramReader {
+    Reader(DatagramChannel socket) {
+      super(socket);
+    }
+
+    @Override
+    void handleDatagram(InetSocketAddress source, byte[] packet) {
+      listener.onPacket(new AcceptedDatagramChannel(DatagramServer.this, source), packet);
+    }
+
+    @Override
+    void handleFailure(IOException failure) {
+      LOG.debug("Cannot read a datagram", failure);
+    }
   }
 }

@@ -6,14 +6,12 @@ import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.util.List;
 import java.util.concurrent.locks.StampedLock;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 
-/** Writes to a listening UDP socket, from any thread. */
+/** Writes to a UDP socket, from any thread. */
 final class DatagramWriter {
-  private static final Logger LOG = LoggerFactory.getLogger(DatagramWriter.class);
 
-  static volatile SegmentationOffload offload = (socket, target, packets) -> false;
+  static volatile @Nullable SegmentationOffload offload;
 
   /** After the close, the socket's descriptor may belong to another one. */
   private final StampedLock closeLock = new StampedLock();
@@ -24,7 +22,8 @@ final class DatagramWriter {
     this.socket = socket;
   }
 
-  void sendPackets(InetSocketAddress target, List<byte[]> packets) {
+  void sendPackets(InetSocketAddress target, List<byte[]> packets) throws IOException {
+    SegmentationOffload sender = offload;
     long stamp = closeLock.tryReadLock();
     if (stamp == 0) {
       return;
@@ -32,15 +31,16 @@ final class DatagramWriter {
     try {
       for (int startIndex = 0; startIndex < packets.size(); ) {
         List<byte[]> batch = packets.subList(startIndex, findBatchEnd(packets, startIndex));
-        if (!offload.trySend(socket, target, batch)) {
+        // Only the JDK reports the errors of a connected socket.
+        if (sender == null
+            || (batch.size() == 1 && socket.isConnected())
+            || !sender.trySend(socket, target, batch)) {
           for (byte[] packet : batch) {
             socket.send(ByteBuffer.wrap(packet), target);
           }
         }
         startIndex += batch.size();
       }
-    } catch (IOException e) {
-      LOG.debug("Discarded datagrams: address={}", target, e);
     } finally {
       closeLock.unlockRead(stamp);
     }

@@ -2,15 +2,15 @@ package app.dunhollow.db.transport.socket;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.transport.loop.EventLoop;
 import app.dunhollow.db.transport.packet.Failures;
 import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.packet.PacketListener;
-import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.PortUnreachableException;
-import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
+import java.nio.channels.SelectionKey;
 import java.nio.channels.UnsupportedAddressTypeException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +20,10 @@ final class DialedDatagramChannel implements PacketChannel {
   private final EventLoop loop;
   private final String remoteHost;
   private final PacketListener listener;
-  private volatile @Nullable DatagramChannel socket;
+  private volatile @Nullable Connection connection;
 
   // Confined to the event loop.
-  private @Nullable DatagramReader reader;
-  private boolean answered;
+  private @Nullable DatagramChannel socket;
   private boolean closed;
 
   DialedDatagramChannel(EventLoop loop, String remoteHost, PacketListener listener) {
@@ -33,23 +32,17 @@ final class DialedDatagramChannel implements PacketChannel {
     this.listener = listener;
   }
 
-  /** Runs on the event loop. {@code onAnswer} runs at the first packet. */
-  void connect(InetSocketAddress address, Runnable onAnswer) {
+  /** Runs on the event loop. The first packet counts as a success in {@code selector}. */
+  void connect(InetSocketAddress address, AddressSelector selector) {
     if (closed) {
       return;
     }
     try {
-      DatagramChannel opened = DatagramChannel.open();
-      reader =
-          new DatagramReader(
-              opened,
-              loop,
-              List.of(),
-              (source, packet) -> receivePacket(packet, onAnswer),
-              this::abort);
-      DatagramReader.configureSocket(opened);
-      socket = opened.connect(address);
-      reader.startReading();
+      socket = DatagramChannel.open();
+      DatagramReader.configureSocket(socket);
+      Connection opened = new Connection(socket.connect(address), selector);
+      loop.registerSocket(socket, SelectionKey.OP_READ, opened);
+      connection = opened;
       listener.onOpen(this);
     } catch (IOException | UnsupportedAddressTypeException e) {
       abort(e);
@@ -70,10 +63,16 @@ final class DialedDatagramChannel implements PacketChannel {
 
   @Override
   public void sendPacket(byte[] packet) {
+    sendPackets(List.of(packet));
+  }
+
+  @Override
+  public void sendPackets(List<byte[]> packets) {
+    Connection open = requireNonNull(connection);
     try {
-      requireNonNull(socket).write(ByteBuffer.wrap(packet));
+      open.writer.sendPackets(open.address, packets);
     } catch (IOException e) {
-      EventLoops.submitTask(loop, () -> abort(e));
+      loop.execute(() -> abort(e));
     }
   }
 
@@ -99,21 +98,45 @@ final class DialedDatagramChannel implements PacketChannel {
 
   @Override
   public void close() {
-    EventLoops.submitTask(loop, this::closeSocket);
-  }
-
-  private void receivePacket(byte[] packet, Runnable onAnswer) {
-    if (!answered) {
-      answered = true;
-      onAnswer.run();
-    }
-    listener.onPacket(this, packet);
+    loop.execute(this::closeSocket);
   }
 
   private void closeSocket() {
     closed = true;
-    if (reader != null) {
-      reader.close();
+    Connection open = connection;
+    if (open != null) {
+      open.writer.close();
+    }
+    if (socket != null) {
+      TcpConnection.closeSocket(socket);
+    }
+  }
+
+  private final class Connection extends DatagramReader {
+    private final DatagramWriter writer;
+    private final InetSocketAddress address;
+    private final AddressSelector selector;
+    private boolean answered;
+
+    Connection(DatagramChannel connected, AddressSelector selector) throws IOException {
+      super(connected);
+      address = (InetSocketAddress) connected.getRemoteAddress();
+      this.selector = selector;
+      writer = new DatagramWriter(connected);
+    }
+
+    @Override
+    void handleDatagram(InetSocketAddress source, byte[] packet) {
+      if (!answered) {
+        answered = true;
+        selector.recordSuccess(address.getAddress());
+      }
+      listener.onPacket(DialedDatagramChannel.this, packet);
+    }
+
+    @Override
+    void handleFailure(IOException failure) {
+      abort(failure);
     }
   }
 }

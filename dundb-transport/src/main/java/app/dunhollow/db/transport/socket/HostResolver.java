@@ -1,6 +1,5 @@
 package app.dunhollow.db.transport.socket;
 
-import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.HashMap;
@@ -13,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,8 +72,29 @@ public final class HostResolver {
     this.lookup = lookup;
   }
 
+  /** Returns null unless {@code host}, from a valid URI, is an IP address. It never blocks. */
+  public static @Nullable InetAddress parseLiteral(String host) {
+    try {
+      if (host.indexOf(':') >= 0) {
+        return InetAddress.getByName("[" + host + "]");
+      }
+      String[] parts = host.split("\\.", -1);
+      byte[] bytes = new byte[parts.length];
+      for (int index = 0; index < parts.length; index++) {
+        int value = Integer.parseInt(parts[index]);
+        if (value < 0 || value > 0xff) {
+          return null;
+        }
+        bytes[index] = (byte) value;
+      }
+      return bytes.length == Integer.BYTES ? InetAddress.getByAddress(bytes) : null;
+    } catch (UnknownHostException | NumberFormatException e) {
+      return null;
+    }
+  }
+
   synchronized CompletableFuture<List<InetAddress>> resolveHost(String host) {
-    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
+    InetAddress literal = parseLiteral(host);
     if (literal != null) {
       return CompletableFuture.completedFuture(List.of(literal));
     }

@@ -2,9 +2,9 @@ package app.dunhollow.db.transport.socket;
 
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.LocalPort;
+import app.dunhollow.db.transport.loop.EventLoop;
+import app.dunhollow.db.transport.loop.EventLoopGroup;
 import app.dunhollow.db.transport.packet.PacketListener;
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.DatagramChannel;
@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,12 +36,18 @@ public final class LocalPorts implements AutoCloseable {
     if (closed) {
       return null;
     }
-    EventLoop loop = loops.next();
-    var opening = loop.submit(() -> bindPort(loop)).awaitUninterruptibly();
-    if (!opening.isSuccess()) {
-      LOG.info("Cannot open a port on the local network", opening.cause());
-    }
-    return opening.getNow();
+    EventLoop loop = loops.selectSocketLoop();
+    AtomicReference<@Nullable LocalPort> port = new AtomicReference<>();
+    // A socket belongs to the network namespace of the thread that creates it.
+    loop.executeAndWait(
+        () -> {
+          try {
+            port.set(bindPort(loop));
+          } catch (IOException | SecurityException e) {
+            LOG.info("Cannot open a port on the local network", e);
+          }
+        });
+    return port.get();
   }
 
   @Override
@@ -51,10 +58,10 @@ public final class LocalPorts implements AutoCloseable {
 
   private LocalPort bindPort(EventLoop loop) throws IOException {
     InetSocketAddress wildcard = new InetSocketAddress(0);
-    DatagramChannel socket = DatagramServer.bindSocket(wildcard);
-    DatagramServer server = new DatagramServer(socket, loop, List.of(), listener);
+    List<DatagramChannel> sockets = DatagramServer.bindSockets(wildcard, 1);
+    DatagramServer server = new DatagramServer(sockets, List.of(loop), listener);
     servers.add(server);
-    int port = ((InetSocketAddress) socket.getLocalAddress()).getPort();
+    int port = ((InetSocketAddress) sockets.get(0).getLocalAddress()).getPort();
     List<Address> addresses = new ArrayList<>();
     LocalInterfaces.expandWildcard(wildcard.getAddress())
         .forEach(local -> addresses.add(Address.parse(local.getHostAddress() + ":" + port)));

@@ -1,38 +1,26 @@
 package app.dunhollow.db.transport.socket;
 
 import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.core.runtime.Scheduler;
 import app.dunhollow.db.transport.packet.Failures;
 import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.packet.PacketListener;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.EventLoop;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.DecoderException;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import java.io.IOException;
-import java.nio.channels.ClosedChannelException;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Length-prefixed packets on the byte stream of one Netty channel. */
-@SuppressWarnings("FutureReturnValueIgnored") // The outcome of a close arrives at closeFuture.
-final class PacketSocket implements PacketChannel {
-  private static final Logger LOG = LoggerFactory.getLogger(PacketSocket.class);
+/** Length-prefixed packets on a {@link ByteStream}. */
+public final class PacketSocket implements PacketChannel, ByteStream.Listener {
+  static final int WRITABLE_BYTES = 32 * 1024;
   private static final AtomicLong SOCKET_COUNT = new AtomicLong();
-  private static final int LENGTH_BYTES = Integer.BYTES;
-  private static final int WRITABLE_BYTES = 32 * 1024;
+  private static final String CLOSED_LOCALLY = "Closed locally";
 
   /** A relay cannot hold back a sender, so this covers all that one session has in flight. */
   private static final int MAX_UNSENT_BYTES = 12 << 20;
@@ -44,64 +32,71 @@ final class PacketSocket implements PacketChannel {
   private static final long LINGER_MILLIS = 10_000;
 
   private final long number = SOCKET_COUNT.incrementAndGet();
-  private final EventLoop loop;
+  private final Scheduler loop;
   private final Object remoteHost;
   private final PacketListener listener;
-  private final BufferBudget.Account account;
-  private final Queue<byte[]> queuedPackets = new ConcurrentLinkedQueue<>();
-  private final AtomicBoolean drainScheduled = new AtomicBoolean();
-  private final AtomicBoolean authenticated = new AtomicBoolean();
-  private final AtomicLong unsentBytes = new AtomicLong();
+  private final BufferBudget sendBudget;
+  private final PacketFramer framer = new PacketFramer();
+  private final Runnable drainTask = this::drainPackets;
+
+  // Guarded by this.
+  private final Queue<byte[]> queuedPackets = new ArrayDeque<>(1);
   private final Set<Runnable> waitingSenders = new LinkedHashSet<>(2);
-  private volatile @Nullable Channel channel;
-  private volatile boolean writingPaused;
+  private long unsentBytes;
+  private boolean drainScheduled;
+  private boolean writingPaused;
+  private boolean closing;
+
+  private volatile @Nullable ByteStream stream;
+  private volatile @Nullable Runnable onAuthenticated;
 
   // Confined to the event loop.
-  private @Nullable String closeReason;
+  private BufferBudget.@Nullable Account account;
+  private @Nullable Cancellable lingerTimer;
+  private long chargedBytes;
+  private int congestedBytes;
   private int earlyPacketCount;
+  private boolean closed;
 
-  /** The queued packets count against {@code sendBudget}. */
+  /** The packets that wait for the kernel count against {@code sendBudget}. */
   PacketSocket(
-      EventLoop loop, Object remoteHost, BufferBudget sendBudget, PacketListener listener) {
+      Scheduler loop, Object remoteHost, BufferBudget sendBudget, PacketListener listener) {
     this.loop = loop;
     this.remoteHost = remoteHost;
+    this.sendBudget = sendBudget;
     this.listener = listener;
-    account =
-        sendBudget.openAccount(
-            () ->
-                EventLoops.submitTask(
-                    loop, () -> abort("The send buffers have reached their limit")));
   }
 
-  /** Appends the packet codec to the pipeline, whose other handlers must yield a byte stream. */
-  void attachChannel(Channel newChannel) {
-    channel = newChannel;
-    newChannel
-        .pipeline()
-        .addLast(
-            new LengthFieldBasedFrameDecoder(
-                LENGTH_BYTES + MAX_PACKET_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES),
-            new PacketReader());
-    newChannel.closeFuture().addListener(closed -> EventLoops.submitTask(loop, this::notifyClosed));
+  /** Sets the stream to write to and to close, which may wrap an earlier one. */
+  public void attachStream(ByteStream newStream) {
+    stream = newStream;
   }
 
-  boolean isAuthenticated() {
-    return authenticated.get();
+  public Scheduler getEventLoop() {
+    return loop;
+  }
+
+  /** {@code action} runs at the first {@link #markAuthenticated}, on its thread. */
+  void setAuthenticationListener(Runnable action) {
+    onAuthenticated = action;
   }
 
   /** Runs on the event loop. */
-  boolean isClosed() {
-    return closeReason != null;
-  }
-
-  EventLoop getEventLoop() {
-    return loop;
+  public boolean isClosed() {
+    return closed;
   }
 
   /** Calls {@link PacketListener#onConnect}. Runs on the event loop. */
   void notifyConnect() {
-    if (closeReason == null) {
+    if (!closed) {
       listener.onConnect(this);
+    }
+  }
+
+  /** Tells the listener of a dialed socket that it can send. Runs on the event loop. */
+  public void notifyOpen() {
+    if (!closed) {
+      listener.onOpen(this);
     }
   }
 
@@ -110,52 +105,85 @@ final class PacketSocket implements PacketChannel {
    *
    * @return a copy of the first packets that the listener sends, of at most {@code maxByteCount}
    */
-  byte[] openEarly(int maxByteCount) {
-    writingPaused = true;
-    notifyOpen();
-    ByteBuf buffer = Unpooled.buffer(0, maxByteCount);
-    for (byte[] packet : queuedPackets) {
-      if (buffer.maxWritableBytes() < LENGTH_BYTES + packet.length) {
-        break;
-      }
-      encodePacket(packet, buffer);
-      earlyPacketCount++;
+  public byte[] openEarly(int maxByteCount) {
+    synchronized (this) {
+      writingPaused = true;
     }
-    return ByteBufUtil.getBytes(buffer);
+    notifyOpen();
+    ByteBuffer buffer = ByteBuffer.allocate(maxByteCount);
+    synchronized (this) {
+      for (byte[] packet : queuedPackets) {
+        if (buffer.remaining() < Integer.BYTES + packet.length) {
+          break;
+        }
+        PacketFramer.encodePacket(packet, buffer);
+        earlyPacketCount++;
+      }
+    }
+    return Arrays.copyOf(buffer.array(), buffer.position());
   }
 
   /** Removes the packets that {@link #openEarly} has copied. Runs on the event loop. */
-  void discardEarlyPackets() {
-    for (; earlyPacketCount > 0 && closeReason == null; earlyPacketCount--) {
-      int costBytes = queuedPackets.remove().length + PACKET_OVERHEAD_BYTES;
-      account.releaseBytes(costBytes);
-      unsentBytes.addAndGet(-costBytes);
+  public synchronized void discardEarlyPackets() {
+    for (; earlyPacketCount > 0 && !closed; earlyPacketCount--) {
+      unsentBytes -= queuedPackets.remove().length + PACKET_OVERHEAD_BYTES;
     }
   }
 
   /** Runs on the event loop. */
-  void resumeWriting() {
-    writingPaused = false;
-    drainPackets();
-    notifyWritable();
-  }
-
-  /** Tells the listener of a dialed socket that it can send. Runs on the event loop. */
-  void notifyOpen() {
-    if (closeReason == null) {
-      listener.onOpen(this);
+  public void resumeWriting() {
+    synchronized (this) {
+      writingPaused = false;
     }
+    drainPackets();
   }
 
   /** Closes at once, and discards the queued packets. Runs on the event loop. */
   void abort(String reason) {
-    boolean first = closeReason == null;
-    closeReason = first ? reason : closeReason;
-    if (channel != null) {
-      channel.close();
-    } else if (first) {
-      notifyClosed();
+    if (closed) {
+      return;
     }
+    closed = true;
+    synchronized (this) {
+      closing = true;
+      queuedPackets.clear();
+    }
+    if (account != null) {
+      account.close();
+    }
+    if (lingerTimer != null) {
+      lingerTimer.cancel();
+    }
+    ByteStream open = stream;
+    if (open != null) {
+      open.close();
+    }
+    loop.execute(() -> listener.onClose(this, reason));
+  }
+
+  @Override
+  public void onBytes(ByteBuffer bytes) {
+    try {
+      for (byte[] packet = framer.readPacket(bytes);
+          packet != null && !closed;
+          packet = framer.readPacket(bytes)) {
+        if (lingerTimer == null) {
+          listener.onPacket(this, packet);
+        }
+      }
+    } catch (ProtocolException e) {
+      abort(Failures.describeFailure(e));
+    }
+  }
+
+  @Override
+  public void onDrained() {
+    drainPackets();
+  }
+
+  @Override
+  public void onFailure(String reason) {
+    abort(reason);
   }
 
   @Override
@@ -166,18 +194,20 @@ final class PacketSocket implements PacketChannel {
   /** They share one write, because each partial TCP segment occupies the congestion window. */
   @Override
   public void sendPackets(List<byte[]> packets) {
-    if (unsentBytes.get() > MAX_UNSENT_BYTES) {
-      return;
+    synchronized (this) {
+      if (unsentBytes > MAX_UNSENT_BYTES || closing) {
+        return;
+      }
+      for (byte[] packet : packets) {
+        queuedPackets.add(packet);
+        unsentBytes += packet.length + PACKET_OVERHEAD_BYTES;
+      }
+      if (drainScheduled) {
+        return;
+      }
+      drainScheduled = true;
     }
-    for (byte[] packet : packets) {
-      int costBytes = packet.length + PACKET_OVERHEAD_BYTES;
-      unsentBytes.addAndGet(costBytes);
-      account.addBytes(costBytes);
-    }
-    queuedPackets.addAll(packets);
-    if (!drainScheduled.getAndSet(true)) {
-      EventLoops.submitTask(loop, this::drainPackets);
-    }
+    loop.execute(drainTask);
   }
 
   @Override
@@ -192,8 +222,8 @@ final class PacketSocket implements PacketChannel {
 
   @Override
   public boolean usesWebSocket() {
-    Channel open = channel;
-    return open != null && open.pipeline().get(WebSocketCodec.class) != null;
+    ByteStream open = stream;
+    return open != null && open.usesWebSocket();
   }
 
   @Override
@@ -208,7 +238,7 @@ final class PacketSocket implements PacketChannel {
 
   @Override
   public synchronized boolean isWritable(Runnable onWritable) {
-    boolean writable = !writingPaused && unsentBytes.get() < WRITABLE_BYTES;
+    boolean writable = !writingPaused && unsentBytes < WRITABLE_BYTES;
     if (!writable) {
       waitingSenders.add(onWritable);
     }
@@ -217,118 +247,98 @@ final class PacketSocket implements PacketChannel {
 
   @Override
   public void markAuthenticated() {
-    if (authenticated.getAndSet(true)) {
-      return;
+    Runnable action = onAuthenticated;
+    if (action != null) {
+      onAuthenticated = null;
+      action.run();
     }
-    EventLoops.submitTask(
-        loop,
-        () -> {
-          if (channel != null && channel.pipeline().get(AdmissionGuard.class) != null) {
-            channel.pipeline().remove(AdmissionGuard.class);
-          }
-        });
   }
 
   @Override
   public void close() {
-    EventLoops.submitTask(
-        loop,
-        () -> {
-          drainPackets();
-          Channel open = channel;
-          if (open == null || writingPaused || unsentBytes.get() == 0 || !open.isActive()) {
-            abort("Closed locally");
-          } else if (closeReason == null) {
-            closeReason = "Closed locally";
-            Cancellable timeout = EventLoops.scheduleTask(loop, LINGER_MILLIS, open::close);
-            open.closeFuture().addListener(closed -> timeout.cancel());
-          }
-        });
+    synchronized (this) {
+      if (closing) {
+        return;
+      }
+      closing = true;
+    }
+    loop.execute(this::startLinger);
+  }
+
+  private void startLinger() {
+    drainPackets();
+    if (congestedBytes == 0) {
+      abort(CLOSED_LOCALLY);
+    } else if (!closed) {
+      lingerTimer = loop.schedule(LINGER_MILLIS, () -> abort(CLOSED_LOCALLY));
+    }
   }
 
   private void drainPackets() {
-    drainScheduled.set(false);
-    if (channel == null || closeReason != null) {
-      queuedPackets.clear();
+    synchronized (this) {
+      drainScheduled = false;
+    }
+    ByteStream open = stream;
+    boolean progressed = false;
+    while (open != null && !closed && !open.isCongested()) {
+      progressed |= congestedBytes > 0;
+      ByteBuffer batch = ThreadBuffers.getCurrent().clearWriteBuffer();
+      if (!fillBatch(batch)) {
+        break;
+      }
+      open.writeBytes(ThreadBuffers.flipBuffer(batch));
+    }
+    if (lingerTimer != null && congestedBytes == 0) {
+      abort(CLOSED_LOCALLY);
+    }
+    if (!closed) {
+      updateAccount(progressed);
+      // A sender that fills the buffer again goes to the end of the line.
+      for (Runnable sender = pollWaitingSender(); sender != null; sender = pollWaitingSender()) {
+        sender.run();
+      }
+    }
+  }
+
+  /** Counts the previous batch as sent, and returns whether {@code batch} has got a packet. */
+  private synchronized boolean fillBatch(ByteBuffer batch) {
+    unsentBytes -= congestedBytes;
+    congestedBytes = 0;
+    while (!writingPaused && !queuedPackets.isEmpty() && batch.position() < WRITABLE_BYTES) {
+      byte[] packet = queuedPackets.remove();
+      PacketFramer.encodePacket(packet, batch);
+      congestedBytes += packet.length + PACKET_OVERHEAD_BYTES;
+    }
+    return congestedBytes > 0;
+  }
+
+  /** Only what the kernel has not accepted is charged, so most writes take no shared lock. */
+  private void updateAccount(boolean progressed) {
+    long addedBytes;
+    synchronized (this) {
+      addedBytes = unsentBytes - chargedBytes;
+    }
+    if (addedBytes == 0 && chargedBytes == 0) {
       return;
     }
-    while (!writingPaused && !queuedPackets.isEmpty()) {
-      writeBatch(channel);
+    if (account == null) {
+      account =
+          sendBudget.openAccount(
+              () -> loop.execute(() -> abort("The send buffers have reached their limit")));
     }
-    channel.flush();
-  }
-
-  private void writeBatch(Channel target) {
-    ByteBuf buffer = target.alloc().ioBuffer((int) Math.min(unsentBytes.get(), 2 * WRITABLE_BYTES));
-    int packetCount = 0;
-    while (!queuedPackets.isEmpty() && buffer.readableBytes() < WRITABLE_BYTES) {
-      encodePacket(queuedPackets.remove(), buffer);
-      packetCount++;
+    chargedBytes += addedBytes;
+    if (progressed || addedBytes < 0) {
+      account.releaseBytes((int) Math.max(0, -addedBytes));
     }
-    int costBytes = buffer.readableBytes() + packetCount * (PACKET_OVERHEAD_BYTES - LENGTH_BYTES);
-    target
-        .write(buffer)
-        .addListener(
-            result -> {
-              account.releaseBytes(costBytes);
-              long remainingBytes = unsentBytes.addAndGet(-costBytes);
-              if (!result.isSuccess() && !(result.cause() instanceof ClosedChannelException)) {
-                abort(Failures.describeFailure(result.cause()));
-              } else if (closeReason != null && remainingBytes == 0) {
-                target.close();
-              } else if (remainingBytes < WRITABLE_BYTES
-                  && remainingBytes + costBytes >= WRITABLE_BYTES) {
-                EventLoops.submitTask(loop, this::notifyWritable);
-              }
-            });
-  }
-
-  private static void encodePacket(byte[] packet, ByteBuf buffer) {
-    buffer.writeInt(packet.length).writeBytes(packet);
-  }
-
-  /** A sender that fills the buffer again goes to the end of the line. */
-  private void notifyWritable() {
-    for (Runnable sender = pollWaitingSender(); sender != null; sender = pollWaitingSender()) {
-      sender.run();
-    }
+    account.addBytes((int) Math.max(0, addedBytes));
   }
 
   private synchronized @Nullable Runnable pollWaitingSender() {
-    if (waitingSenders.isEmpty() || unsentBytes.get() >= WRITABLE_BYTES) {
+    if (waitingSenders.isEmpty() || writingPaused || unsentBytes >= WRITABLE_BYTES) {
       return null;
     }
     Runnable sender = waitingSenders.iterator().next();
     waitingSenders.remove(sender);
     return sender;
-  }
-
-  private void notifyClosed() {
-    closeReason = closeReason == null ? "Connection closed" : closeReason;
-    account.close();
-    listener.onClose(this, closeReason);
-  }
-
-  private final class PacketReader extends SimpleChannelInboundHandler<ByteBuf> {
-    PacketReader() {
-      super(ByteBuf.class);
-    }
-
-    @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf packet) {
-      if (closeReason == null) {
-        listener.onPacket(PacketSocket.this, ByteBufUtil.getBytes(packet));
-      }
-    }
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-      if (failure instanceof IOException || failure instanceof DecoderException) {
-        LOG.debug("Closing a socket: remoteHost={}", remoteHost, failure);
-      } else {
-        context.fireExceptionCaught(failure); // A bug: the end of the pipeline logs a warning.
-      }
-      abort(Failures.describeFailure(failure));
-    }
   }
 }

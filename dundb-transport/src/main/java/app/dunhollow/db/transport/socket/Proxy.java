@@ -1,10 +1,6 @@
 package app.dunhollow.db.transport.socket;
 
 import app.dunhollow.db.error.InvalidRequestException;
-import io.netty.channel.ChannelHandler;
-import io.netty.handler.proxy.HttpProxyHandler;
-import io.netty.handler.proxy.Socks5ProxyHandler;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
 import org.jspecify.annotations.Nullable;
@@ -60,12 +56,15 @@ public final class Proxy {
     return location;
   }
 
-  ChannelHandler createHandler(InetSocketAddress proxyAddress) {
-    if (socks) {
-      return new Socks5ProxyHandler(proxyAddress, username, password);
-    }
-    return username == null
-        ? new HttpProxyHandler(proxyAddress)
-        : new HttpProxyHandler(proxyAddress, username, password);
+  public boolean isSocks() {
+    return socks;
+  }
+
+  public @Nullable String getUsername() {
+    return username;
+  }
+
+  public String getPassword() {
+    return password;
   }
 }

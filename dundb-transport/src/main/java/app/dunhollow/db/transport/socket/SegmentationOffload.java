@@ -15,7 +15,7 @@ public interface SegmentationOffload {
    */
   boolean trySend(DatagramChannel socket, InetSocketAddress target, List<byte[]> packets);
 
-  /** Makes all listening sockets of this process use {@code offload}. */
+  /** Makes all UDP sockets of this process use {@code offload}. */
   static void installOffload(SegmentationOffload offload) {
     DatagramWriter.offload = offload;
   }

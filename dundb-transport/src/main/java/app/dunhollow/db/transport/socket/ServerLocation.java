@@ -2,7 +2,6 @@ package app.dunhollow.db.transport.socket;
 
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.error.InvalidRequestException;
-import io.netty.util.NetUtil;
 import java.net.URI;
 
 /** The parts of an {@link Address} that select a socket and the layers on top of it. */
@@ -30,20 +29,18 @@ public record ServerLocation(URI uri, String host, int port) {
         uri.getPort() < 0 ? defaultPort : uri.getPort());
   }
 
-  boolean usesTls() {
+  public boolean usesTls() {
     return uri.getScheme().equals("wss");
   }
 
-  boolean usesWebSocket() {
+  public boolean usesWebSocket() {
     return !uri.getScheme().equals("tcp");
   }
 
   /** Returns the direct address with this scheme and path, and another host and port. */
   public Address formatAddress(String otherHost, int otherPort) {
-    return new Address(
-        uri.getScheme()
-            + "://"
-            + NetUtil.toSocketAddressString(otherHost, otherPort)
-            + uri.getRawPath());
+    boolean needsBrackets = otherHost.contains(":") && !otherHost.startsWith("[");
+    String authority = (needsBrackets ? "[" + otherHost + "]" : otherHost) + ":" + otherPort;
+    return new Address(uri.getScheme() + "://" + authority + uri.getRawPath());
   }
 }

@@ -2,36 +2,30 @@ package app.dunhollow.db.transport.socket;
 
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.transport.loop.EventLoop;
+import app.dunhollow.db.transport.loop.EventLoopGroup;
 import app.dunhollow.db.transport.packet.ChannelDialer;
 import app.dunhollow.db.transport.packet.Failures;
 import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.packet.PacketListener;
 import app.dunhollow.db.transport.packet.Protocol;
-import io.netty.channel.ChannelPromise;
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.util.NetUtil;
+import app.dunhollow.db.transport.tunnel.Tunnels;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.SocketChannel;
+import java.nio.channels.UnsupportedAddressTypeException;
 import java.security.GeneralSecurityException;
-import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /** Opens outgoing sockets: name lookup, then UDP, or TCP with any of proxy, TLS and WebSocket. */
-@SuppressWarnings("FutureReturnValueIgnored") // Each future has a listener that handles failure.
 public final class SocketDialer implements ChannelDialer {
   private final EventLoopGroup loops;
   private final HostResolver resolver;
   private final @Nullable Proxy proxy;
   private final @Nullable SSLContext sslContext;
-  private final BufferBudget sendBudget = BufferBudget.forSendBuffers();
+  private final BufferBudget sendBudget;
   private final AddressSelector datagramSelector = new AddressSelector();
   private final AddressSelector streamSelector = new AddressSelector();
 
@@ -39,10 +33,12 @@ public final class SocketDialer implements ChannelDialer {
   public SocketDialer(
       EventLoopGroup loops,
       HostResolver resolver,
+      BufferBudget sendBudget,
       @Nullable Proxy proxy,
       @Nullable SSLContext sslContext) {
     this.loops = loops;
     this.resolver = resolver;
+    this.sendBudget = sendBudget;
     this.proxy = proxy;
     this.sslContext = sslContext;
   }
@@ -55,118 +51,126 @@ public final class SocketDialer implements ChannelDialer {
 
   @Override
   public PacketChannel openChannel(Address address, Protocol protocol, PacketListener listener) {
-    EventLoop loop = loops.next();
+    EventLoop loop = loops.selectSocketLoop();
     String host = address.getServerUri().getHost();
     if (protocol == Protocol.DATAGRAM) {
       DialedDatagramChannel channel = new DialedDatagramChannel(loop, host, listener);
-      resolveFirstHop(
-          address,
-          loop,
-          datagramSelector,
-          hop -> channel.connect(hop, () -> datagramSelector.recordSuccess(hop.getAddress())),
-          channel::abort);
+      loop.execute(new DatagramSetup(address, loop, channel));
       return channel;
     }
     PacketSocket socket = new PacketSocket(loop, host, sendBudget, listener);
-    resolveFirstHop(
-        address,
-        loop,
-        streamSelector,
-        hop -> connectSocket(socket, ServerLocation.parse(address), hop),
-        failure -> socket.abort(Failures.describeFailure(failure)));
+    loop.execute(new ConnectionSetup(address, loop, socket));
     return socket;
   }
 
-  /** Calls one of the two consumers in a later task of {@code loop}. */
-  private void resolveFirstHop(
-      Address address,
-      EventLoop loop,
-      AddressSelector selector,
-      Consumer<InetSocketAddress> onResolved,
-      Consumer<Throwable> onFailure) {
-    try {
-      ServerLocation target = ServerLocation.parse(address);
-      ServerLocation hop = proxy == null ? target : proxy.getLocation();
+  /** Resolves the name of the first hop, and connects a socket to it. Runs on the socket's loop. */
+  private abstract class Setup implements Runnable {
+    final Address address;
+    final EventLoop loop;
+    private final AddressSelector selector;
+
+    Setup(Address address, EventLoop loop, AddressSelector selector) {
+      this.address = address;
+      this.loop = loop;
+      this.selector = selector;
+    }
+
+    abstract void connect(InetSocketAddress hop);
+
+    abstract void abort(Throwable failure);
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // The action handles both outcomes.
+    public final void run() {
+      ServerLocation hop;
+      try {
+        ServerLocation target = ServerLocation.parse(address);
+        hop = proxy == null ? target : proxy.getLocation();
+      } catch (InvalidRequestException e) {
+        abort(e);
+        return;
+      }
+      InetAddress literal = HostResolver.parseLiteral(hop.host());
+      if (literal != null) {
+        connect(new InetSocketAddress(literal, hop.port()));
+        return;
+      }
       resolver
           .resolveHost(hop.host())
           .whenCompleteAsync(
               (candidates, failure) -> {
                 if (failure == null) {
-                  onResolved.accept(
-                      new InetSocketAddress(
-                          selector.selectAddress(candidates, loop.ticker().nanoTime()),
-                          hop.port()));
+                  InetAddress selected = selector.selectAddress(candidates, System.nanoTime());
+                  connect(new InetSocketAddress(selected, hop.port()));
                 } else {
-                  onFailure.accept(failure);
+                  abort(failure);
                 }
               },
-              task -> EventLoops.submitTask(loop, task));
-    } catch (InvalidRequestException e) {
-      EventLoops.submitTask(loop, () -> onFailure.accept(e));
+              loop);
     }
   }
 
-  private void connectSocket(PacketSocket socket, ServerLocation target, InetSocketAddress hop) {
-    if (socket.isClosed()) {
-      return; // During the name lookup.
+  private final class DatagramSetup extends Setup {
+    private final DialedDatagramChannel channel;
+
+    DatagramSetup(Address address, EventLoop loop, DialedDatagramChannel channel) {
+      super(address, loop, datagramSelector);
+      this.channel = channel;
     }
-    EventLoop loop = socket.getEventLoop();
-    NioSocketChannel channel;
-    try {
-      SslHandler tls = target.usesTls() ? createTlsHandler(target) : null;
-      channel = new NioSocketChannel(SocketChannel.open());
-      if (tls != null) {
-        channel.pipeline().addLast(tls);
+
+    @Override
+    void connect(InetSocketAddress hop) {
+      channel.connect(hop, datagramSelector);
+    }
+
+    @Override
+    void abort(Throwable failure) {
+      channel.abort(failure);
+    }
+  }
+
+  private final class ConnectionSetup extends Setup {
+    private final PacketSocket socket;
+
+    ConnectionSetup(Address address, EventLoop loop, PacketSocket socket) {
+      super(address, loop, streamSelector);
+      this.socket = socket;
+    }
+
+    @Override
+    void connect(InetSocketAddress hop) {
+      if (socket.isClosed()) {
+        return; // During the name lookup.
       }
-    } catch (IOException | GeneralSecurityException e) {
-      socket.abort(Failures.describeFailure(e));
-      return;
+      try {
+        TcpConnection connection = new TcpConnection(SocketChannel.open(), socket);
+        socket.attachStream(connection);
+        connection.connect(loop, hop, () -> startLayers(connection, hop));
+      } catch (IOException | UnsupportedAddressTypeException e) {
+        abort(e);
+      }
     }
-    channel.config().setTcpNoDelay(true);
-    loop.register(channel);
-    Runnable notifyOpen = () -> EventLoops.submitTask(loop, socket::notifyOpen);
-    if (target.usesWebSocket()) {
-      WebSocketCodec.addClientHandlers(
-          channel.pipeline(),
-          target.uri(),
-          () -> socket.openEarly(WebSocketCodec.MAX_EARLY_DATA_BYTES),
-          socket::discardEarlyPackets,
-          () -> EventLoops.submitTask(loop, socket::resumeWriting));
-    }
-    socket.attachChannel(channel);
-    Runnable onConnected = target.usesWebSocket() ? () -> {} : notifyOpen;
-    InetSocketAddress remoteAddress = hop;
-    if (proxy != null) {
-      channel.pipeline().addFirst(proxy.createHandler(hop), new TunnelActivation(onConnected));
-      InetAddress literal = NetUtil.createInetAddressFromIpAddressString(target.host());
-      remoteAddress =
-          literal == null
-              ? InetSocketAddress.createUnresolved(target.host(), target.port())
-              : new InetSocketAddress(literal, target.port());
-    }
-    ChannelPromise promise = channel.newPromise();
-    promise.addListener(
-        result -> {
-          if (result.isSuccess()) {
-            streamSelector.recordSuccess(hop.getAddress());
-            if (proxy == null) {
-              EventLoops.submitTask(loop, socket::notifyConnect);
-              onConnected.run();
-            }
-          } else {
-            socket.abort(Failures.describeFailure(result.cause()));
-          }
-        });
-    channel.connect(remoteAddress, promise);
-  }
 
-  private SslHandler createTlsHandler(ServerLocation target) throws GeneralSecurityException {
-    SSLContext context = sslContext == null ? SSLContext.getDefault() : sslContext;
-    SSLEngine engine = context.createSSLEngine(target.host(), target.port());
-    engine.setUseClientMode(true);
-    SSLParameters parameters = engine.getSSLParameters();
-    parameters.setEndpointIdentificationAlgorithm("HTTPS");
-    engine.setSSLParameters(parameters);
-    return new SslHandler(engine);
+    @Override
+    void abort(Throwable failure) {
+      socket.abort(Failures.describeFailure(failure));
+    }
+
+    private void startLayers(TcpConnection connection, InetSocketAddress hop) {
+      streamSelector.recordSuccess(hop.getAddress());
+      if (proxy == null) {
+        socket.notifyConnect();
+      }
+      if (proxy == null && address.hasScheme("tcp")) {
+        socket.notifyOpen();
+        return;
+      }
+      try {
+        Tunnels.dialTarget(
+            socket, connection, ServerLocation.parse(address), proxy, hop, sslContext);
+      } catch (GeneralSecurityException e) {
+        abort(e);
+      }
+    }
   }
 }

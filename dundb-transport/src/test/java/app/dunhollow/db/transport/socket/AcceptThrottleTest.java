@@ -2,51 +2,40 @@ package app.dunhollow.db.transport.socket;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.channel.embedded.EmbeddedChannel;
-import java.util.concurrent.TimeUnit;
+import app.dunhollow.db.core.runtime.VirtualScheduler;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class AcceptThrottleTest {
   private final AtomicInteger queueDepth =
       new AtomicInteger(AcceptThrottle.MAX_QUEUE_DEPTH_PER_CORE);
-  private final EmbeddedChannel listener =
-      new EmbeddedChannel(new AcceptThrottle(queueDepth::get, 1));
-
-  AcceptThrottleTest() {
-    listener.freezeTime();
-  }
+  private final AcceptThrottle throttle = new AcceptThrottle(queueDepth::get, 1);
+  private final VirtualScheduler scheduler = new VirtualScheduler();
+  private final AtomicInteger resumeCount = new AtomicInteger();
 
   @Test
   void pausesAboveTheQueueLimitUntilTheQueueDrains() {
-    listener.flushInbound();
-    assertThat(listener.config().isAutoRead()).isTrue();
+    throttle.runWhenReady(scheduler, resumeCount::incrementAndGet);
+    assertThat(resumeCount).hasValue(1);
 
     queueDepth.incrementAndGet();
-    listener.flushInbound();
-    advanceTime(10);
-    assertThat(listener.config().isAutoRead()).isFalse();
+    throttle.runWhenReady(scheduler, resumeCount::incrementAndGet);
+    scheduler.advanceTime(10);
+    assertThat(resumeCount).hasValue(1);
 
     queueDepth.decrementAndGet();
-    advanceTime(1);
-    assertThat(listener.config().isAutoRead()).isTrue();
+    scheduler.advanceTime(1);
+    assertThat(resumeCount).hasValue(2);
   }
 
   @Test
   void queueThatStaysFullDoesNotStarveNewConnections() {
     queueDepth.incrementAndGet();
-    listener.flushInbound();
+    throttle.runWhenReady(scheduler, resumeCount::incrementAndGet);
 
-    advanceTime(AcceptThrottle.MAX_PAUSE_CORE_MILLIS - 1);
-    assertThat(listener.config().isAutoRead()).isFalse();
-    advanceTime(1);
-    assertThat(listener.config().isAutoRead()).isTrue();
-  }
-
-  private void advanceTime(int millis) {
-    for (int step = 0; step < millis; step++) {
-      listener.advanceTimeBy(1, TimeUnit.MILLISECONDS);
-      listener.runScheduledPendingTasks();
-    }
+    scheduler.advanceTime(AcceptThrottle.MAX_PAUSE_CORE_MILLIS - 1);
+    assertThat(resumeCount).hasValue(0);
+    scheduler.advanceTime(1);
+    assertThat(resumeCount).hasValue(1);
   }
 }

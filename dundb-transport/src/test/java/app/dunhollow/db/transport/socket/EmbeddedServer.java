@@ -2,39 +2,83 @@ package app.dunhollow.db.transport.socket;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.packet.PacketListener;
-import io.netty.channel.embedded.EmbeddedChannel;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** The pipeline of a listening port on in-memory connections, in virtual time. */
+/** The layers of a listening port on in-memory connections, in virtual time. */
 final class EmbeddedServer implements PacketListener, AutoCloseable {
   static final long LIMIT_BYTES = 1 << 20;
 
+  final VirtualScheduler scheduler = new VirtualScheduler();
   final BufferBudget sendBudget = new BufferBudget(16 << 20);
-  final List<PacketSocket> sockets = new ArrayList<>();
   Consumer<PacketChannel> onPacket = channel -> {};
   private final BufferBudget unauthenticatedBudget = new BufferBudget(LIMIT_BYTES);
-  private final List<EmbeddedChannel> channels = new ArrayList<>();
+  private final List<Client> clients = new ArrayList<>();
   private int closedCount;
 
-  EmbeddedChannel connectClient() {
-    EmbeddedChannel channel = new EmbeddedChannel();
-    channel.freezeTime();
-    PacketSocket socket = new PacketSocket(channel.eventLoop(), "client", sendBudget, this);
-    SocketServer.attachAccepted(socket, channel, unauthenticatedBudget);
-    sockets.add(socket);
-    channels.add(channel);
-    return channel;
+  /** The server's end of one connection. */
+  final class Client implements ByteStream {
+    final PacketSocket socket =
+        new PacketSocket(scheduler, "client", sendBudget, EmbeddedServer.this);
+    boolean open = true;
+    boolean reading = true;
+    long writtenBytes;
+    private Listener listener;
+    private boolean congested;
+
+    void sendBytes(byte[] bytes) {
+      if (open) {
+        listener.onBytes(ByteBuffer.wrap(bytes));
+      }
+    }
+
+    /** Sends the length prefix of a packet, and {@code byteCount} of its bytes. */
+    void sendPacketStart(int length, int byteCount) {
+      sendBytes(ByteBuffer.allocate(Integer.BYTES + byteCount).putInt(length).array());
+    }
+
+    void resumeReading() {
+      reading = true;
+      congested = false;
+      listener.onDrained();
+    }
+
+    @Override
+    public void setListener(Listener newListener) {
+      listener = newListener;
+    }
+
+    @Override
+    public void writeBytes(ByteBuffer bytes) {
+      writtenBytes += bytes.remaining();
+      congested = !reading;
+    }
+
+    @Override
+    public boolean isCongested() {
+      return congested;
+    }
+
+    @Override
+    public void close() {
+      open = false;
+    }
+  }
+
+  Client connectClient() {
+    Client client = new Client();
+    new AcceptedStream(client.socket, client, unauthenticatedBudget);
+    clients.add(client);
+    return client;
   }
 
   void runTasks() {
-    do {
-      channels.forEach(EmbeddedChannel::runPendingTasks);
-    } while (channels.stream().anyMatch(EmbeddedChannel::hasPendingTasks));
-    channels.forEach(EmbeddedChannel::checkException);
+    scheduler.advanceTime(0);
   }
 
   @Override
@@ -50,9 +94,10 @@ final class EmbeddedServer implements PacketListener, AutoCloseable {
   /** Closes every connection, and checks that nothing of them is retained. */
   @Override
   public void close() {
-    channels.forEach(EmbeddedChannel::finishAndReleaseAll);
+    clients.forEach(client -> client.listener.onFailure("Connection closed"));
     runTasks();
-    assertThat(closedCount).isEqualTo(channels.size());
+    assertThat(clients).noneMatch(client -> client.open);
+    assertThat(closedCount).isEqualTo(clients.size());
     assertThat(sendBudget.getTotalBytes()).isZero();
     assertThat(unauthenticatedBudget.getTotalBytes()).isZero();
   }

@@ -3,21 +3,17 @@ package app.dunhollow.db.transport.socket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.transport.packet.PacketChannel;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelDuplexHandler;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.embedded.EmbeddedChannel;
+import app.dunhollow.db.transport.socket.EmbeddedServer.Client;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The limits on the connections of a relay, host or device. */
 class PacketSocketTest {
@@ -30,35 +26,32 @@ class PacketSocketTest {
 
   @Test
   void unauthenticatedSocketsShareBoundedMemoryAndTime() {
-    List<EmbeddedChannel> clients = new ArrayList<>();
+    List<Client> clients = new ArrayList<>();
     for (int index = 0; index < 40; index++) {
       clients.add(server.connectClient());
-      clients.get(index).writeInbound(Unpooled.buffer().writeInt(65_000).writeZero(60_000));
+      clients.get(index).sendPacketStart(65_000, 60_000);
       server.runTasks();
     }
-    assertThat(clients.stream().filter(EmbeddedChannel::isOpen).count() * 60_000)
+    assertThat(clients.stream().filter(client -> client.open).count() * 60_000)
         .isLessThan(EmbeddedServer.LIMIT_BYTES);
 
-    EmbeddedChannel newest = clients.get(39);
-    newest.advanceTimeBy(AdmissionGuard.TIMEOUT_MILLIS - 1, TimeUnit.MILLISECONDS);
-    server.runTasks();
-    assertThat(newest.isOpen()).isTrue();
-    newest.advanceTimeBy(1, TimeUnit.MILLISECONDS);
-    server.runTasks();
-    assertThat(newest.isOpen()).isFalse();
+    server.scheduler.advanceTime(AcceptedStream.TIMEOUT_MILLIS - 1);
+    assertThat(clients.get(39).open).isTrue();
+    server.scheduler.advanceTime(1);
+    assertThat(clients.get(39).open).isFalse();
   }
 
-  @Test
-  void authenticationLiftsTheLimitWithinOneRead() {
-    server.onPacket = PacketChannel::markAuthenticated;
-    EmbeddedChannel client = server.connectClient();
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onlyAuthenticationLiftsTheLimitAndDoesSoAtOnce(boolean authenticated) {
+    server.onPacket = authenticated ? PacketChannel::markAuthenticated : channel -> {};
+    Client client = server.connectClient();
 
-    client.writeInbound(
-        Stream.generate(() -> Unpooled.buffer().writeInt(5_000).writeZero(5_000))
-            .limit(100)
-            .toArray());
+    for (int count = 0; count < 100; count++) {
+      client.sendPacketStart(5_000, 5_000);
+    }
 
-    assertThat(client.isOpen()).isTrue();
+    assertThat(client.open).isEqualTo(authenticated);
   }
 
   @ParameterizedTest
@@ -71,58 +64,79 @@ class PacketSocketTest {
   void readsThePacketsInAWebSocketUpgrade(String header, int expectedCount, boolean staysOpen) {
     List<PacketChannel> sources = new ArrayList<>();
     server.onPacket = sources::add;
-    EmbeddedChannel client = server.connectClient();
-    String request =
-        SocketFuzzTest.UPGRADE_REQUEST + "\r\nDundb-Early-Data: " + header + "\r\n\r\n";
+    Client client = server.connectClient();
 
-    client.writeInbound(Unpooled.copiedBuffer(request, StandardCharsets.US_ASCII));
+    client.sendBytes(createUpgrade(header));
     server.runTasks();
 
     assertThat(sources).hasSize(expectedCount);
-    assertThat(client.isOpen()).isEqualTo(staysOpen);
+    assertThat(client.open).isEqualTo(staysOpen);
+  }
+
+  @Test
+  void answersNoWebSocketPingWhileTheClientDoesNotRead() {
+    byte[] ping = {(byte) 0x89, (byte) 0x80, 0, 0, 0, 0};
+    Client client = server.connectClient();
+    client.sendBytes(createUpgrade(""));
+    long upgradeBytes = client.writtenBytes;
+    client.reading = false;
+
+    Collections.nCopies(100, ping).forEach(client::sendBytes);
+
+    assertThat(client.writtenBytes - upgradeBytes).isEqualTo(2);
   }
 
   @Test
   void closesAtTheHeaderOfAnOversizedPacket() {
-    EmbeddedChannel client = server.connectClient();
+    Client client = server.connectClient();
 
-    client.writeInbound(Unpooled.buffer().writeInt(PacketChannel.MAX_PACKET_BYTES + 1));
+    client.sendPacketStart(PacketChannel.MAX_PACKET_BYTES + 1, 0);
 
-    assertThat(client.isOpen()).isFalse();
+    assertThat(client.open).isFalse();
   }
 
   @Test
   void stalledReaderMakesItsConnectionUnwritableAndOccupiesBoundedMemory() {
-    EmbeddedChannel client = floodStalledClient(1_000);
+    Client client = floodStalledClient(1_000);
     AtomicBoolean notified = new AtomicBoolean();
-    assertThat(server.sockets.get(0).isWritable(() -> notified.set(true))).isFalse();
+
+    assertThat(client.socket.isWritable(() -> notified.set(true))).isFalse();
     assertThat(server.sendBudget.getTotalBytes()).isBetween(12L << 20, 13L << 20);
-
-    client.pipeline().removeFirst();
-    client.flush();
-    server.runTasks();
-
+    client.resumeReading();
     assertThat(notified).isTrue();
+    assertThat(server.sendBudget.getTotalBytes()).isZero();
   }
 
   @Test
   void bufferLimitEvictsTheConnectionThatStalledFirst() {
     assertThat(List.of(floodStalledClient(160), floodStalledClient(160)))
-        .map(EmbeddedChannel::isOpen)
+        .map(client -> client.open)
         .containsExactly(false, true);
   }
 
-  private EmbeddedChannel floodStalledClient(int packetCount) {
-    EmbeddedChannel client = server.connectClient();
-    client
-        .pipeline()
-        .addFirst(
-            new ChannelDuplexHandler() {
-              @Override
-              public void flush(ChannelHandlerContext context) {}
-            });
-    Collections.nCopies(packetCount, new byte[60_000])
-        .forEach(server.sockets.get(server.sockets.size() - 1)::sendPacket);
+  @Test
+  void closeDeliversTheQueuedPacketsUnlessTheReaderStaysStalled() {
+    List<Client> clients = List.of(floodStalledClient(3), floodStalledClient(3));
+    clients.forEach(client -> client.socket.markAuthenticated());
+    clients.forEach(client -> client.socket.close());
+    server.runTasks();
+
+    clients.get(0).resumeReading();
+    assertThat(clients.get(0).writtenBytes).isEqualTo(3 * 60_004);
+    assertThat(clients).map(client -> client.open).containsExactly(false, true);
+    server.scheduler.advanceTime(10_000);
+    assertThat(clients.get(1).open).isFalse();
+  }
+
+  private static byte[] createUpgrade(String earlyData) {
+    return (SocketFuzzTest.UPGRADE_REQUEST + "\r\nDundb-Early-Data: " + earlyData + "\r\n\r\n")
+        .getBytes(StandardCharsets.US_ASCII);
+  }
+
+  private Client floodStalledClient(int packetCount) {
+    Client client = server.connectClient();
+    client.reading = false;
+    Collections.nCopies(packetCount, new byte[60_000]).forEach(client.socket::sendPacket);
     server.runTasks();
     return client;
   }

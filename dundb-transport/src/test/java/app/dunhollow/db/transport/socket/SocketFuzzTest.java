@@ -1,6 +1,5 @@
 package app.dunhollow.db.transport.socket;
 
-import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import net.jqwik.api.ForAll;
@@ -23,9 +22,9 @@ public class SocketFuzzTest {
     try (EmbeddedServer server = new EmbeddedServer()) {
       server.onPacket = channel -> channel.sendPacket(new byte[1]);
       for (String prefix : List.of("", UPGRADE_REQUEST, UPGRADE_REQUEST + "\r\n\r\n")) {
-        server
-            .connectClient()
-            .writeInbound(Unpooled.copiedBuffer(prefix.getBytes(StandardCharsets.UTF_8), input));
+        EmbeddedServer.Client client = server.connectClient();
+        client.sendBytes(prefix.getBytes(StandardCharsets.UTF_8));
+        client.sendBytes(input);
         server.runTasks();
       }
     }

@@ -1,8 +1,7 @@
-package app.dunhollow.db.transport;
+package app.dunhollow.db.server.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import app.dunhollow.db.transport.socket.TicklessEventLoopGroup;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultEventExecutorChooserFactory;
 import java.util.concurrent.TimeUnit;

@@ -1,4 +1,4 @@
-package app.dunhollow.db.transport.socket;
+package app.dunhollow.db.transport.tunnel;
 
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;

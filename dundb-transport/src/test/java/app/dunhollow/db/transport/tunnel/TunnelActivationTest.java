@@ -1,4 +1,4 @@
-package app.dunhollow.db.transport.socket;
+package app.dunhollow.db.transport.tunnel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

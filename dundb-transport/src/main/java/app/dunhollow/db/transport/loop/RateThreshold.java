@@ -1,4 +1,4 @@
-package app.dunhollow.db.transport.socket;
+package app.dunhollow.db.transport.loop;
 
 import app.dunhollow.db.core.runtime.Clock;
 
@@ -6,7 +6,7 @@ import app.dunhollow.db.core.runtime.Clock;
  * Tells whether events are so frequent that they need several event loops. Below that rate, one
  * loop needs fewer wake-ups. Thread-safe. See journal/host-cpu.md.
  */
-public final class RateThreshold {
+final class RateThreshold {
   private static final long WINDOW_MILLIS = 250;
 
   private final Clock clock;
@@ -15,13 +15,13 @@ public final class RateThreshold {
   private long count;
   private long previousCount;
 
-  public RateThreshold(Clock clock, int eventsPerSecond) {
+  RateThreshold(Clock clock, int eventsPerSecond) {
     this.clock = clock;
     maxCount = eventsPerSecond * WINDOW_MILLIS / 1_000;
   }
 
   /** Counts an event, and returns whether this or the previous window exceeds the rate. */
-  public synchronized boolean recordEvent() {
+  synchronized boolean recordEvent() {
     long index = Math.floorDiv(clock.getMonotonicMillis(), WINDOW_MILLIS);
     if (index != windowIndex) {
       previousCount = index == windowIndex + 1 ? count : 0;

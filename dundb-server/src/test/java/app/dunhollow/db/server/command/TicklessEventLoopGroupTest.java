@@ -1,4 +1,4 @@
-package app.dunhollow.db.transport.socket;
+package app.dunhollow.db.server.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package app.dunhollow.db.transport.socket;
+package app.dunhollow.db.transport.tunnel;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -32,13 +32,14 @@ final class UpgradeActivation extends ChannelInboundHandlerAdapter {
   }
 
   private void startUpgrade(ChannelHandlerContext context) {
-    EventLoops.submitTask(
-        context.channel().eventLoop(),
-        () -> {
-          if (context.channel().isActive()) {
-            beforeUpgrade.run();
-            context.fireChannelActive();
-          }
-        });
+    context
+        .executor()
+        .execute(
+            () -> {
+              if (context.channel().isActive()) {
+                beforeUpgrade.run();
+                context.fireChannelActive();
+              }
+            });
   }
 }

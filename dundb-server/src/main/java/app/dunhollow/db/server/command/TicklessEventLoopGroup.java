@@ -1,4 +1,4 @@
-package app.dunhollow.db.transport.socket;
+package app.dunhollow.db.server.command;
 
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
@@ -14,10 +14,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /** NIO event loops on daemon threads that start on demand, and do not wake while they are idle. */
-public final class TicklessEventLoopGroup extends MultiThreadIoEventLoopGroup {
+final class TicklessEventLoopGroup extends MultiThreadIoEventLoopGroup {
   private static final long MEMORY_RETRY_NANOS = 10_000_000;
 
-  public TicklessEventLoopGroup(
+  TicklessEventLoopGroup(
       String threadName, int threadCount, EventExecutorChooserFactory chooserFactory) {
     super(
         threadCount,

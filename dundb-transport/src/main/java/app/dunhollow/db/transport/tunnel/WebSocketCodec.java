@@ -1,4 +1,4 @@
-package app.dunhollow.db.transport.socket;
+package app.dunhollow.db.transport.tunnel;
 
 import app.dunhollow.db.transport.packet.PacketChannel;
 import io.netty.buffer.ByteBuf;
@@ -82,21 +82,21 @@ final class WebSocketCodec extends MessageToMessageCodec<WebSocketFrame, ByteBuf
         new WebSocketCodec(onUpgraded));
   }
 
-  /** Inserts the handlers of a server, which accepts any path, after {@code precedingName}. */
-  static void addServerHandlers(ChannelPipeline pipeline, String precedingName) {
+  /** Appends the handlers of a server, which accepts any path. */
+  static void addServerHandlers(ChannelPipeline pipeline) {
     WebSocketServerProtocolConfig config =
         WebSocketServerProtocolConfig.newBuilder()
             .websocketPath("/")
             .checkStartsWith(true)
             .maxFramePayloadLength(MAX_FRAME_BYTES)
             .build();
-    pipeline
-        .addAfter(precedingName, "http", new HttpServerCodec())
-        .addAfter("http", "aggregator", new HttpObjectAggregator(MAX_HTTP_BODY_BYTES))
-        .addAfter("aggregator", "early-data", new EarlyDataConfirmation(() -> {}))
-        .addAfter("early-data", "pings", new PingFilter())
-        .addAfter("pings", "upgrade", new WebSocketServerProtocolHandler(config))
-        .addAfter("upgrade", "bytes", new WebSocketCodec(() -> {}));
+    pipeline.addLast(
+        new HttpServerCodec(),
+        new HttpObjectAggregator(MAX_HTTP_BODY_BYTES),
+        new EarlyDataConfirmation(() -> {}),
+        new PingFilter(),
+        new WebSocketServerProtocolHandler(config),
+        new WebSocketCodec(() -> {}));
   }
 
   @Override
@@ -136,8 +136,7 @@ final class WebSocketCodec extends MessageToMessageCodec<WebSocketFrame, ByteBuf
   private static final class PingFilter extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-      boolean congested =
-          !context.channel().isWritable() || !context.channel().config().isAutoRead();
+      boolean congested = !context.channel().isWritable();
       if (message instanceof PongWebSocketFrame
           || (congested && message instanceof PingWebSocketFrame)) {
         ((WebSocketFrame) message).release();
