@@ -64,7 +64,7 @@ public final class ChannelPool {
   public void recordFailure(PacketChannel channel) {
     Attempt attempt = attempts.get(channel);
     if (attempt != null && attempt.protocol == Protocol.DATAGRAM) {
-      policy.doubtDatagrams(attempt.address);
+      policy.markUdpSuspected(attempt.address);
     }
   }
 

@@ -360,7 +360,7 @@ public final class ChannelSearch implements PacketListener {
     boolean datagrams = dialer.supportsDatagrams(address);
     Protocol likely = datagrams ? policy.getLikelyProtocol(address) : Protocol.STREAM;
     // The SYN goes first, because a padded flight can fill a short queue.
-    if (policy.takeDoubt(address)
+    if (policy.pollUdpSuspicion(address)
         || full
         || likely == Protocol.STREAM
         || (roundCount == 0 && priority == DialPriority.BULK)) {

@@ -50,7 +50,7 @@ public final class DialPolicy {
   private final Environment environment;
   private final Map<ChannelSearch, DialPriority> searches = new LinkedHashMap<>();
   private final Map<Address, Protocol> workingProtocols = new HashMap<>();
-  private final Set<Address> doubtedAddresses = new HashSet<>();
+  private final Set<Address> udpSuspectedAddresses = new HashSet<>();
   private final DeadlineTimer cutOffTimer;
   private volatile Runnable relayCheck = () -> {};
   private long checkedSilenceMicros = Long.MAX_VALUE;
@@ -143,21 +143,21 @@ public final class DialPolicy {
       workingProtocols.clear();
     }
     workingProtocols.put(address, protocol);
-    doubtedAddresses.remove(address);
+    udpSuspectedAddresses.remove(address);
     latestProtocol = protocol;
   }
 
   /** Records that a session with {@code address} has ended while its datagrams were unanswered. */
-  synchronized void doubtDatagrams(Address address) {
-    if (doubtedAddresses.size() == MAX_REMEMBERED_ADDRESSES) {
-      doubtedAddresses.clear();
+  synchronized void markUdpSuspected(Address address) {
+    if (udpSuspectedAddresses.size() == MAX_REMEMBERED_ADDRESSES) {
+      udpSuspectedAddresses.clear();
     }
-    doubtedAddresses.add(address);
+    udpSuspectedAddresses.add(address);
   }
 
-  /** Returns whether {@link #doubtDatagrams} was called since the last call or success. */
-  synchronized boolean takeDoubt(Address address) {
-    return doubtedAddresses.remove(address);
+  /** Returns whether {@link #markUdpSuspected} was called since the last call or success. */
+  synchronized boolean pollUdpSuspicion(Address address) {
+    return udpSuspectedAddresses.remove(address);
   }
 
   /** Returns whether a socket from {@code openedMicros} may be bound to an address that is gone. */

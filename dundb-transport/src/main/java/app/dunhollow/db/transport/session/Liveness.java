@@ -135,8 +135,8 @@ final class Liveness {
   }
 
   /** Updates the state. {@code ackOverdueMicros} is when the awaited acknowledgement is late. */
-  void update(long ackOverdueMicros, PathSet paths, long nowMicros) {
-    stallMonitor.update(paths, lastHeardMicros, nowMicros);
+  void updateState(long ackOverdueMicros, PathSet paths, long nowMicros) {
+    stallMonitor.updateStall(paths, lastHeardMicros, nowMicros);
     // TCP delays an acknowledgement behind queued data, which is itself a sign of life.
     long lateMicros =
         paths.hasConnectionLeg()

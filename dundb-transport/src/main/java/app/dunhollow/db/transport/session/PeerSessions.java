@@ -123,7 +123,7 @@ final class PeerSessions {
       dial.removeStreams(stream -> stream.abort(reason));
     }
     for (Session session : sessions) {
-      session.update();
+      session.runDueWork();
       session.close(reason);
     }
   }

@@ -87,7 +87,7 @@ final class Session implements PathFinder.Listener {
     sender = new ReliableSender(peer.id(), streams, rtt, context.bottlenecks(), startMicros);
     liveness = new Liveness(context, rtt, confirmed, startMicros);
     exchange = new PacketExchange(codec, paths, streams, sender, liveness);
-    timer = new DeadlineTimer(context.getEnvironment(), peer, this::update);
+    timer = new DeadlineTimer(context.getEnvironment(), peer, this::runDueWork);
   }
 
   /** {@code listener} runs under the lock when this session becomes usable, and at its close. */
@@ -202,7 +202,7 @@ final class Session implements PathFinder.Listener {
       } catch (IOException e) {
         close("Protocol violation: " + e.getMessage());
       }
-      update();
+      runDueWork();
     }
   }
 
@@ -213,7 +213,7 @@ final class Session implements PathFinder.Listener {
       if (paths.getActivePaths().isEmpty()) {
         liveness.suspect(context.getNowMicros());
       }
-      update();
+      runDueWork();
     }
   }
 
@@ -245,11 +245,11 @@ final class Session implements PathFinder.Listener {
     } else if (confirmed) {
       paths.getActivePaths().forEach(this::sendPing);
     }
-    update();
+    runDueWork();
   }
 
   /** Sends what is due, and sets the timer for the next event. */
-  void update() {
+  void runDueWork() {
     if (!checkOpen()) {
       return;
     }
@@ -345,7 +345,7 @@ final class Session implements PathFinder.Listener {
   /** Returns when to check again. */
   private long updateLiveness(long nowMicros) {
     Liveness.State previous = liveness.getState();
-    liveness.update(sender.getOverdueMicros(), paths, nowMicros);
+    liveness.updateState(sender.getOverdueMicros(), paths, nowMicros);
     Liveness.State state = liveness.getState();
     if (state == Liveness.State.EXPIRED || (liveness.isSuspected() && streams.isEmpty())) {
       close("The peer has stopped answering");
@@ -416,7 +416,7 @@ final class Session implements PathFinder.Listener {
   private void runRequestedUpdate() {
     synchronized (peer) {
       updateRequested = false;
-      update();
+      runDueWork();
     }
   }
 }

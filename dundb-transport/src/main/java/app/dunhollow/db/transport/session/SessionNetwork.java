@@ -149,7 +149,7 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
    */
   public void setForeground(boolean foreground) {
     context.policy().setForeground(foreground);
-    forEachPeer(sessions -> sessions.getSessions().forEach(Session::update));
+    forEachPeer(sessions -> sessions.getSessions().forEach(Session::runDueWork));
   }
 
   /** For a host: each session pings rarely while its peer does, and assumes a fast uplink. */
@@ -220,7 +220,7 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
           } catch (ProtocolException e) {
             session.close("Protocol violation: " + e.getMessage());
           }
-          session.update();
+          session.runDueWork();
         });
   }
 

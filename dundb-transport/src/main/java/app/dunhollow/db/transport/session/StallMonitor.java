@@ -93,7 +93,7 @@ final class StallMonitor {
     }
   }
 
-  void update(PathSet paths, long lastHeardMicros, long nowMicros) {
+  void updateStall(PathSet paths, long lastHeardMicros, long nowMicros) {
     // A loss, a full queue or slow start silences a working path for a round trip.
     long toleranceMicros =
         rtt.isCongested()

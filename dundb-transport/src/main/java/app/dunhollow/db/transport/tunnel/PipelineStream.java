@@ -78,9 +78,9 @@ final class PipelineStream implements ByteStream, ByteStream.Listener {
 
   @Override
   public void onBytes(ByteBuffer bytes) {
-    if (!closed) {
-      channel.pipeline().fireChannelRead(copyBytes(bytes)).fireChannelReadComplete();
-      channel.runPendingTasks();
+    if (!closed && channel.isOpen()) {
+      // Unlike a direct event, this lets a handler that closes the channel still report the cause.
+      channel.writeInbound(copyBytes(bytes));
     }
   }
 
